@@ -1,0 +1,52 @@
+package dev.wayline.api;
+
+/** The documented limits and defaults of the public interface. Text is measured in UTF-8 bytes. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 1024;
+
+  /** Applies to queue names, owners, request IDs and waiter IDs. */
+  public static final int MAX_NAME_BYTES = 256;
+
+  public static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+  /** Applies to the messages, receipts or follow-ups of one request. */
+  public static final int MAX_BATCH_COUNT = 10_000;
+
+  /** Applies to the bodies and keys of one request's messages or follow-ups. */
+  public static final int MAX_BATCH_BYTES = 8 << 20;
+
+  public static final long MAX_STATE_BYTES = 1L << 30;
+
+  /** A larger value must be streamed with {@code PutState}. */
+  public static final int MAX_UNSTREAMED_STATE_BYTES = 8 << 20;
+
+  /** A value of at most this size is returned with an acquisition or a task. */
+  public static final int MAX_INLINE_STATE_BYTES = 64 << 10;
+
+  /** Applies to one gRPC message or JSON body. */
+  public static final int MAX_FRAME_BYTES = 32 << 20;
+
+  public static final int DEFAULT_TTL_MILLIS = 30_000;
+  public static final int MIN_TTL_MILLIS = 100;
+  public static final int MAX_TTL_MILLIS = 24 * 3_600_000;
+  public static final int MAX_DELAY_MILLIS = 14 * 24 * 3_600_000;
+  public static final int MAX_WAIT_MILLIS = 60_000;
+
+  /** Applies to one key, and to one queue partition. */
+  public static final int MAX_WAITER_COUNT = 100_000;
+
+  public static final int MAX_PARTITION_COUNT = 256;
+
+  /** A server answers an attempt within its {@code wait_ms} plus this time. */
+  public static final int ATTEMPT_TIMEOUT_MILLIS = 10_000;
+
+  public static final int DEDUPLICATION_WINDOW_MILLIS = 300_000;
+
+  /**
+   * The fraction of {@code valid_for_ms} that a client must not rely on. It covers monotonic clocks
+   * whose rates differ by up to 1%.
+   */
+  public static final double CLOCK_DRIFT_MARGIN = 0.02;
+
+  private Limits() {}
+}

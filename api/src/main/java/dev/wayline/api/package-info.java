@@ -1,0 +1,5 @@
+/** Limits and failures that servers and clients share. */
+@NullMarked
+package dev.wayline.api;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,16 @@
+package dev.wayline.core.port;
+
+import java.util.Locale;
+
+/** How a bucket maps entities to objects. It is fixed when the bucket is first used. */
+public enum Layout {
+  /** One root object for each key, and message bodies in item objects. */
+  OBJECTS,
+  /** Keys hashed into shared root objects, and small message bodies inline. */
+  PACKED;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.wayline.core.port;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * One single-threaded event loop, and the core's only source of time and randomness. Only {@link
+ * #execute} may be called from another thread.
+ */
+public interface Loop {
+  /** Runs {@code task} on this loop, after the tasks that are already queued. */
+  void execute(Runnable task);
+
+  /** Runs {@code task} on this loop, no earlier than {@code delayMillis} from now. */
+  Cancellable schedule(long delayMillis, Runnable task);
+
+  /** Returns monotonic time. Every loop of a server has the same origin. */
+  long getMonotonicMillis();
+
+  /** Returns Unix time, which may be wrong and may jump. */
+  long getWallMillis();
+
+  /** Returns a generator whose values do not repeat in any other loop or process. */
+  RandomGenerator getRandom();
+}

@@ -1,0 +1,77 @@
+package dev.wayline.core.port;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object store whose conditional writes are atomic, and whose reads and listings may be stale.
+ *
+ * <p>An instance belongs to one {@link Loop}. Each call is one request with no retry and a bounded
+ * duration. Its callback runs exactly once, on that loop, and never before the call has returned.
+ * Names are ASCII and relative to the store's prefix. Tags have no quotation marks.
+ */
+public interface ObjectStore {
+  int MAX_DELETE_COUNT = 1000;
+
+  /** Reads {@code range} of an object, or all of it when {@code range} is null. */
+  void get(String name, @Nullable Range range, Consumer<GetResult> callback);
+
+  void put(String name, ByteString body, Precondition precondition, Consumer<PutResult> callback);
+
+  /** Deletes at most {@link #MAX_DELETE_COUNT} objects. A missing object counts as deleted. */
+  void delete(List<String> names, Consumer<DeleteResult> callback);
+
+  /** Lists one page of names, in any order. {@code prefix} ends with a slash. */
+  void list(String prefix, @Nullable String pageToken, Consumer<ListResult> callback);
+
+  /** A byte range; {@code length} is positive. */
+  record Range(long offset, int length) {}
+
+  /** The condition of a write. */
+  sealed interface Precondition {}
+
+  record Unconditional() implements Precondition {}
+
+  record IfAbsent() implements Precondition {}
+
+  record IfMatch(String tag) implements Precondition {}
+
+  /** The result of {@link #get}. */
+  sealed interface GetResult {}
+
+  record Found(ByteString body, String tag) implements GetResult {}
+
+  record NotFound() implements GetResult {}
+
+  /** The result of {@link #put}. */
+  sealed interface PutResult {}
+
+  record Written(String tag) implements PutResult {}
+
+  /** This request was not applied. An earlier request of the caller may be what it lost to. */
+  record PreconditionFailed() implements PutResult {}
+
+  /** The result of {@link #delete}. */
+  sealed interface DeleteResult {}
+
+  record Deleted() implements DeleteResult {}
+
+  /** The result of {@link #list}. */
+  sealed interface ListResult {}
+
+  record Page(List<ListedObject> objects, @Nullable String nextPageToken) implements ListResult {}
+
+  record ListedObject(String name, long size, long modifiedWallMillis) {}
+
+  /**
+   * Any other result.
+   *
+   * @param mayBeApplied false only when it is certain that the request has had, and will have, no
+   *     effect: no byte was sent, or the store answered 400, 403 or 409
+   * @param reason a description without credentials, for logs and error messages
+   */
+  record Failed(boolean mayBeApplied, String reason)
+      implements GetResult, PutResult, DeleteResult, ListResult {}
+}

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.wayline</groupId>
+    <artifactId>wayline-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>wayline-integration</artifactId>
+  <description>Tests on real processes</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.wayline</groupId>
+      <artifactId>wayline-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.wayline</groupId>
+    <artifactId>wayline-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>wayline-server</artifactId>
+  <description>gRPC, HTTP and peer transports around the core</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.wayline</groupId>
+      <artifactId>wayline-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.wayline</groupId>
+      <artifactId>wayline-store</artifactId>
+    </dependency>
+  </dependencies>
+</project>
