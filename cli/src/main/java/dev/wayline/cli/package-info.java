@@ -1,0 +1,5 @@
+/** The {@code wayline} command. */
+@NullMarked
+package dev.wayline.cli;
+
+import org.jspecify.annotations.NullMarked;
