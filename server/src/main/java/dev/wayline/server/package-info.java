@@ -1,0 +1,5 @@
+/** The server process: its command line, event loops, listener and life cycle. */
+@NullMarked
+package dev.wayline.server;
+
+import org.jspecify.annotations.NullMarked;
