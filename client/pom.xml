@@ -18,5 +18,9 @@
       <groupId>dev.wayline</groupId>
       <artifactId>wayline-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-netty</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,158 @@
+package dev.wayline.client;
+
+import dev.wayline.api.Limits;
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.TlsChannelCredentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable settings of a client. */
+public final class ClientOptions {
+  /** With the longest wait, a call's retries end 2 minutes before the deduplication window. */
+  public static final Duration MAX_CALL_TIMEOUT =
+      Duration.ofMillis(Limits.DEDUPLICATION_WINDOW_MILLIS - Limits.MAX_WAIT_MILLIS).dividedBy(2);
+
+  private static final Pattern ENDPOINT =
+      Pattern.compile("(?:[\\w.-]+|\\[[0-9a-fA-F:.]+]):([1-9]\\d{0,4})");
+
+  final List<String> endpoints;
+  final @Nullable String preferredEndpoint;
+  final @Nullable String bearerToken;
+  final ChannelCredentials credentials;
+  final String owner;
+  final Duration callTimeout;
+  final EventLoops eventLoops;
+  final AttemptObserver observer;
+
+  private ClientOptions(Builder builder) {
+    endpoints = builder.endpoints;
+    preferredEndpoint = builder.preferredEndpoint;
+    bearerToken = builder.bearerToken;
+    credentials = builder.usesTls ? builder.tls.build() : InsecureChannelCredentials.create();
+    owner = builder.owner;
+    callTimeout = builder.callTimeout;
+    eventLoops = builder.eventLoops == null ? EventLoops.getDefault() : builder.eventLoops;
+    observer = builder.observer;
+  }
+
+  /** Starts from comma-separated {@code host:port} endpoints. */
+  public static Builder newBuilder(String endpoints) {
+    return newBuilder(Arrays.asList(endpoints.split(",", -1)));
+  }
+
+  /** Starts from {@code host:port} endpoints of one cluster. */
+  public static Builder newBuilder(List<String> endpoints) {
+    return new Builder(endpoints);
+  }
+
+  static Duration checkCallTimeout(Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_CALL_TIMEOUT) > 0) {
+      throw new IllegalArgumentException(
+          "call timeout is %d ms; it must be positive and at most %d ms"
+              .formatted(timeout.toMillis(), MAX_CALL_TIMEOUT.toMillis()));
+    }
+    return timeout;
+  }
+
+  private static String checkEndpoint(String endpoint) {
+    Matcher matcher = ENDPOINT.matcher(endpoint);
+    if (!matcher.matches() || Integer.parseInt(matcher.group(1)) > 65_535) {
+      throw new IllegalArgumentException("endpoint \"" + endpoint + "\" is not a valid host:port");
+    }
+    return endpoint;
+  }
+
+  /** Builds {@link ClientOptions}. It may be changed and used again after {@link #build}. */
+  public static final class Builder {
+    private final List<String> endpoints;
+    private final TlsChannelCredentials.Builder tls = TlsChannelCredentials.newBuilder();
+    private boolean usesTls;
+    private @Nullable String preferredEndpoint;
+    private @Nullable String bearerToken;
+    private String owner = "java-" + ProcessHandle.current().pid();
+    private Duration callTimeout = Duration.ofSeconds(30);
+    private @Nullable EventLoops eventLoops;
+    private AttemptObserver observer = new AttemptObserver() {};
+
+    private Builder(List<String> endpoints) {
+      if (endpoints.isEmpty()) {
+        throw new IllegalArgumentException("endpoints is empty; give at least one host:port");
+      }
+      this.endpoints =
+          endpoints.stream().map(text -> checkEndpoint(text.strip())).distinct().toList();
+    }
+
+    /** Sets the endpoint that gets the calls whenever it is healthy. Default: a random one. */
+    public Builder setPreferredEndpoint(String endpoint) {
+      if (!endpoints.contains(endpoint)) {
+        throw new IllegalArgumentException(
+            "preferred endpoint " + endpoint + " is not one of " + endpoints);
+      }
+      preferredEndpoint = endpoint;
+      return this;
+    }
+
+    /** Sets the bearer token. A byte order mark and surrounding whitespace are ignored. */
+    public Builder setBearerToken(String token) {
+      String stripped = token.replace("\uFEFF", "").strip();
+      if (!stripped.matches("\\p{Graph}+")) {
+        throw new IllegalArgumentException(
+            "bearer token must be non-empty printable ASCII without spaces");
+      }
+      bearerToken = stripped;
+      return this;
+    }
+
+    /** Enables TLS, by default with the JVM's trusted certificates. */
+    public Builder enableTls() {
+      usesTls = true;
+      return this;
+    }
+
+    /** Enables TLS and trusts only the certificates in a PEM file. */
+    public Builder setTrustedCertificates(Path certificates) throws IOException {
+      tls.trustManager(certificates.toFile());
+      return enableTls();
+    }
+
+    /** Enables mutual TLS with a PEM certificate chain and an unencrypted PKCS #8 PEM key. */
+    public Builder setClientCertificate(Path certificateChain, Path privateKey) throws IOException {
+      tls.keyManager(certificateChain.toFile(), privateKey.toFile());
+      return enableTls();
+    }
+
+    /** Sets the label shown as the owner of this client's leases. Default: {@code java-<pid>}. */
+    public Builder setOwner(String owner) {
+      this.owner = owner;
+      return this;
+    }
+
+    /** Sets how long a call and its retries may take beyond its wait. Default: 30 seconds. */
+    public Builder setCallTimeout(Duration timeout) {
+      callTimeout = checkCallTimeout(timeout);
+      return this;
+    }
+
+    /** Sets the I/O threads. Default: at most four threads that the whole process shares. */
+    public Builder setEventLoops(EventLoops eventLoops) {
+      this.eventLoops = eventLoops;
+      return this;
+    }
+
+    public Builder setAttemptObserver(AttemptObserver observer) {
+      this.observer = observer;
+      return this;
+    }
+
+    public ClientOptions build() {
+      return new ClientOptions(this);
+    }
+  }
+}

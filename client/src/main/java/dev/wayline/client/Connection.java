@@ -1,0 +1,259 @@
+package dev.wayline.client;
+
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.RequestBatch;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ResponseBatch;
+import dev.wayline.api.v1.WaylineGrpc;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transport connection with its Exchange stream and open attempts. It never reconnects, and is
+ * confined to the event loop.
+ *
+ * <p>No call is sent before the server has answered a ping (an empty batch), so a server that is
+ * down never makes an outcome unknown.
+ */
+final class Connection {
+  private enum Phase {
+    CONNECTING,
+    READY,
+    DRAINING,
+    CLOSED
+  }
+
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final int TARGET_BATCH_BYTES = 1 << 20;
+  private static final int SILENT_TICKS_BEFORE_PING = 3;
+
+  private final Dispatcher dispatcher;
+  private final Endpoint endpoint;
+  private final EventLoop loop;
+  private final ManagedChannel channel;
+  private final ClientCall<RequestBatch, ResponseBatch> stream;
+  private final Map<Long, RetryingCall> openCalls = new HashMap<>();
+  private Phase phase = Phase.CONNECTING;
+  private RequestBatch.@Nullable Builder batch;
+  private int batchBytes;
+
+  /** Counts ticks instead of time, so that a pause of this process does not fail the server. */
+  private int silentTickCount;
+
+  Connection(Dispatcher dispatcher, Endpoint endpoint) {
+    this.dispatcher = dispatcher;
+    this.endpoint = endpoint;
+    loop = dispatcher.loop;
+    NettyChannelBuilder builder =
+        NettyChannelBuilder.forTarget(
+                "dns:///" + escapeBrackets(endpoint.address), dispatcher.options.credentials)
+            .eventLoopGroup(loop)
+            .channelType(NioSocketChannel.class)
+            .directExecutor()
+            .disableRetry()
+            .disableServiceConfigLookUp()
+            .flowControlWindow(4 << 20)
+            .maxInboundMessageSize(Limits.MAX_FRAME_BYTES);
+    if (dispatcher.options.bearerToken != null) {
+      Metadata headers = new Metadata();
+      headers.put(AUTHORIZATION, "Bearer " + dispatcher.options.bearerToken);
+      builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+    }
+    channel = builder.build();
+    stream = channel.newCall(WaylineGrpc.getExchangeMethod(), CallOptions.DEFAULT);
+    stream.start(new StreamListener(), new Metadata());
+    stream.request(Integer.MAX_VALUE);
+    stream.sendMessage(RequestBatch.getDefaultInstance());
+  }
+
+  /** The brackets of an IPv6 address are not valid in the path of a target URI. */
+  private static String escapeBrackets(String address) {
+    return address.replace("[", "%5B").replace("]", "%5D");
+  }
+
+  String getAddress() {
+    return endpoint.address;
+  }
+
+  boolean isReady() {
+    return phase == Phase.READY;
+  }
+
+  int getOpenCallCount() {
+    return openCalls.size();
+  }
+
+  void sendAttempt(RetryingCall call, long callId) {
+    Request request = call.beginAttempt(this, callId);
+    openCalls.put(callId, call);
+    if (call.transfer != null) {
+      call.transfer.startAttempt(
+          channel, request, response -> loop.execute(() -> endAttempt(callId, response)));
+      return;
+    }
+    // An oversized frame would fail the stream, and every other call with it.
+    int framedBytes = request.getSerializedSize() + 8;
+    if (framedBytes > Limits.MAX_FRAME_BYTES) {
+      String message =
+          "the request has %d bytes; the limit is %d"
+              .formatted(framedBytes, Limits.MAX_FRAME_BYTES);
+      endAttempt(callId, Responses.createFailure(FailureCode.TOO_LARGE, message));
+      return;
+    }
+    reserveBatch(framedBytes).addRequests(request);
+  }
+
+  void cancelWait(long callId) {
+    reserveBatch(16).addCancelledCallIds(callId);
+  }
+
+  /** Returns the batch that is sent after the event loop's queued tasks have added to it. */
+  private RequestBatch.Builder reserveBatch(int byteCount) {
+    if (batchBytes + byteCount > TARGET_BATCH_BYTES) {
+      flushBatch();
+    }
+    batchBytes += byteCount;
+    if (batch == null) {
+      batch = RequestBatch.newBuilder();
+      loop.execute(this::flushBatch);
+    }
+    return batch;
+  }
+
+  private void flushBatch() {
+    if (batch != null && phase != Phase.CLOSED) {
+      stream.sendMessage(batch.build());
+    }
+    batch = null;
+    batchBytes = 0;
+  }
+
+  /** Runs once in each tick. */
+  void checkTimeouts(long nowNanos) {
+    if (openCalls.isEmpty() && phase != Phase.CONNECTING) {
+      return;
+    }
+    silentTickCount++;
+    if (silentTickCount == SILENT_TICKS_BEFORE_PING) {
+      stream.sendMessage(RequestBatch.getDefaultInstance());
+    } else if (silentTickCount
+        >= SILENT_TICKS_BEFORE_PING + endpoint.getPingTimeoutTicks(nowNanos)) {
+      endpoint.recordPingTimeout(nowNanos);
+      close("no response for " + silentTickCount * Dispatcher.TICK_MILLIS + " ms");
+      return;
+    }
+    List<Long> expiredCallIds =
+        openCalls.entrySet().stream()
+            .filter(entry -> entry.getValue().isAttemptExpired(nowNanos))
+            .map(Map.Entry::getKey)
+            .toList();
+    for (long callId : expiredCallIds) {
+      cancelWait(callId);
+      endAttempt(callId, createUnknownOutcome("no response before the attempt's deadline"));
+    }
+  }
+
+  private void receiveBatch(ResponseBatch responses) {
+    if (phase == Phase.CLOSED) {
+      return;
+    }
+    // The tick in progress is not a silent one.
+    silentTickCount = -1;
+    if (responses.getDraining() && phase != Phase.DRAINING) {
+      phase = Phase.DRAINING;
+      endpoint.recordDisconnection(this, "the server is shutting down");
+      dispatcher.dispatchWaiting();
+    } else if (phase == Phase.CONNECTING) {
+      phase = Phase.READY;
+      endpoint.recordConnection();
+      dispatcher.dispatchWaiting();
+    }
+    for (Response response : responses.getResponsesList()) {
+      endAttempt(response.getCallId(), response);
+    }
+    closeIfDrained();
+  }
+
+  private void endAttempt(long callId, Response response) {
+    RetryingCall call = openCalls.remove(callId);
+    if (call != null) {
+      endpoint.recordResponse(response);
+      call.endAttempt(response, phase == Phase.DRAINING);
+      closeIfDrained();
+    }
+  }
+
+  /** Closes the connection once its open calls have ended. */
+  void drain() {
+    phase = Phase.DRAINING;
+    closeIfDrained();
+  }
+
+  private void closeIfDrained() {
+    if (phase == Phase.DRAINING && openCalls.isEmpty()) {
+      close("the connection was drained");
+    }
+  }
+
+  void close(String reason) {
+    if (phase == Phase.CLOSED) {
+      return;
+    }
+    phase = Phase.CLOSED;
+    channel.shutdownNow();
+    endpoint.recordDisconnection(this, reason);
+    dispatcher.removeConnection(this);
+    List<RetryingCall> calls = List.copyOf(openCalls.values());
+    openCalls.clear();
+    Response unknown = createUnknownOutcome(reason);
+    calls.forEach(call -> call.endAttempt(unknown, /* isFailover= */ true));
+    dispatcher.dispatchWaiting();
+  }
+
+  private Response createUnknownOutcome(String reason) {
+    return Responses.createFailure(FailureCode.OUTCOME_UNKNOWN, endpoint.address + ": " + reason);
+  }
+
+  private void handleStreamEnd(Status status) {
+    String reason = Responses.describeStatus(status);
+    if (status.getCode() == Status.Code.UNAUTHENTICATED) {
+      dispatcher.failWaiting(Responses.createFailure(FailureCode.UNAUTHENTICATED, reason));
+    } else if (status.getCode() == Status.Code.PERMISSION_DENIED) {
+      dispatcher.failWaiting(Responses.createFailure(FailureCode.PERMISSION_DENIED, reason));
+    }
+    close(reason);
+  }
+
+  /** While the channel connects, gRPC may call this on its name resolver's thread. */
+  private final class StreamListener extends ClientCall.Listener<ResponseBatch> {
+    @Override
+    public void onMessage(ResponseBatch responses) {
+      if (loop.inEventLoop()) {
+        receiveBatch(responses);
+      } else {
+        loop.execute(() -> receiveBatch(responses));
+      }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (!loop.isShuttingDown()) {
+        loop.execute(() -> handleStreamEnd(status));
+      }
+    }
+  }
+}

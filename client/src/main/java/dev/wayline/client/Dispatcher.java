@@ -1,0 +1,159 @@
+package dev.wayline.client;
+
+import dev.wayline.api.v1.Response;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns one client's calls to connections. Confined to the event loop unless noted. */
+final class Dispatcher {
+  static final int TICK_MILLIS = 250;
+
+  private static final String CLOSED_MESSAGE = "the client is closed";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  final ClientOptions options;
+  final EventLoop loop;
+  final RetryBudget budget = new RetryBudget(System.nanoTime());
+
+  /** The preferred endpoint, then the others in an order that spreads the clients' failovers. */
+  private final List<Endpoint> endpoints;
+
+  /** Includes draining connections, which no endpoint refers to. */
+  private final List<Connection> connections = new CopyOnWriteArrayList<>();
+
+  private final Set<RetryingCall> waitingForConnection = new LinkedHashSet<>();
+  private final Set<RetryingCall> waitingForRetry = new HashSet<>();
+  private final String idPrefix;
+  private final AtomicLong idCounter = new AtomicLong();
+  private final Future<?> ticker;
+  private long lastCallId;
+  private boolean closed;
+
+  Dispatcher(ClientOptions options) {
+    this.options = options;
+    loop = options.eventLoops.selectLoop();
+    List<String> addresses = new ArrayList<>(options.endpoints);
+    Collections.shuffle(addresses);
+    if (options.preferredEndpoint != null) {
+      Collections.swap(addresses, 0, addresses.indexOf(options.preferredEndpoint));
+    }
+    endpoints = addresses.stream().map(address -> new Endpoint(this, address)).toList();
+    byte[] randomBytes = new byte[12];
+    RANDOM.nextBytes(randomBytes);
+    idPrefix = Base64.getUrlEncoder().encodeToString(randomBytes);
+    ticker =
+        loop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Thread-safe. */
+  String createUniqueId() {
+    return idPrefix + idCounter.incrementAndGet();
+  }
+
+  void dispatch(RetryingCall call) {
+    if (closed || call.isExpiredRetry()) {
+      call.abandon(CLOSED_MESSAGE);
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    Connection connection = selectConnection(call, nowNanos);
+    if (connection != null) {
+      connection.sendAttempt(call, ++lastCallId);
+    } else if (call.isExpired(nowNanos)) {
+      call.abandon(
+          endpoints.stream()
+              .map(Endpoint::describeError)
+              .collect(Collectors.joining("; ", "no server is reachable (", ")")));
+    } else {
+      waitingForConnection.add(call);
+    }
+  }
+
+  /**
+   * Returns the first healthy endpoint's connection, else any ready one, or null to wait. Passing a
+   * failed endpoint reconnects it in the background, which is how calls return to it.
+   */
+  private @Nullable Connection selectConnection(RetryingCall call, long nowNanos) {
+    Connection fallback = null;
+    for (Endpoint endpoint : endpoints) {
+      Connection connection = endpoint.acquireConnection(nowNanos);
+      if (connection == null && endpoint.hasFailed()) {
+        continue;
+      }
+      if (!endpoint.isEjected(nowNanos) && !call.shouldAvoid(endpoint.address)) {
+        return connection;
+      }
+      if (connection != null && (fallback == null || call.shouldAvoid(fallback.getAddress()))) {
+        fallback = connection;
+      }
+    }
+    return fallback;
+  }
+
+  void dispatchWaiting() {
+    removeAll(waitingForConnection).forEach(this::dispatch);
+  }
+
+  void failWaiting(Response failure) {
+    removeAll(waitingForConnection).forEach(call -> call.fail(failure));
+  }
+
+  void addDelayed(RetryingCall call) {
+    waitingForRetry.add(call);
+  }
+
+  /** Returns false if {@code call} has an open attempt or has ended. */
+  boolean removeUnsent(RetryingCall call) {
+    return waitingForRetry.remove(call) || waitingForConnection.remove(call);
+  }
+
+  Connection openConnection(Endpoint endpoint) {
+    Connection connection = new Connection(this, endpoint);
+    connections.add(connection);
+    return connection;
+  }
+
+  void removeConnection(Connection connection) {
+    connections.remove(connection);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    ticker.cancel(false);
+    connections.forEach(connection -> connection.close(CLOSED_MESSAGE));
+    removeAll(waitingForRetry).forEach(this::dispatch);
+    dispatchWaiting();
+  }
+
+  private void runTick() {
+    long nowNanos = System.nanoTime();
+    connections.forEach(connection -> connection.checkTimeouts(nowNanos));
+    for (int index = 1; index < endpoints.size(); index++) {
+      endpoints.get(index).disconnectIfIdle(nowNanos);
+    }
+    dispatchWaiting();
+  }
+
+  private static List<RetryingCall> removeAll(Set<RetryingCall> calls) {
+    List<RetryingCall> removed = List.copyOf(calls);
+    calls.clear();
+    return removed;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.wayline.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Response;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The health of one server across its connections. Confined to the event loop. */
+final class Endpoint {
+  private static final int MIN_PING_TIMEOUT_TICKS = 4;
+  private static final int MAX_PING_TIMEOUT_TICKS = 128;
+  private static final long PING_TIMEOUT_RESET_NANOS = SECONDS.toNanos(60);
+  private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_RECONNECT_DELAY_NANOS = SECONDS.toNanos(2);
+  private static final int FAILURES_BEFORE_EJECTION = 3;
+  private static final long EJECTION_NANOS = SECONDS.toNanos(2);
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  final String address;
+  private final Dispatcher dispatcher;
+  private @Nullable Connection connection;
+  private String lastError = "no response";
+  private int disconnectionCount;
+  private int consecutiveFailureCount;
+  private int pingTimeoutTicks = MIN_PING_TIMEOUT_TICKS;
+  private long reconnectAtNanos;
+  private long ejectedUntilNanos;
+  private long lastPingTimeoutNanos;
+  private long lastUsedNanos;
+
+  Endpoint(Dispatcher dispatcher, String address) {
+    this.dispatcher = dispatcher;
+    this.address = address;
+  }
+
+  /** Returns the connection if it is ready. Otherwise starts one, unless the backoff forbids it. */
+  @Nullable Connection acquireConnection(long nowNanos) {
+    lastUsedNanos = nowNanos;
+    if (connection == null && (!hasFailed() || nowNanos - reconnectAtNanos >= 0)) {
+      connection = dispatcher.openConnection(this);
+    }
+    return connection != null && connection.isReady() ? connection : null;
+  }
+
+  /** Returns whether the last connection ended, and no later one has become ready. */
+  boolean hasFailed() {
+    return disconnectionCount > 0;
+  }
+
+  /** Returns whether the server answers but fails every call, as an isolated server does. */
+  boolean isEjected(long nowNanos) {
+    return consecutiveFailureCount >= FAILURES_BEFORE_EJECTION && nowNanos - ejectedUntilNanos < 0;
+  }
+
+  String describeError() {
+    return address + ": " + lastError;
+  }
+
+  void recordConnection() {
+    disconnectionCount = 0;
+  }
+
+  void recordDisconnection(Connection ended, String reason) {
+    if (!ended.equals(connection)) {
+      return;
+    }
+    connection = null;
+    lastError = reason;
+    long delayNanos = MIN_RECONNECT_DELAY_NANOS << Math.min(disconnectionCount++, 10);
+    reconnectAtNanos =
+        System.nanoTime() + applyJitter(Math.min(delayNanos, MAX_RECONNECT_DELAY_NANOS));
+  }
+
+  void recordResponse(Response response) {
+    FailureCode code = response.getFailure().getCode();
+    if (code != FailureCode.UNAVAILABLE && code != FailureCode.OUTCOME_UNKNOWN) {
+      consecutiveFailureCount = 0;
+    } else if (++consecutiveFailureCount >= FAILURES_BEFORE_EJECTION) {
+      ejectedUntilNanos = System.nanoTime() + applyJitter(EJECTION_NANOS);
+    }
+  }
+
+  int getPingTimeoutTicks(long nowNanos) {
+    return nowNanos - lastPingTimeoutNanos < PING_TIMEOUT_RESET_NANOS
+        ? pingTimeoutTicks
+        : MIN_PING_TIMEOUT_TICKS;
+  }
+
+  /** Doubles the timeout, so that a slow link or an overloaded server still makes progress. */
+  void recordPingTimeout(long nowNanos) {
+    pingTimeoutTicks = Math.min(2 * getPingTimeoutTicks(nowNanos), MAX_PING_TIMEOUT_TICKS);
+    lastPingTimeoutNanos = nowNanos;
+  }
+
+  void disconnectIfIdle(long nowNanos) {
+    Connection idle = connection;
+    if (idle != null
+        && idle.getOpenCallCount() == 0
+        && nowNanos - lastUsedNanos >= IDLE_TIMEOUT_NANOS) {
+      connection = null;
+      idle.drain();
+    }
+  }
+
+  private static long applyJitter(long nanos) {
+    return ThreadLocalRandom.current().nextLong(nanos / 2, nanos);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.wayline.client;
+
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Response;
+
+/**
+ * The final result of a call.
+ *
+ * @param response has the failure {@code OUTCOME_UNKNOWN} if any attempt may have been applied and
+ *     no retry settled it; any other failure means that no attempt was applied
+ * @param requestId the ID that every attempt carried; empty for a read
+ * @param sentNanos {@link System#nanoTime} before the last attempt was sent
+ * @param attemptCount 0 when no server was reachable
+ */
+public record Reply(Response response, String requestId, long sentNanos, int attemptCount) {
+  /** Converts a {@code valid_for_ms} of the response to a safe {@link System#nanoTime} deadline. */
+  public long getValidUntilNanos(int validForMillis) {
+    return sentNanos + (long) (validForMillis * 1e6 * (1 - Limits.CLOCK_DRIFT_MARGIN));
+  }
+
+  public Outcome<Response> toOutcome() {
+    if (!response.hasFailure()) {
+      return new Outcome.Applied<>(response);
+    }
+    return response.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN
+        ? new Outcome.Unknown<>(response.getFailure(), requestId)
+        : new Outcome.Refused<>(response.getFailure());
+  }
+}

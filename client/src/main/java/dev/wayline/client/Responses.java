@@ -1,0 +1,40 @@
+package dev.wayline.client;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Response;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the failure responses that do not arrive in a {@code ResponseBatch}. */
+final class Responses {
+  static final Metadata.Key<Failure> FAILURE_TRAILER =
+      Metadata.Key.of(
+          Failures.TRAILER_NAME, ProtoUtils.metadataMarshaller(Failure.getDefaultInstance()));
+
+  private Responses() {}
+
+  static Response createFailure(FailureCode code, String message) {
+    return Response.newBuilder().setFailure(Failures.create(code, message)).build();
+  }
+
+  /** Converts the end of an RPC. Without the server's trailer, the outcome is unknown. */
+  static Response fromStatus(Status status, @Nullable Metadata trailers) {
+    Failure failure = trailers == null ? null : trailers.get(FAILURE_TRAILER);
+    return failure == null
+        ? createFailure(FailureCode.OUTCOME_UNKNOWN, describeStatus(status))
+        : Response.newBuilder().setFailure(failure).build();
+  }
+
+  static String describeStatus(Status status) {
+    if (status.getCause() != null && status.getCause().getMessage() != null) {
+      return status.getCause().getMessage();
+    }
+    return status.getDescription() == null
+        ? "the stream ended with status " + status.getCode()
+        : status.getDescription();
+  }
+}

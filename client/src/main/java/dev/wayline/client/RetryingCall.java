@@ -1,0 +1,253 @@
+package dev.wayline.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import io.grpc.Channel;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One call across its attempts: when to retry and what to report. Confined to the event loop. */
+final class RetryingCall implements Call {
+  /** Runs an attempt as a streaming RPC instead of on the Exchange stream. */
+  interface Transfer {
+    void startAttempt(Channel channel, Request request, Consumer<Response> callback);
+  }
+
+  private static final int INITIAL_JITTER_MILLIS = 50;
+  private static final int MAX_JITTER_MILLIS = 1_000;
+
+  /** How long after the server's deadline its response may still arrive. */
+  private static final long RESPONSE_GRACE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A later response may come from a server that has expired the first attempt's record. */
+  private static final long SETTLEMENT_LIMIT_NANOS =
+      MILLISECONDS.toNanos(Limits.DEDUPLICATION_WINDOW_MILLIS - Limits.MAX_WAIT_MILLIS);
+
+  final @Nullable Transfer transfer;
+  private final Dispatcher dispatcher;
+  private final Request request;
+  private final @Nullable RetryFields fields;
+  private final String requestId;
+  private final int waitMillis;
+  private final Consumer<Reply> callback;
+  private final long startNanos = System.nanoTime();
+  private final long deadlineNanos;
+
+  private @Nullable Attempt attempt;
+  private long attemptDeadlineNanos;
+  private int attemptCount;
+  private @Nullable Connection connection;
+  private @Nullable Future<?> retryTimer;
+  private @Nullable Response lastFailure;
+  private boolean maybeApplied;
+  private boolean cancelled;
+
+  RetryingCall(
+      Dispatcher dispatcher,
+      Request request,
+      Duration timeout,
+      @Nullable Transfer transfer,
+      Consumer<Reply> callback) {
+    this.dispatcher = dispatcher;
+    this.request = request;
+    this.transfer = transfer;
+    this.callback = callback;
+    fields = RetryFields.readFrom(request);
+    if (fields == null) {
+      requestId = "";
+      waitMillis = 0;
+    } else {
+      requestId = fields.requestId().isEmpty() ? dispatcher.createUniqueId() : fields.requestId();
+      waitMillis = Math.max(0, Math.min(fields.waitMillis(), Limits.MAX_WAIT_MILLIS));
+    }
+    deadlineNanos = startNanos + MILLISECONDS.toNanos(waitMillis) + timeout.toNanos();
+  }
+
+  @Override
+  public void cancel() {
+    dispatcher.loop.execute(
+        () -> {
+          cancelled = true;
+          if (connection != null) {
+            connection.cancelWait(Objects.requireNonNull(attempt).request().getCallId());
+          } else if (dispatcher.removeUnsent(this)) {
+            abandon("the call was cancelled");
+          }
+        });
+  }
+
+  /** Returns the request to transmit on {@code connection}. */
+  Request beginAttempt(Connection connection, long callId) {
+    long nowNanos = System.nanoTime();
+    Request.Builder builder = request.toBuilder().setCallId(callId);
+    int remainingWaitMillis = waitMillis;
+    if (attemptCount == 0) {
+      dispatcher.budget.recordFirstAttempt(connection.getOpenCallCount() + 1, nowNanos);
+      if (fields != null) {
+        // Only the caller knows whether an ID of its own was transmitted before.
+        boolean firstAttempt = fields.firstAttempt() || fields.requestId().isEmpty();
+        new RetryFields(requestId, firstAttempt, fields.waitMillis()).writeTo(builder);
+      }
+    } else if (fields != null) {
+      int elapsedMillis = (int) NANOSECONDS.toMillis(nowNanos - startNanos);
+      remainingWaitMillis = waitMillis == 0 ? 0 : Math.max(1, waitMillis - elapsedMillis);
+      new RetryFields(requestId, false, remainingWaitMillis).writeTo(builder);
+    }
+    long timeoutMillis = remainingWaitMillis + (long) Limits.ATTEMPT_TIMEOUT_MILLIS;
+    if (request.getTimeoutMs() > 0) {
+      timeoutMillis = Math.min(timeoutMillis, request.getTimeoutMs());
+    }
+    long remainingMillis = Math.max(1, NANOSECONDS.toMillis(deadlineNanos - nowNanos));
+    if (remainingMillis < timeoutMillis) {
+      timeoutMillis = remainingMillis;
+      builder.setTimeoutMs((int) timeoutMillis);
+    }
+    this.connection = connection;
+    attemptCount++;
+    attemptDeadlineNanos = nowNanos + MILLISECONDS.toNanos(timeoutMillis) + RESPONSE_GRACE_NANOS;
+    Attempt sent = new Attempt(connection.getAddress(), builder.build(), nowNanos);
+    attempt = sent;
+    runCallback(() -> dispatcher.options.observer.onSent(sent));
+    return sent.request();
+  }
+
+  /**
+   * Ends the open attempt.
+   *
+   * @param isFailover whether the connection failed or drains; the retry is then outside the
+   *     budget, because reconnection has its own backoff
+   */
+  void endAttempt(Response response, boolean isFailover) {
+    connection = null;
+    Attempt ended = Objects.requireNonNull(attempt);
+    runCallback(() -> dispatcher.options.observer.onReceived(ended, response));
+    Failure failure = response.getFailure();
+    if (!response.hasFailure() || settlesEarlierAttempts(failure.getCode())) {
+      deliverReply(response);
+      return;
+    }
+    lastFailure = response;
+    maybeApplied |= fields != null && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+    if (cancelled || dispatcher.isClosed() || !Failures.isRetryable(failure.getCode())) {
+      fail(response);
+      return;
+    }
+    int jitterMillis = INITIAL_JITTER_MILLIS << Math.min(attemptCount - 1, 10);
+    scheduleRetry(response, isFailover ? 0 : failure.getRetryAfterMs(), jitterMillis, isFailover);
+  }
+
+  /** Returns whether a refusal with {@code code} also proves that no earlier attempt applies. */
+  private static boolean settlesEarlierAttempts(FailureCode code) {
+    return switch (code) {
+      case LEASE_HELD,
+          FENCED,
+          VERSION_MISMATCH,
+          SUPERSEDED,
+          NOT_FOUND,
+          REQUEST_ID_CONFLICT,
+          INVALID_ARGUMENT,
+          TOO_LARGE ->
+          true;
+      default -> false;
+    };
+  }
+
+  private void scheduleRetry(
+      Response failure, int minDelayMillis, int jitterMillis, boolean isFailover) {
+    long delayMillis =
+        minDelayMillis
+            + ThreadLocalRandom.current().nextLong(Math.min(jitterMillis, MAX_JITTER_MILLIS));
+    if (isExpired(System.nanoTime() + MILLISECONDS.toNanos(delayMillis))) {
+      fail(failure);
+      return;
+    }
+    Runnable retry =
+        () -> {
+          dispatcher.removeUnsent(this);
+          if (isFailover || dispatcher.budget.tryAcquireRetry(System.nanoTime())) {
+            dispatcher.dispatch(this);
+          } else {
+            scheduleRetry(failure, INITIAL_JITTER_MILLIS, MAX_JITTER_MILLIS, false);
+          }
+        };
+    dispatcher.addDelayed(this);
+    retryTimer = dispatcher.loop.schedule(retry, delayMillis, MILLISECONDS);
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos - deadlineNanos >= 0;
+  }
+
+  /** Returns true for a retry whose timer ran late, for example after the process was suspended. */
+  boolean isExpiredRetry() {
+    return attemptCount > 0 && isExpired(System.nanoTime());
+  }
+
+  /** A transfer takes as long as its size requires, and has a timeout for each message instead. */
+  boolean isAttemptExpired(long nowNanos) {
+    return transfer == null
+        ? nowNanos - attemptDeadlineNanos >= 0
+        : maybeApplied && nowNanos - startNanos >= SETTLEMENT_LIMIT_NANOS;
+  }
+
+  /** One failure is usually the key's owner or the store; a second suggests the endpoint. */
+  boolean shouldAvoid(String address) {
+    return attemptCount >= 2
+        && Objects.requireNonNull(attempt).endpoint().equals(address)
+        && Objects.requireNonNull(lastFailure).getFailure().getCode() != FailureCode.OVERLOADED;
+  }
+
+  /** Ends a call that has no open attempt with its last failure, or else with {@code reason}. */
+  void abandon(String reason) {
+    fail(
+        lastFailure == null
+            ? Responses.createFailure(FailureCode.UNAVAILABLE, reason)
+            : lastFailure);
+  }
+
+  /** Ends the call with a failure that says nothing about its earlier attempts. */
+  void fail(Response response) {
+    if (retryTimer != null) {
+      retryTimer.cancel(false);
+    }
+    Failure failure = response.getFailure();
+    if (maybeApplied) {
+      deliverReply(
+          Responses.createFailure(
+              FailureCode.OUTCOME_UNKNOWN,
+              "request_id \"%s\" may have been applied; the last of %d attempts failed: %s"
+                  .formatted(requestId, attemptCount, failure.getMessage())));
+    } else if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
+      // A read has no effect that could be unknown.
+      deliverReply(Responses.createFailure(FailureCode.UNAVAILABLE, failure.getMessage()));
+    } else {
+      deliverReply(response);
+    }
+  }
+
+  private void deliverReply(Response response) {
+    long sentNanos = attempt == null ? startNanos : attempt.sentNanos();
+    runCallback(() -> callback.accept(new Reply(response, requestId, sentNanos, attemptCount)));
+  }
+
+  /** Keeps an exception in the caller's code from failing the other calls on the connection. */
+  private static void runCallback(Runnable callback) {
+    try {
+      callback.run();
+    } catch (RuntimeException | AssertionError e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package dev.wayline.client;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+
+/** Thrown by {@link Outcome#getOrThrow} for a refused operation or an unknown outcome. */
+public final class WaylineException extends RuntimeException {
+  private final Failure failure;
+
+  public WaylineException(Failure failure) {
+    super(failure.getCode() + ": " + failure.getMessage());
+    this.failure = failure;
+  }
+
+  public Failure getFailure() {
+    return failure;
+  }
+
+  /** Returns whether the operation may have taken effect. */
+  public boolean isOutcomeUnknown() {
+    return failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+  }
+}
