@@ -1,0 +1,56 @@
+"""Client for Wayline: exclusive leases, versioned state and work queues."""
+
+from ._client import Client
+from ._errors import (
+    AccessDeniedError,
+    DataCorruptedError,
+    InvalidRequestError,
+    LeaseHeldError,
+    LeaseLostError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UnavailableError,
+    VersionMismatchError,
+    WaylineError,
+)
+from ._lease import Lease, LeaseHandle
+from ._models import (
+    FollowUp,
+    LeaseInfo,
+    Message,
+    NewMessage,
+    QueueSettings,
+    QueueStatus,
+    Refusal,
+    State,
+    StateInfo,
+)
+from ._queue import Queue
+from ._task import Task
+
+__all__ = [
+    "AccessDeniedError",
+    "Client",
+    "DataCorruptedError",
+    "FollowUp",
+    "InvalidRequestError",
+    "Lease",
+    "LeaseHandle",
+    "LeaseHeldError",
+    "LeaseInfo",
+    "LeaseLostError",
+    "Message",
+    "NewMessage",
+    "NotFoundError",
+    "OutcomeUnknownError",
+    "Queue",
+    "QueueSettings",
+    "QueueStatus",
+    "Refusal",
+    "State",
+    "StateInfo",
+    "Task",
+    "UnavailableError",
+    "VersionMismatchError",
+    "WaylineError",
+]

@@ -1,0 +1,259 @@
+"""The one layer that retries: failover, request IDs, backoff and unknown outcomes."""
+
+import itertools
+import json
+import math
+import os
+import random
+import secrets
+import threading
+import time
+import urllib.parse
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Protocol, TypeVar
+
+from ._errors import InvalidRequestError, OutcomeUnknownError, UnavailableError, WaylineError
+from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
+from ._transport import AttemptError, Endpoint, Response
+
+# Nothing is sent later than this after the start of an attempt whose outcome is unknown.
+MAX_RETRY_DURATION = DEDUPLICATION_WINDOW / 2
+
+# The timeout starts low, to leave a frozen server early, and doubles until it exceeds the 10 s
+# within which a working server answers.
+FIRST_ATTEMPT_TIMEOUT = 3.0
+MAX_ATTEMPT_TIMEOUT = 12.0
+
+_FIRST_BACKOFF = 0.05
+_MAX_BACKOFF = 2.0
+_FAILED_ENDPOINT_COOLDOWN = 60.0
+
+_RETRYABLE_CODES = {"OVERLOADED", "UNAVAILABLE", "OUTCOME_UNKNOWN"}
+# These refusals prove that no attempt of the request was applied. Others, such as
+# UNAUTHENTICATED, are given before a server has looked for the request's record.
+_SETTLING_CODES = {
+    "LEASE_HELD",
+    "FENCED",
+    "VERSION_MISMATCH",
+    "SUPERSEDED",
+    "NOT_FOUND",
+    "REQUEST_ID_CONFLICT",
+    "TOO_LARGE",
+}
+
+# Workers that all call random.seed(0), or that fork, must not retry in step.
+jitter = random.SystemRandom()
+
+_T = TypeVar("_T")
+
+
+class Body(Protocol):
+    """A raw request body that each attempt can read again."""
+
+    size: int
+
+    def read_chunks(self) -> Iterator[bytes]: ...
+
+
+@dataclass
+class Request:
+    """`fields` are sent as JSON in a POST or PUT without a `body`, else as query parameters."""
+
+    method: str
+    path: str
+    fields: Json = field(default_factory=dict)
+    body: Body | None = None
+    # Chosen by the application, which may have sent it before.
+    request_id: str | None = None
+    # The monotonic time after which a result is useless, when it precedes the client's timeout.
+    deadline: float = math.inf
+    attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT
+    # Exempts a renewal from the retry budget, so that other calls cannot cost a lease.
+    is_renewal: bool = False
+
+
+class RetryBudget:
+    """A token bucket that limits retries to a burst, a low rate and a tenth of all calls."""
+
+    CAPACITY = 100.0
+    TOKENS_PER_SECOND = 10.0
+    TOKENS_PER_CALL = 0.1
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._token_count = self.CAPACITY
+        self._refilled_at = time.monotonic()
+
+    def record_call(self) -> None:
+        with self._lock:
+            self._token_count += self.TOKENS_PER_CALL
+
+    def take_token(self) -> bool:
+        with self._lock:
+            now = time.monotonic()
+            refill = (now - self._refilled_at) * self.TOKENS_PER_SECOND
+            self._token_count = min(self._token_count + refill, self.CAPACITY)
+            self._refilled_at = now
+            if self._token_count < 1:
+                return False
+            self._token_count -= 1
+            return True
+
+
+class Caller:
+    """Sends each request until it has a final result or its timeout ends."""
+
+    def __init__(self, endpoints: list[Endpoint], timeout: float) -> None:
+        self._endpoints = endpoints
+        self._timeout = timeout
+        self._is_closed = False
+        self.reset_process_state()
+        _all_callers.add(self)
+
+    def reset_process_state(self) -> None:
+        # Each process has its own order of preference, so a failed server's clients spread out.
+        jitter.shuffle(self._endpoints)
+        self._budget = RetryBudget()
+
+    def close(self) -> None:
+        self._is_closed = True
+        for endpoint in self._endpoints:
+            endpoint.close()
+
+    def call_json(self, request: Request) -> Json:
+        return self.call(request, Response.read_json)[0]
+
+    def call_timed(self, request: Request) -> tuple[Json, float]:
+        return self.call(request, Response.read_json)
+
+    def call(self, request: Request, read_response: Callable[[Response], _T]) -> tuple[_T, float]:
+        """Returns the result of `read_response` and the send time of the attempt that it read."""
+        is_mutation = request.method != "GET"
+        fields = dict(request.fields)
+        if is_mutation:
+            fields["request_id"] = request.request_id or secrets.token_hex(16)
+            fields["first_attempt"] = not request.request_id
+        wait = fields.get("wait_ms", 0) / 1000
+        deadline = min(request.deadline, time.monotonic() + wait + self._timeout)
+        attempt_timeout = request.attempt_timeout
+        unknown_since = math.inf
+        self._budget.record_call()
+
+        for attempt_count in itertools.count(1):
+            endpoint = self._choose_endpoint()
+            sent_at = time.monotonic()
+            try:
+                if self._is_closed:
+                    raise ValueError("the client is closed")
+                target, headers, chunks = _encode_request(request, fields)
+                chunks = _stop_at_deadline(chunks, unknown_since + MAX_RETRY_DURATION)
+                timeout = max(min(wait + attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
+                with endpoint.send_request(
+                    request.method, target, headers, chunks, timeout
+                ) as reply:
+                    return read_response(reply), sent_at
+            except AttemptError as failure:
+                error, retry_after = failure.error, failure.retry_after
+                if isinstance(failure.__cause__, TimeoutError):
+                    attempt_timeout = min(2 * attempt_timeout, MAX_ATTEMPT_TIMEOUT)
+            except Exception as local_error:
+                if unknown_since < math.inf:
+                    raise _create_unknown_error(request, fields, local_error) from local_error
+                raise
+
+            if is_mutation:
+                fields["first_attempt"] = False
+                if error.code == "OUTCOME_UNKNOWN":
+                    unknown_since = min(unknown_since, sent_at)
+                    deadline = min(deadline, unknown_since + MAX_RETRY_DURATION)
+            if not self._is_retryable(error, attempt_count):
+                break
+            endpoint.failed_at = time.monotonic()
+            if not self._back_off(request, attempt_count, retry_after, deadline):
+                break
+
+        may_have_earlier_call = request.request_id and error.code in _RETRYABLE_CODES
+        if may_have_earlier_call or (
+            unknown_since < math.inf and error.code not in _SETTLING_CODES
+        ):
+            raise _create_unknown_error(request, fields, error) from error
+        if error.code == "OUTCOME_UNKNOWN":
+            raise UnavailableError(error.message, "UNAVAILABLE")  # A read has no outcome.
+        raise error
+
+    def _choose_endpoint(self) -> Endpoint:
+        """Returns the first endpoint without a recent failure, else the least recently failed."""
+        cutoff = time.monotonic() - _FAILED_ENDPOINT_COOLDOWN
+        return min(self._endpoints, key=lambda endpoint: max(endpoint.failed_at, cutoff))
+
+    def _is_retryable(self, error: WaylineError, attempt_count: int) -> bool:
+        if error.code == "CERTIFICATE_REFUSED":
+            return attempt_count < len(self._endpoints)  # One server may be misconfigured.
+        return error.code in _RETRYABLE_CODES
+
+    def _back_off(
+        self, request: Request, attempt_count: int, retry_after: float, deadline: float
+    ) -> bool:
+        """Sleeps until the next attempt is due. Returns False if that is after `deadline`."""
+        max_backoff = min(_MAX_BACKOFF, request.attempt_timeout)
+        backoff = min(_FIRST_BACKOFF * 2 ** min(attempt_count - 1, 16), max_backoff)
+        delay = retry_after + jitter.uniform(0, max(backoff, retry_after))
+        while time.monotonic() + delay < deadline:
+            time.sleep(delay)
+            if request.is_renewal or self._budget.take_token():
+                return time.monotonic() < deadline  # The process may have been paused.
+            delay = jitter.uniform(0, _MAX_BACKOFF)
+        return False
+
+
+def _encode_request(request: Request, fields: Json) -> tuple[str, dict[str, str], Iterable[bytes]]:
+    """Returns the target, headers and body chunks of one attempt."""
+    fields = {name: value for name, value in fields.items() if value is not None}
+    if request.method in ("POST", "PUT") and request.body is None:
+        data = json.dumps(fields).encode()
+        if len(data) > MAX_FRAME_BYTES:
+            message = f"the request has {len(data)} bytes, the limit is {MAX_FRAME_BYTES}: split it"
+            raise InvalidRequestError(message, "TOO_LARGE")
+        return request.path, _create_headers("application/json", len(data)), [data]
+    query = {
+        name: json.dumps(value) if isinstance(value, bool) else value
+        for name, value in fields.items()
+    }
+    target = f"{request.path}?{urllib.parse.urlencode(query, quote_via=urllib.parse.quote)}"
+    if request.body is None:
+        return target.removesuffix("?"), {}, []
+    headers = _create_headers("application/octet-stream", request.body.size)
+    return target, headers, request.body.read_chunks()
+
+
+def _create_headers(content_type: str, size: int) -> dict[str, str]:
+    return {"Content-Type": content_type, "Content-Length": str(size)}
+
+
+def _stop_at_deadline(chunks: Iterable[_T], deadline: float) -> Iterator[_T]:
+    """Keeps a slow upload from arriving after the record of its earlier attempt has expired."""
+    for chunk in chunks:
+        if time.monotonic() > deadline:
+            raise TimeoutError("the retry would end too close to the deduplication window's end")
+        yield chunk
+
+
+def _create_unknown_error(request: Request, fields: Json, cause: Exception) -> WaylineError:
+    return OutcomeUnknownError(
+        f"{request.method} {request.path} with request_id {fields['request_id']!r} may have been"
+        f" applied; its last attempt failed with {cause}",
+        "OUTCOME_UNKNOWN",
+    )
+
+
+_all_callers: weakref.WeakSet[Caller] = weakref.WeakSet()
+
+
+def _reset_inherited_callers() -> None:
+    for caller in list(_all_callers):
+        caller.reset_process_state()
+
+
+os.register_at_fork(after_in_child=_reset_inherited_callers)

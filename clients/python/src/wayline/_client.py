@@ -1,0 +1,159 @@
+"""The entry point."""
+
+import os
+import re
+import secrets
+import socket
+import ssl
+import time
+from collections.abc import Iterable
+from typing import Any
+
+from . import _state
+from ._caller import Caller, Request
+from ._errors import LeaseHeldError, LeaseLostError
+from ._lease import Lease
+from ._models import (
+    LeaseInfo,
+    QueueSettings,
+    State,
+    StateInfo,
+    parse_lease_info,
+    parse_queue_settings,
+)
+from ._protocol import (
+    DEFAULT_TTL,
+    Json,
+    compute_expiry,
+    compute_wait_deadline,
+    compute_wait_ms,
+    encode_ttl,
+)
+from ._queue import Queue
+from ._renewer import Renewer
+from ._transport import Endpoint
+
+_DEV_CLUSTER_ENDPOINTS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+
+
+class Client:
+    """A client of one cluster. Threads can share it, and a forked child can keep using it."""
+
+    def __init__(
+        self,
+        endpoints: str | Iterable[str] | None = None,
+        *,
+        bearer_token: str | None = None,
+        tls: ssl.SSLContext | bool = False,
+        owner: str | None = None,
+        timeout: float = 60,
+    ) -> None:
+        """Connects on first use.
+
+        Args:
+            endpoints: `host:port` addresses, in a list or separated by commas. The default is
+                `WAYLINE_ENDPOINTS`, else the dev cluster.
+            bearer_token: The default is `WAYLINE_TOKEN`.
+            tls: True trusts the system's authorities. A context can set others, and a certificate.
+            owner: The label of this client's leases. The default is `hostname:pid`.
+            timeout: The seconds for which a call is retried, in addition to its `wait`.
+        """
+        if not timeout > 0:
+            raise ValueError(f"timeout must be a positive number of seconds, not {timeout}")
+        if endpoints is None:
+            endpoints = os.environ.get("WAYLINE_ENDPOINTS", _DEV_CLUSTER_ENDPOINTS)
+        if isinstance(endpoints, str):
+            endpoints = endpoints.split(",")
+        if not (addresses := [address.strip() for address in endpoints if address.strip()]):
+            raise ValueError("endpoints (or WAYLINE_ENDPOINTS) must have at least one host:port")
+        if bearer_token is None:
+            bearer_token = os.environ.get("WAYLINE_TOKEN", "")
+        bearer_token = bearer_token.strip("\ufeff \t\r\n")
+        # The error that http.client raises for an invalid header would contain the secret.
+        if not re.fullmatch("[!-~]*", bearer_token):
+            raise ValueError(
+                "bearer_token must consist of printable ASCII characters, without spaces"
+            )
+        context = ssl.create_default_context() if tls is True else tls or None
+        self._caller = Caller(
+            [Endpoint(address, context, bearer_token) for address in addresses], timeout
+        )
+        self._owner = owner
+
+    def lease(self, key: str, *, ttl: float = DEFAULT_TTL, wait: float | None = None) -> Lease:
+        """Acquires `key` and returns a lease that renews itself. Use it in a `with` block.
+
+        Waits first in, first out: without limit, or for `wait` seconds before it raises
+        `LeaseHeldError`. If this process dies, the key is free after `ttl` seconds.
+        """
+        deadline = compute_wait_deadline(wait)
+        fields: Json = {
+            "key": key,
+            "owner": self._get_owner(),
+            "ttl_ms": encode_ttl("ttl", ttl),
+            "waiter_id": secrets.token_hex(16),
+        }
+        while True:
+            fields["wait_ms"] = compute_wait_ms(deadline)
+            try:
+                grant, sent_at = self._caller.call_timed(
+                    Request("POST", "/v1/leases/acquire", fields)
+                )
+                renewal = Request("POST", "/v1/leases/renew", {"key": key, "token": grant["token"]})
+                expires_at = compute_expiry(sent_at, grant)
+                renewer = Renewer(self._caller, f"key {key!r}", renewal, ttl, expires_at)
+                return Lease(self._caller, key, grant, renewer)
+            except (LeaseHeldError, LeaseLostError):
+                if time.monotonic() >= deadline:
+                    raise
+
+    def get_lease(self, key: str) -> LeaseInfo:
+        return parse_lease_info(self._caller.call_json(Request("GET", "/v1/leases", {"key": key})))
+
+    def revoke_lease(self, key: str, token: int) -> None:
+        """Fences the holder of `token` at once. `key` is free when its lease would have ended."""
+        self._caller.call_json(Request("POST", "/v1/leases/revoke", {"key": key, "token": token}))
+
+    def read_state(self, key: str) -> State | None:
+        """Returns the newest state of `key`, or None if it has none. It needs no lease."""
+        return _state.read_state(self._caller, key)
+
+    def download_state(self, key: str, path: str | os.PathLike[str]) -> StateInfo | None:
+        """Streams the newest state of `key` to a file that replaces `path` once it is verified.
+
+        `path` stays as it is after a failure, and if `key` has no state, which returns None.
+        """
+        return _state.download_state(self._caller, key, path)
+
+    def get_queue(self, name: str) -> Queue:
+        """Returns a handle for the queue `name`, without a request."""
+        return Queue(self._caller, name, self._get_owner)
+
+    def list_queues(self, prefix: str = "") -> dict[str, QueueSettings]:
+        """Returns the settings of each queue whose name starts with `prefix`."""
+        queues = {}
+        fields = {"prefix": prefix}
+        while True:
+            page = self._caller.call_json(Request("GET", "/v1/queues", fields))
+            for description in page.get("queues", ()):
+                queues[description["queue"]] = parse_queue_settings(description)
+            if not page.get("next_page_token"):
+                return queues
+            fields["page_token"] = page["next_page_token"]
+
+    def get_cluster_status(self) -> dict[str, Any]:
+        """Returns the `ClusterStatus` message in its JSON form."""
+        return self._caller.call_json(Request("GET", "/v1/cluster"))
+
+    def close(self) -> None:
+        """Closes idle connections and refuses further calls. Leases that are still held expire."""
+        self._caller.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _get_owner(self) -> str:
+        return self._owner or f"{socket.gethostname()}:{os.getpid()}"

@@ -1,0 +1,164 @@
+"""Arguments and results. Durations are in seconds."""
+
+import base64
+import time
+from dataclasses import KW_ONLY, dataclass, field
+
+from ._errors import WaylineError
+from ._protocol import Json, compute_expiry, encode_bytes, encode_duration
+
+
+@dataclass(frozen=True)
+class StateInfo:
+    """One version of a key's state."""
+
+    version: int
+    size: int
+    sha256: str
+
+
+@dataclass(frozen=True)
+class State(StateInfo):
+    """One version of a key's state, with its verified bytes."""
+
+    data: bytes = field(repr=False)
+
+
+@dataclass(frozen=True)
+class LeaseInfo:
+    """A key's lease. `token` is the newest one issued, also when the key is free."""
+
+    held: bool
+    owner: str
+    token: int
+    remaining: float
+    waiter_count: int
+    revoked: bool
+
+
+@dataclass(frozen=True)
+class NewMessage:
+    """A message to enqueue. With a `key` it is a task."""
+
+    body: bytes
+    _: KW_ONLY
+    key: str | None = None
+    delay: float = 0
+
+
+@dataclass(frozen=True)
+class FollowUp:
+    """A message that is enqueued exactly once if its task completes."""
+
+    queue: str
+    body: bytes
+    _: KW_ONLY
+    key: str | None = None
+    delay: float = 0
+
+
+@dataclass
+class Message:
+    """One delivery of a message. `Queue.extend` moves `expires_at`, a `time.monotonic` value."""
+
+    message_id: str
+    body: bytes = field(repr=False)
+    receipt: str
+    attempt: int
+    expires_at: float
+    key: str | None
+    token: int | None
+
+    @property
+    def is_valid(self) -> bool:
+        return time.monotonic() < self.expires_at
+
+
+@dataclass(frozen=True)
+class Refusal:
+    """A message whose receipt was refused."""
+
+    message: Message
+    error: WaylineError
+
+
+@dataclass(frozen=True)
+class QueueSettings:
+    """A limit of 0 means no limit."""
+
+    partitions: int
+    max_attempts: int
+    max_messages_per_item: int
+
+
+@dataclass(frozen=True)
+class QueueStatus:
+    settings: QueueSettings
+    ready_count: int
+    in_flight_count: int
+    delayed_count: int
+    dead_count: int
+    outgoing_count: int
+    oldest_age: float
+
+
+def encode_message(message: bytes | NewMessage | FollowUp) -> Json:
+    if not isinstance(message, NewMessage | FollowUp):
+        return {"body": encode_bytes(message)}
+    fields: Json = {"body": encode_bytes(message.body)}
+    if message.key == "":
+        raise ValueError("key must not be empty: pass None for a message that is not a task")
+    if message.key is not None:
+        fields["key"] = message.key
+    if message.delay:
+        fields["delay_ms"] = encode_duration("delay", message.delay)
+    if isinstance(message, FollowUp):
+        fields["queue"] = message.queue
+    return fields
+
+
+# The JSON mapping may omit a field that has its default value, and quotes 64-bit integers.
+
+
+def parse_message(fields: Json, sent_at: float) -> Message:
+    return Message(
+        message_id=fields["message_id"],
+        body=base64.b64decode(fields.get("body", "")),
+        receipt=fields["receipt"],
+        attempt=fields["attempt"],
+        expires_at=compute_expiry(sent_at, fields),
+        key=fields.get("key") or None,
+        token=int(fields.get("token", 0)) or None,
+    )
+
+
+def parse_lease_info(fields: Json) -> LeaseInfo:
+    return LeaseInfo(
+        held=fields.get("held", False),
+        owner=fields.get("owner", ""),
+        token=int(fields.get("token", 0)),
+        remaining=fields.get("remaining_ms", 0) / 1000,
+        waiter_count=fields.get("waiter_count", 0),
+        revoked=fields.get("revoked", False),
+    )
+
+
+def parse_queue_settings(fields: Json) -> QueueSettings:
+    settings = fields.get("settings", {})
+    return QueueSettings(
+        partitions=settings.get("partitions") or 1,
+        max_attempts=settings.get("max_attempts", 0),
+        max_messages_per_item=settings.get("max_messages_per_item", 0),
+    )
+
+
+def parse_queue_status(fields: Json) -> QueueStatus:
+    return QueueStatus(
+        settings=parse_queue_settings(fields),
+        ready_count=int(fields.get("ready_count", 0)),
+        in_flight_count=int(fields.get("in_flight_count", 0)),
+        delayed_count=int(fields.get("delayed_count", 0)),
+        dead_count=int(fields.get("dead_count", 0)),
+        outgoing_count=int(fields.get("outgoing_count", 0)),
+        oldest_age=int(fields.get("oldest_age_ms", 0)) / 1000,
+    )

@@ -1,0 +1,63 @@
+"""Limits of the public interface and conversions to its JSON mapping."""
+
+import base64
+import math
+import time
+from typing import Any
+
+from ._errors import create_error
+
+Json = dict[str, Any]
+
+CLOCK_DRIFT_MARGIN = 0.02
+DEDUPLICATION_WINDOW = 300.0
+DEFAULT_TTL = 30.0
+MAX_FRAME_BYTES = 32 << 20
+MAX_INLINE_STATE_BYTES = 64 << 10
+MAX_STATE_BYTES = 1 << 30
+
+# Below the server's limit of 60 s, because a frozen server is noticed only when a poll ends.
+_MAX_POLL_DURATION = 10.0
+
+
+def encode_duration(name: str, seconds: float) -> int:
+    """Converts the argument `name` to milliseconds."""
+    if not 0 <= seconds < math.inf:
+        raise ValueError(f"{name} must be a finite, non-negative number of seconds, not {seconds}")
+    return math.ceil(round(seconds * 1000, 6))
+
+
+def encode_ttl(name: str, seconds: float) -> int:
+    """Like `encode_duration`, but refuses 0, which a server would replace with its default."""
+    if seconds == 0:
+        raise ValueError(f"{name} must be a positive number of seconds, not 0")
+    return encode_duration(name, seconds)
+
+
+def encode_bytes(data: bytes) -> str:
+    return base64.b64encode(data).decode("ascii")
+
+
+def compute_wait_deadline(wait: float | None) -> float:
+    """Returns the monotonic time at which a wait of `wait` seconds ends. None never ends."""
+    if wait is None:
+        return math.inf
+    return time.monotonic() + encode_duration("wait", wait) / 1000
+
+
+def compute_wait_ms(deadline: float) -> int:
+    """Returns `wait_ms` for the next poll of a wait that ends at `deadline`."""
+    return math.ceil(1000 * min(max(deadline - time.monotonic(), 0), _MAX_POLL_DURATION))
+
+
+def compute_expiry(sent_at: float, grant: Json) -> float:
+    """Returns the monotonic time until which `grant`, requested at `sent_at`, can be relied on."""
+    return sent_at + int(grant.get("valid_for_ms", 0)) / 1000 * (1 - CLOCK_DRIFT_MARGIN)
+
+
+def get_single_result(response: Json) -> Json:
+    """Unwraps a response for one receipt, and raises its error. Returns any other unchanged."""
+    result: Json = response["results"][0] if "results" in response else response
+    if failure := result.get("error"):
+        raise create_error(failure["message"], failure["code"])
+    return result

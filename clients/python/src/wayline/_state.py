@@ -1,0 +1,139 @@
+"""Transfers of state to and from memory and files, verified with SHA-256."""
+
+import base64
+import contextlib
+import hashlib
+import io
+import os
+import secrets
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+from ._caller import FIRST_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT, Caller, Request
+from ._errors import DataCorruptedError, InvalidRequestError, NotFoundError
+from ._models import State, StateInfo
+from ._protocol import MAX_INLINE_STATE_BYTES, MAX_STATE_BYTES, Json
+from ._transport import CHUNK_BYTES, Response
+
+StateSource = bytes | os.PathLike[str]
+
+
+class Upload:
+    """A value in memory or in a file, which each attempt reads again."""
+
+    def __init__(self, stream: BinaryIO) -> None:
+        self._stream = stream
+        self.size = stream.seek(0, os.SEEK_END)
+        if self.size > MAX_STATE_BYTES:
+            message = f"the state has {self.size} bytes, the limit is {MAX_STATE_BYTES}"
+            raise InvalidRequestError(message, "TOO_LARGE")
+
+    def compute_sha256(self) -> str:
+        digest = hashlib.sha256()
+        for chunk in self.read_chunks():
+            digest.update(chunk)
+        return digest.hexdigest()
+
+    def read_chunks(self) -> Iterator[bytes]:
+        self._stream.seek(0)
+        for offset in range(0, self.size, CHUNK_BYTES):
+            expected_size = min(CHUNK_BYTES, self.size - offset)
+            chunk = self._stream.read(expected_size)
+            if len(chunk) < expected_size:
+                raise OSError(f"{self._stream.name} was truncated during its upload")
+            yield chunk
+
+
+@contextlib.contextmanager
+def open_upload(source: StateSource) -> Iterator[Upload]:
+    if not isinstance(source, bytes | bytearray | memoryview | os.PathLike):
+        raise TypeError(f"state must be bytes or a pathlib.Path, not {type(source).__name__}")
+    with (
+        Path(source).open("rb") if isinstance(source, os.PathLike) else io.BytesIO(source) as stream
+    ):
+        yield Upload(stream)
+
+
+def put_state(caller: Caller, upload: Upload, fields: Json) -> Json:
+    is_small = upload.size <= MAX_INLINE_STATE_BYTES
+    return caller.call_json(
+        Request(
+            "PUT",
+            "/v1/state",
+            {**fields, "sha256": upload.compute_sha256()},
+            body=upload,
+            attempt_timeout=FIRST_ATTEMPT_TIMEOUT if is_small else MAX_ATTEMPT_TIMEOUT,
+        )
+    )
+
+
+def read_state(caller: Caller, key: str) -> State | None:
+    def read_response(response: Response) -> State:
+        buffer = io.BytesIO()
+        info = _copy_verified(key, response, buffer)
+        return State(info.version, info.size, info.sha256, buffer.getvalue())
+
+    try:
+        return caller.call(Request("GET", "/v1/state", {"key": key}), read_response)[0]
+    except NotFoundError:
+        return None
+
+
+def download_state(caller: Caller, key: str, path: str | os.PathLike[str]) -> StateInfo | None:
+    def read_response(response: Response) -> StateInfo:
+        with replace_file(path) as file:
+            return _copy_verified(key, response, file)
+
+    try:
+        return caller.call(Request("GET", "/v1/state", {"key": key}), read_response)[0]
+    except NotFoundError:
+        return None
+
+
+@contextlib.contextmanager
+def replace_file(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
+    """Yields a temporary file that replaces `path` atomically if the block succeeds."""
+    destination = Path(path).resolve()
+    if destination.exists() and not destination.is_file():
+        raise ValueError(f"path {os.fspath(path)!r} exists and is not a regular file")
+    temporary_path = destination.with_name(f".wayline-{secrets.token_hex(8)}.tmp")
+    try:
+        with temporary_path.open("xb") as file:
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copymode(destination, temporary_path)
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(destination)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def parse_granted_state(key: str, grant: Json) -> StateInfo | None:
+    """Returns the state that came with `grant`: a `State` if its bytes came too."""
+    if not (fields := grant.get("state")):
+        return None
+    version, size, sha256 = int(fields["version"]), int(fields.get("size", 0)), fields["sha256"]
+    if fields.get("data") is None:
+        return StateInfo(version, size, sha256)
+    data = base64.b64decode(fields["data"])
+    _verify_sha256(key, hashlib.sha256(data).hexdigest(), sha256)
+    return State(version, size, sha256, data)
+
+
+def _copy_verified(key: str, response: Response, destination: BinaryIO) -> StateInfo:
+    digest = hashlib.sha256()
+    for chunk in response.read_chunks():
+        digest.update(chunk)
+        destination.write(chunk)
+    sha256 = digest.hexdigest()
+    _verify_sha256(key, sha256, response.headers["Wayline-Sha256"])
+    return StateInfo(int(response.headers["Wayline-Version"]), destination.tell(), sha256)
+
+
+def _verify_sha256(key: str, actual: str, expected: str) -> None:
+    if actual != expected:
+        message = f"the state of key {key!r} arrived with SHA-256 {actual}, expected {expected}"
+        raise DataCorruptedError(message, "DATA_CORRUPTED")

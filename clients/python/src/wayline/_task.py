@@ -1,0 +1,117 @@
+"""The handle for one delivery that extends itself."""
+
+from collections.abc import Iterable
+from types import TracebackType
+
+from . import _state
+from ._caller import Caller, Request, jitter
+from ._errors import WaylineError
+from ._lease import LeaseHandle
+from ._models import FollowUp, encode_message, parse_message
+from ._protocol import (
+    MAX_INLINE_STATE_BYTES,
+    Json,
+    encode_bytes,
+    encode_duration,
+    get_single_result,
+)
+from ._renewer import Renewer, logger
+
+_MAX_REDELIVERY_DELAY = 300
+
+
+class Task(LeaseHandle):
+    """A delivered task, which holds its key.
+
+    A `with` block completes it, or returns it to its queue if the block raises. A message that was
+    enqueued without a key has an empty `key` and no state, and completing it acknowledges it.
+    """
+
+    def __init__(
+        self, caller: Caller, queue_path: str, delivery: Json, sent_at: float, visibility: float
+    ) -> None:
+        message = parse_message(delivery, sent_at)
+        self.message_id = message.message_id
+        self.body = message.body
+        self.attempt = message.attempt
+        """The number of this delivery, from 1."""
+        self._receipt = message.receipt
+        self._queue_path = queue_path
+        self._needs_completion = True
+        name = f"key {message.key!r}" if message.key else f"message {message.message_id}"
+        extension = self._create_request(
+            "extend", visibility_ms=encode_duration("visibility", visibility)
+        )
+        renewer = Renewer(caller, name, extension, visibility, message.expires_at)
+        super().__init__(caller, message.key or "", delivery, renewer)
+
+    def complete(
+        self, state: _state.StateSource | None = None, *, follow_ups: Iterable[FollowUp] = ()
+    ) -> int:
+        """Atomically stores `state`, enqueues `follow_ups`, ends the task and frees its key.
+
+        Returns the version of the key's state, which stays as it is if `state` is None. After an
+        `OutcomeUnknownError` the task is delivered again if, and only if, it did not complete.
+        """
+        # If this call fails, an empty completion at the block's end would drop its follow-ups.
+        self._needs_completion = False
+        fields: Json = {
+            "receipt": self._receipt,
+            "follow_ups": [encode_message(follow_up) for follow_up in follow_ups],
+        }
+        if self.key:
+            if state is not None:
+                fields |= self._prepare_checkpoint(state)
+            request = Request("POST", f"{self._queue_path}/complete", fields)
+        elif state is None and not fields["follow_ups"]:
+            request = self._create_request("ack")
+        else:
+            raise ValueError(f"state and follow_ups need a key; message {self.message_id} has none")
+        with self._renewer.guard_call(ends_lease=True):
+            return int(get_single_result(self._caller.call_json(request)).get("version", 0))
+
+    def nack(self, delay: float | None = None) -> None:
+        """Returns the task to its queue, unless it has ended already.
+
+        The default `delay` doubles with each attempt from 1 s to 5 minutes, less up to half.
+        """
+        self._needs_completion = False
+        if delay is None:
+            max_delay = min(2 ** min(self.attempt - 1, 16), _MAX_REDELIVERY_DELAY)
+            delay = jitter.uniform(max_delay / 2, max_delay)
+        self._end_lease(self._create_request("nack", delay_ms=encode_duration("delay", delay)))
+
+    def __enter__(self) -> "Task":
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        if self._renewer.is_inherited():
+            return
+        try:
+            if error is None and self._needs_completion:
+                self.complete()
+        finally:
+            # KeyboardInterrupt and SystemExit are not the task's failure, so they add no delay.
+            is_shutdown = error is not None and not isinstance(error, Exception)
+            try:
+                self.nack(0 if is_shutdown else None)
+            except WaylineError as nack_error:
+                logger.warning("nack of message %s failed: %s", self.message_id, nack_error)
+
+    def _create_request(self, operation: str, **fields: int) -> Request:
+        path = f"{self._queue_path}/{operation}"
+        return Request("POST", path, {"receipts": [self._receipt], **fields})
+
+    def _prepare_checkpoint(self, state: _state.StateSource) -> Json:
+        with _state.open_upload(state) as upload:
+            if upload.size <= MAX_INLINE_STATE_BYTES:
+                return {"state": encode_bytes(b"".join(upload.read_chunks()))}
+            with self._renewer.guard_call():
+                fields = {"key": self.key, "token": self.token, "stage": True}
+                response = _state.put_state(self._caller, upload, fields)
+            return {"staged_state": response["staged_state"]}

@@ -1,0 +1,197 @@
+"""One HTTP exchange with one server, over pooled connections."""
+
+import contextlib
+import http.client
+import json
+import math
+import os
+import select
+import ssl
+import urllib.parse
+import weakref
+from collections.abc import Iterable, Iterator, Mapping
+
+from ._errors import AccessDeniedError, WaylineError, create_error
+from ._protocol import Json
+
+CHUNK_BYTES = 256 << 10
+
+_CONNECT_TIMEOUT = 3.0
+_PROXY_FAILURE_CODES = {
+    401: "UNAUTHENTICATED",
+    403: "PERMISSION_DENIED",
+    413: "TOO_LARGE",
+    429: "OVERLOADED",
+}
+
+_all_connections: weakref.WeakSet[http.client.HTTPConnection] = weakref.WeakSet()
+
+
+def _close_inherited_sockets() -> None:
+    for connection in list(_all_connections):
+        # connection.close() would wait for buffer locks that the parent's threads held.
+        if connection.sock is not None and (descriptor := connection.sock.detach()) >= 0:
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
+        connection.sock = None
+
+
+os.register_at_fork(after_in_child=_close_inherited_sockets)
+
+
+class AttemptError(Exception):
+    """The failure of one attempt, which says nothing about earlier attempts."""
+
+    def __init__(self, error: WaylineError, retry_after: float = 0) -> None:
+        super().__init__(error)
+        self.error = error
+        self.retry_after = retry_after
+
+
+@contextlib.contextmanager
+def _translate_network_errors(address: str, code: str) -> Iterator[None]:
+    """Surrounds socket calls only, so that a local file's `OSError` is never retried."""
+    try:
+        yield
+    except (OSError, http.client.HTTPException) as error:
+        message = f"{address}: {error}"
+        reason = getattr(error, "reason", None) or ""
+        if "CERTIFICATE" in reason or "UNKNOWN_CA" in reason:
+            raise AttemptError(AccessDeniedError(message, "CERTIFICATE_REFUSED")) from error
+        raise AttemptError(create_error(message, code)) from error
+
+
+class Response:
+    """A response whose body has not been read yet."""
+
+    def __init__(self, address: str, response: http.client.HTTPResponse) -> None:
+        self._address = address
+        self._response = response
+        self.headers = response.headers
+
+    def read_chunks(self) -> Iterator[bytes]:
+        with _translate_network_errors(self._address, "OUTCOME_UNKNOWN"):
+            while chunk := self._response.read(CHUNK_BYTES):
+                yield chunk
+            # read() with a size does not report a body that is shorter than Content-Length.
+            if self._response.length:
+                raise http.client.IncompleteRead(b"", self._response.length)
+
+    def read_json(self) -> Json:
+        if (body := self._parse_body()) is None:
+            raise self._create_foreign_error("OUTCOME_UNKNOWN")
+        return body
+
+    def read_failure(self) -> AttemptError:
+        body = self._parse_body() or {}
+        if "code" in body and "outcome" in body:
+            code = "OUTCOME_UNKNOWN" if body["outcome"] == "unknown" else body["code"]
+            error = create_error(body.get("message", ""), code)
+            return AttemptError(error, body.get("retry_after_ms", 0) / 1000)
+        # A proxy can answer 5xx after it has forwarded the request.
+        status = self._response.status
+        default_code = "OUTCOME_UNKNOWN" if status >= 500 else "INVALID_ARGUMENT"
+        return self._create_foreign_error(_PROXY_FAILURE_CODES.get(status, default_code))
+
+    def _parse_body(self) -> Json | None:
+        try:
+            body = json.loads(b"".join(self.read_chunks()))
+        except ValueError:
+            return None
+        return body if isinstance(body, dict) else None
+
+    def _create_foreign_error(self, code: str) -> AttemptError:
+        message = f"{self._address}: HTTP {self._response.status} is not from a Wayline server"
+        return AttemptError(create_error(message, code))
+
+
+class Endpoint:
+    """One server and the idle connections to it. It has no lock for `fork` to copy while held."""
+
+    def __init__(self, address: str, tls: ssl.SSLContext | None, bearer_token: str | None) -> None:
+        self._idle_connections: list[http.client.HTTPConnection] = []
+        url = urllib.parse.urlsplit(f"//{address}")
+        if url.netloc != address or not url.hostname or not url.port:
+            raise ValueError(f"endpoint {address!r} must have the form host:port")
+        self.address = address
+        self.failed_at = -math.inf
+        self._host, self._port = url.hostname, url.port
+        self._tls = tls
+        self._headers = {"Authorization": f"Bearer {bearer_token}"} if bearer_token else {}
+
+    @contextlib.contextmanager
+    def send_request(
+        self,
+        method: str,
+        target: str,
+        headers: Mapping[str, str],
+        chunks: Iterable[bytes],
+        timeout: float,
+    ) -> Iterator[Response]:
+        """Yields a successful response, or raises `AttemptError`. `timeout` limits inactivity."""
+        connection = self._take_connection() or self._connect(min(timeout, _CONNECT_TIMEOUT))
+        try:
+            connection.sock.settimeout(timeout)
+            connection.putrequest(method, target, skip_accept_encoding=True)
+            for name, value in {**self._headers, **headers}.items():
+                connection.putheader(name, value)
+            self._send_message(connection, chunks)
+            with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
+                http_response = connection.getresponse()
+            with http_response:
+                response = Response(self.address, http_response)
+                failure = None if http_response.status == 200 else response.read_failure()
+                if failure is None:
+                    yield response
+        except BaseException:
+            connection.close()
+            raise
+        self._idle_connections.append(connection)
+        if failure is not None:
+            raise failure
+
+    def close(self) -> None:
+        while connection := self._take_connection():
+            connection.close()
+
+    __del__ = close
+
+    def _send_message(
+        self, connection: http.client.HTTPConnection, chunks: Iterable[bytes]
+    ) -> None:
+        remaining_chunks = iter(chunks)
+        first_chunk = next(remaining_chunks, None)
+        try:
+            with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
+                connection.endheaders(first_chunk)
+            for chunk in remaining_chunks:
+                with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
+                    connection.send(chunk)
+        except AttemptError as failure:
+            # A server that refuses a request may close early. Its response gives the reason.
+            if isinstance(failure.__cause__, TimeoutError):
+                raise
+
+    def _take_connection(self) -> http.client.HTTPConnection | None:
+        with contextlib.suppress(IndexError):
+            while True:
+                connection = self._idle_connections.pop()
+                if connection.sock is not None:
+                    # An idle socket is readable only when the server has closed it.
+                    poller = select.poll()
+                    poller.register(connection.sock, select.POLLIN)
+                    if not poller.poll(0):
+                        return connection
+                    connection.close()
+        return None
+
+    def _connect(self, timeout: float) -> http.client.HTTPConnection:
+        connection = (
+            http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
+            if self._tls
+            else http.client.HTTPConnection(self._host, self._port, timeout=timeout)
+        )
+        _all_connections.add(connection)
+        with _translate_network_errors(self.address, "UNAVAILABLE"):
+            connection.connect()
+        return connection

@@ -1,0 +1,50 @@
+import math
+
+import pytest
+
+import wayline
+
+
+def test_endpoints_come_from_the_environment(fake, monkeypatch):
+    monkeypatch.setenv("WAYLINE_ENDPOINTS", " , ".join(fake.endpoints) + ",\r\n")
+    fake.set_replies("leases", {"held": True, "token": "18446744073709551615"})
+    with wayline.Client() as client:
+        assert client.get_lease("key").token == 2**64 - 1
+
+
+@pytest.mark.parametrize("endpoints", ["", [], "127.0.0.1", "http://127.0.0.1:1", "127.0.0.1:1/v1"])
+def test_malformed_endpoints_are_refused(endpoints):
+    with pytest.raises(ValueError, match="host:port"):
+        wayline.Client(endpoints)
+
+
+def test_malformed_bearer_token_is_refused_without_being_shown(fake):
+    with pytest.raises(ValueError, match="bearer_token") as failure:
+        wayline.Client(fake.endpoints, bearer_token="secret\nsecond line")
+    assert "secret" not in str(failure.value)
+
+
+@pytest.mark.parametrize("ttl", [0, -1, math.nan, math.inf])
+def test_invalid_ttl_is_refused(fake_client, ttl):
+    with pytest.raises(ValueError, match="ttl"):
+        fake_client.lease("key", ttl=ttl)
+
+
+def test_oversized_request_is_refused_without_being_sent(fake, fake_client):
+    with pytest.raises(wayline.InvalidRequestError, match="TOO_LARGE"):
+        fake_client.get_queue("jobs").enqueue(bytes(25 << 20))
+    assert not fake.requests
+
+
+def test_coroutine_handler_is_refused(fake_client):
+    async def handle_task(task):
+        pass
+
+    with pytest.raises(TypeError, match="coroutine"):
+        fake_client.get_queue("jobs").run_worker(handle_task)
+
+
+def test_closed_client_refuses_calls(fake_client):
+    fake_client.close()
+    with pytest.raises(ValueError, match="closed"):
+        fake_client.get_lease("key")

@@ -1,0 +1,204 @@
+import contextlib
+import gc
+import os
+import signal
+import threading
+import time
+import traceback
+
+import pytest
+from fake_cluster import DISCONNECT, FREEZE, Reply, create_failure
+from support import wait_until
+
+import wayline
+
+
+def create_grant(valid_for_ms=30_000):
+    return {"token": "7", "valid_for_ms": valid_for_ms}
+
+
+def list_renewer_threads():
+    return {thread for thread in threading.enumerate() if thread.name == "wayline-renewer"}
+
+
+def test_waiting_keeps_one_waiter_id_across_request_ids(fake, fake_client):
+    held = create_failure("LEASE_HELD")
+    fake.set_replies("acquire", held, held, create_grant())
+    with fake_client.lease("key") as lease:
+        assert (lease.token, lease.is_valid) == (7, True)
+    assert len(set(fake.get_values("acquire", "waiter_id"))) == 1
+    assert len(set(fake.get_values("acquire", "request_id"))) == 3
+    assert fake.get_values("release", "token") == [7]
+    assert not lease.is_valid
+    assert not lease.wait_for_loss()
+
+
+def test_validity_counts_from_the_send_time_less_the_drift_margin(fake, fake_client):
+    fake.set_replies("acquire", Reply(create_grant(100_000), delay=0.3))
+    with fake_client.lease("key", ttl=100) as lease:
+        assert 60 < lease.remaining <= 98 - 0.3
+
+
+def test_loss_is_signalled_without_a_reply_and_is_final(fake, fake_client):
+    fake.set_replies("acquire", create_grant(2000))
+    fake.set_replies("renew", FREEZE)
+    lost = threading.Event()
+    lease = fake_client.lease("key", ttl=2)
+    lease.add_loss_callback(lost.set)
+    time.sleep(max(fake.requests["acquire"][0].received_at + 2 - time.monotonic(), 0))
+    assert not lease.is_valid
+    assert lost.wait(30)
+    with pytest.raises(wayline.LeaseLostError):
+        lease.write_state(b"late")
+    with pytest.raises(wayline.LeaseLostError, match="no renewal"), lease:
+        pass
+    assert not fake.requests["state"]
+
+
+def test_renewal_leaves_a_frozen_server_before_the_lease_ends(fake, fake_client):
+    fake.set_replies("acquire", create_grant(3000))
+    fake.set_replies("renew", FREEZE, create_grant())
+    with fake_client.lease("key", ttl=3) as lease:
+        wait_until(lambda: not 0 < lease.remaining <= 3)
+        assert lease.is_valid
+
+
+def test_fenced_renewal_signals_loss(fake, fake_client):
+    fake.set_replies("acquire", create_grant(500_000))
+    fake.set_replies("renew", create_failure("FENCED"))
+    assert fake_client.lease("key", ttl=900).wait_for_loss(30)
+
+
+def test_grant_that_ended_in_transit_is_never_returned(fake, fake_client):
+    fake.set_replies("acquire", create_grant(0), create_grant(0), {**create_grant(), "token": "9"})
+    fake.set_replies("renew", create_failure("FENCED"))
+    with pytest.raises(wayline.LeaseLostError):
+        fake_client.lease("key", wait=0)
+    with fake_client.lease("key") as lease:
+        assert lease.token == 9
+
+
+def test_late_grant_is_renewed_before_it_is_returned(fake, fake_client):
+    fake.set_replies("acquire", create_grant(1))
+    fake.set_replies("renew", create_grant())
+    with fake_client.lease("key", wait=0) as lease:
+        assert lease.remaining > 10
+
+
+@pytest.mark.parametrize("is_released", [True, False])
+def test_renewal_ends_with_a_released_or_abandoned_handle(fake, fake_client, is_released):
+    fake.set_replies("acquire", create_grant(900_000))
+    other_threads = list_renewer_threads()
+    lease = fake_client.lease("key", ttl=900)
+    (thread,) = list_renewer_threads() - other_threads
+    if is_released:
+        lease.release()
+    else:
+        del lease
+        gc.collect()
+    wait_until(lambda: not thread.is_alive())
+
+
+def test_interrupted_acquisition_leaves_no_renewal(fake, fake_client, monkeypatch):
+    start_renewer = wayline._renewer.Renewer.start
+
+    def start_and_interrupt(renewer):
+        start_renewer(renewer)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(wayline._renewer.Renewer, "start", start_and_interrupt)
+    fake.set_replies("acquire", create_grant(900_000))
+    with pytest.raises(KeyboardInterrupt) as interruption:
+        fake_client.lease("key", ttl=900)
+    wait_until(lambda: not list_renewer_threads())
+    del interruption  # Its traceback referenced the handle until here.
+
+
+def test_exception_of_the_block_wins_over_a_failed_release(fake, fake_client):
+    fake.set_replies("acquire", create_grant())
+    fake.set_replies("release", create_failure("FENCED"))
+    with pytest.raises(KeyError), fake_client.lease("key"):
+        raise KeyError
+    with pytest.raises(wayline.LeaseLostError), fake_client.lease("key"):
+        pass
+
+
+def test_each_write_has_a_higher_sequence_and_a_retry_keeps_it(fake, fake_client):
+    fake.set_replies("acquire", create_grant())
+    fake.set_replies("state", DISCONNECT, create_failure("UNAUTHENTICATED"), {"version": "2"})
+    with fake_client.lease("key") as lease:
+        with pytest.raises(wayline.OutcomeUnknownError):
+            lease.write_state(b"first")
+        lease.write_state(b"second", expected_version=0)
+        lease.delete_state()
+    assert fake.get_values("state", "sequence") == ["1", "1", "2", "3"]
+    assert fake.get_values("state", "expected_version") == [None, None, "0", None]
+
+
+def test_renewal_that_is_fenced_by_its_own_release_is_not_a_loss(fake, fake_client):
+    def reply_to_renewal():
+        wait_until(lambda: fake.requests["state"])
+        return create_failure("FENCED")
+
+    def reply_to_write():
+        wait_until(lambda: fake.requests["renew"])
+        return Reply({"version": "1"}, delay=0.2)
+
+    fake.set_replies("acquire", create_grant(500_000))
+    fake.set_replies("renew", reply_to_renewal)
+    fake.set_replies("state", reply_to_write)
+    with fake_client.lease("key", ttl=900) as lease:
+        lease.write_state_and_release(b"done")
+    assert not lease.wait_for_loss()
+    assert not fake.requests["release"]
+
+
+def test_forked_child_leaves_the_leases_and_sockets_of_its_parent_alone(fake, fake_client):
+    fake.set_replies("acquire", create_grant())
+    lease = fake_client.lease("key")
+    (parent_socket,) = (
+        connection.sock
+        for endpoint in fake_client._caller._endpoints
+        for connection in endpoint._idle_connections
+    )
+    descriptor = parent_socket.fileno()
+
+    with hold_in_another_thread(lease._renewer._condition, fake_client._caller._budget._lock):
+        if (child_id := os.fork()) == 0:
+            try:
+                signal.alarm(60)
+                with pytest.raises(OSError, match="Bad file descriptor"):
+                    os.fstat(descriptor)
+                assert not lease.is_valid
+                assert not list_renewer_threads()
+                with lease, pytest.raises(wayline.LeaseLostError, match="parent"):
+                    lease.write_state(b"child")
+                fake_client.get_lease("from child")
+            except BaseException:
+                traceback.print_exc()
+                os._exit(1)
+            os._exit(0)
+
+    assert os.waitpid(child_id, 0)[1] == 0
+    assert lease.is_valid
+    assert not fake.requests["release"]
+    lease.release()
+    acquire_port, release_port, child_port = (
+        fake.requests[operation][0].client_port for operation in ("acquire", "release", "leases")
+    )
+    assert acquire_port == release_port != child_port
+
+
+@contextlib.contextmanager
+def hold_in_another_thread(first_lock, second_lock):
+    barrier = threading.Barrier(2)
+
+    def hold_locks():
+        with first_lock, second_lock:
+            barrier.wait()
+            barrier.wait()
+
+    threading.Thread(target=hold_locks, daemon=True).start()
+    barrier.wait()
+    yield
+    barrier.wait()

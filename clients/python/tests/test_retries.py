@@ -1,0 +1,175 @@
+import pickle
+import random
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from fake_cluster import DISCONNECT, FREEZE, Reply, create_failure
+
+import wayline
+from wayline import _caller
+
+ENQUEUED = {"message_ids": ["m1"]}
+
+
+class VirtualClock:
+    """Replaces the `time` module of the retry loop: only sleeping advances it."""
+
+    def __init__(self):
+        self.now = 0.0
+        self.pause = 0
+        self.delays = []
+
+    def monotonic(self):
+        return self.now
+
+    def sleep(self, delay):
+        self.delays.append(delay)
+        self.now += delay + self.pause
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = VirtualClock()
+    monkeypatch.setattr(_caller, "time", clock)
+    return clock
+
+
+@pytest.fixture
+def queue(clock, fake):
+    with wayline.Client(fake.endpoints) as client:
+        yield client.get_queue("jobs")
+
+
+@pytest.mark.parametrize(
+    "first_reply",
+    [
+        DISCONNECT,
+        FREEZE,
+        create_failure("UNAVAILABLE"),
+        create_failure("OVERLOADED"),
+        create_failure("OUTCOME_UNKNOWN"),
+        Reply(b"<html>Bad Gateway</html>", status=502),
+        Reply(b'{"message_', headers={"Content-Length": 99}, closes_connection=True),
+    ],
+)
+def test_retry_goes_to_another_server_with_the_same_request_id(fake, queue, first_reply):
+    fake.set_replies("enqueue", first_reply, ENQUEUED)
+    assert queue.enqueue(b"x") == "m1"
+    queue.enqueue(b"x")
+    first, retry, next_call = fake.requests["enqueue"]
+    assert first.port != retry.port == next_call.port
+    assert first.fields["first_attempt"] is True
+    assert retry.fields == {**first.fields, "first_attempt": False}
+    assert next_call.fields["request_id"] != first.fields["request_id"]
+
+
+@pytest.mark.parametrize("first_reply", [DISCONNECT, create_failure("OUTCOME_UNKNOWN")])
+@pytest.mark.parametrize(
+    ("later_code", "expected_type"),
+    [
+        ("UNAVAILABLE", wayline.OutcomeUnknownError),
+        ("OVERLOADED", wayline.OutcomeUnknownError),
+        ("UNAUTHENTICATED", wayline.OutcomeUnknownError),
+        ("DATA_CORRUPTED", wayline.OutcomeUnknownError),
+        ("INVALID_ARGUMENT", wayline.OutcomeUnknownError),
+        ("FENCED", wayline.LeaseLostError),
+        ("VERSION_MISMATCH", wayline.VersionMismatchError),
+    ],
+)
+def test_only_a_recorded_refusal_settles_an_unknown_outcome(
+    fake, queue, first_reply, later_code, expected_type
+):
+    fake.set_replies("enqueue", first_reply, create_failure(later_code))
+    with pytest.raises(expected_type):
+        queue.enqueue(b"x")
+
+
+def test_refused_attempts_are_reported_as_not_applied(fake, queue):
+    fake.set_replies("enqueue", create_failure("UNAVAILABLE"))
+    with pytest.raises(wayline.UnavailableError):
+        queue.enqueue(b"x")
+
+
+def test_refused_connections_are_reported_as_not_applied(clock):
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{unused.getsockname()[1]}"
+        with pytest.raises(wayline.UnavailableError, match=address):
+            wayline.Client(address).get_queue("jobs").enqueue(b"x")
+
+
+def test_read_is_never_unknown(fake, queue):
+    fake.set_replies("jobs", DISCONNECT)
+    with pytest.raises(wayline.UnavailableError):
+        queue.get_status()
+
+
+def test_final_refusal_is_not_retried(fake, queue):
+    fake.set_replies("enqueue", create_failure("INVALID_ARGUMENT"))
+    with pytest.raises(wayline.InvalidRequestError):
+        queue.enqueue(b"x")
+    assert len(fake.requests["enqueue"]) == 1
+
+
+def test_request_id_of_the_application_may_have_been_sent_before(fake, queue):
+    fake.set_replies("enqueue", create_failure("UNAVAILABLE"))
+    with pytest.raises(wayline.OutcomeUnknownError, match="nightly-1"):
+        queue.enqueue(b"x", request_id="nightly-1")
+    assert set(fake.get_values("enqueue", "first_attempt")) == {False}
+
+
+def test_unknown_outcome_is_retried_for_half_of_the_deduplication_window(fake, clock):
+    fake.set_replies("enqueue", DISCONNECT, create_failure("UNAVAILABLE"))
+    with pytest.raises(wayline.OutcomeUnknownError):
+        wayline.Client(fake.endpoints, timeout=3600).get_queue("jobs").enqueue(b"x")
+    assert 140 < clock.now <= 150
+
+
+def test_paused_process_does_not_retry_after_the_deduplication_window(fake, queue, clock):
+    clock.pause = 400
+    fake.set_replies("enqueue", DISCONNECT, ENQUEUED)
+    with pytest.raises(wayline.OutcomeUnknownError):
+        queue.enqueue(b"x")
+    assert len(fake.requests["enqueue"]) == 1
+
+
+def test_retry_after_is_a_minimum_and_jitter_ignores_the_global_seed(fake, queue, clock):
+    for _ in range(20):
+        random.seed(0)
+        fake.set_replies("enqueue", create_failure("OVERLOADED", retry_after_ms=500), ENQUEUED)
+        queue.enqueue(b"x")
+    assert min(clock.delays) >= 0.5
+    assert len(set(clock.delays)) == 20
+
+
+def test_retry_budget_limits_the_retries_of_concurrent_calls(fake):
+    call_count = 100
+    fake.set_replies("enqueue", create_failure("UNAVAILABLE"))
+    started_at = time.monotonic()
+    with (
+        wayline.Client(fake.endpoints, timeout=2) as client,
+        ThreadPoolExecutor(call_count) as pool,
+    ):
+        calls = [pool.submit(client.get_queue("jobs").enqueue, b"x") for _ in range(call_count)]
+    assert all(isinstance(call.exception(), wayline.WaylineError) for call in calls)
+    retry_count = fake.get_values("enqueue", "first_attempt").count(False)
+    assert 0 < retry_count <= 100 + call_count / 10 + 10 * (time.monotonic() - started_at)
+
+
+def test_connection_is_reused_after_a_refusal(fake, queue):
+    fake.set_replies("enqueue", create_failure("FENCED"), ENQUEUED)
+    with pytest.raises(wayline.LeaseLostError):
+        queue.enqueue(b"x")
+    queue.enqueue(b"x")
+    assert len({request.client_port for request in fake.requests["enqueue"]}) == 1
+
+
+def test_error_survives_pickling():
+    error = pickle.loads(pickle.dumps(wayline.LeaseLostError("text", "FENCED")))
+    assert (type(error), error.code, str(error)) == (
+        wayline.LeaseLostError,
+        "FENCED",
+        "FENCED: text",
+    )

@@ -1,0 +1,100 @@
+import contextlib
+import threading
+
+import pytest
+from fake_cluster import DISCONNECT, create_failure
+
+import wayline
+
+DELIVERY = {
+    "message_id": "m1",
+    "receipt": "r1",
+    "attempt": 4,
+    "valid_for_ms": 500_000,
+    "key": "key",
+    "token": "7",
+}
+FOLLOW_UPS = [wayline.FollowUp("next", b"x")]
+
+
+@pytest.fixture
+def queue(fake, fake_client):
+    fake.set_replies("dequeue", {"messages": [DELIVERY]})
+    return fake_client.get_queue("jobs")
+
+
+def test_hint_gets_a_new_request_id_and_its_retry_keeps_the_partition(fake, queue):
+    fake.set_replies("dequeue", {"hint_partition": 0}, DISCONNECT, {"messages": [DELIVERY]})
+    assert [message.message_id for message in queue.dequeue()] == ["m1"]
+    first_id, hinted_id, retry_id = fake.get_values("dequeue", "request_id")
+    assert first_id != hinted_id == retry_id
+    assert fake.get_values("dequeue", "partition") == [None, 0, 0]
+
+
+def test_endless_hints_do_not_outlast_the_wait(fake, queue):
+    fake.set_replies("dequeue", {"hint_partition": 1})
+    assert queue.dequeue() == []
+
+
+def test_delivery_that_ended_in_transit_is_not_returned(fake, queue):
+    fake.set_replies("dequeue", {"messages": [{**DELIVERY, "valid_for_ms": 0}]})
+    fake.set_replies("extend", {"results": [{"error": create_failure("FENCED").body}]})
+    assert queue.dequeue() == []
+    assert queue.receive_task() is None
+
+
+def test_lost_task_is_neither_completed_nor_nacked(fake, queue):
+    fake.set_replies("extend", {"results": [{"error": create_failure("FENCED").body}]})
+    with pytest.raises(wayline.LeaseLostError), queue.receive_task(visibility=900) as task:
+        task.wait_for_loss(30)
+    assert set(fake.requests) == {"dequeue", "extend"}
+
+
+def test_failed_completion_is_not_replaced_by_an_empty_one(fake, queue):
+    fake.set_replies("complete", create_failure("PERMISSION_DENIED"))
+    with queue.receive_task() as task, contextlib.suppress(wayline.AccessDeniedError):
+        task.complete(follow_ups=FOLLOW_UPS)
+    assert len(fake.requests["complete"]) == len(fake.requests["nack"]) == 1
+
+
+def test_unknown_completion_stays_unknown(fake, queue):
+    fake.set_replies(
+        "complete", DISCONNECT, create_failure("UNAUTHENTICATED"), create_failure("FENCED")
+    )
+    with queue.receive_task() as task:
+        for _ in range(2):
+            with pytest.raises(wayline.OutcomeUnknownError):
+                task.complete(follow_ups=FOLLOW_UPS)
+        assert not task.is_valid
+
+
+def test_worker_nacks_a_failed_task_with_backoff_and_continues(fake, queue, caplog):
+    stop = threading.Event()
+
+    def handle_task(task):
+        if not fake.requests["nack"]:
+            raise RuntimeError("disk is full")
+        stop.set()
+
+    queue.run_worker(handle_task, stop=stop)
+    (delay_ms,) = fake.get_values("nack", "delay_ms")
+    assert 4000 <= delay_ms <= 8000
+    assert fake.get_values("complete", "receipt") == ["r1"]
+    assert "disk is full" in caplog.text
+
+
+def test_interrupted_worker_returns_its_task_at_once(fake, queue):
+    def handle_task(task):
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        queue.run_worker(handle_task)
+    assert fake.get_values("nack", "delay_ms") == [0]
+
+
+def test_worker_outlasts_an_outage_but_not_a_refused_token(fake, queue, monkeypatch):
+    monkeypatch.setattr(wayline._queue, "_WORKER_POLL_DURATION", 0.01)
+    outage = create_failure("UNAVAILABLE", retry_after_ms=3_600_000)
+    fake.set_replies("dequeue", outage, create_failure("UNAUTHENTICATED"))
+    with pytest.raises(wayline.AccessDeniedError):
+        queue.run_worker(pytest.fail)
