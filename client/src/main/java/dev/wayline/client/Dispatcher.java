@@ -63,6 +63,12 @@ final class Dispatcher {
     return idPrefix + idCounter.incrementAndGet();
   }
 
+  /** Thread-safe. */
+  Call startCall(RetryingCall call) {
+    loop.execute(() -> dispatch(call));
+    return call;
+  }
+
   void dispatch(RetryingCall call) {
     if (closed || call.isExpiredRetry()) {
       call.abandon(CLOSED_MESSAGE);

@@ -1,20 +1,12 @@
 package dev.wayline.client;
 
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
-import dev.wayline.api.v1.Response;
-import io.grpc.Channel;
-import io.grpc.Context;
-import io.grpc.StatusException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
 /**
@@ -37,14 +29,14 @@ public final class ExchangeClient implements AutoCloseable {
 
   /** Starts a call. {@code callback} runs exactly once. */
   public Call send(Request request, Consumer<Reply> callback) {
-    return startCall(
+    return dispatcher.startCall(
         new RetryingCall(dispatcher, request, dispatcher.options.callTimeout, null, callback));
   }
 
   /** Starts a call that may take its {@code wait_ms} plus {@code timeout}. */
   public Call send(Request request, Duration timeout, Consumer<Reply> callback) {
     ClientOptions.checkCallTimeout(timeout);
-    return startCall(new RetryingCall(dispatcher, request, timeout, null, callback));
+    return dispatcher.startCall(new RetryingCall(dispatcher, request, timeout, null, callback));
   }
 
   /** Starts a call. The future never completes exceptionally. */
@@ -66,7 +58,8 @@ public final class ExchangeClient implements AutoCloseable {
     if (header.getSha256().isEmpty()) {
       builder.setSha256(StateTransfers.computeSha256(source));
     }
-    return runTransfer(
+    return BlockingTransfer.runCall(
+        dispatcher,
         Request.newBuilder().setPutState(builder).build(),
         (channel, request) -> StateTransfers.uploadState(channel, request.getPutState(), source));
   }
@@ -76,7 +69,8 @@ public final class ExchangeClient implements AutoCloseable {
    * calling thread. The reply's {@code get_state} has no {@code data}.
    */
   public Reply getState(String key, StateSink sink) throws IOException, InterruptedException {
-    return runTransfer(
+    return BlockingTransfer.runCall(
+        dispatcher,
         Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey(key)).build(),
         (channel, request) -> StateTransfers.downloadState(channel, request.getGetState(), sink));
   }
@@ -95,86 +89,5 @@ public final class ExchangeClient implements AutoCloseable {
   @Override
   public void close() {
     dispatcher.loop.execute(dispatcher::close);
-  }
-
-  private Call startCall(RetryingCall call) {
-    dispatcher.loop.execute(() -> dispatcher.dispatch(call));
-    return call;
-  }
-
-  /** The event loop decides on each attempt; this thread runs it, because its I/O may block. */
-  private Reply runTransfer(Request request, BlockingRpc rpc)
-      throws IOException, InterruptedException {
-    if (dispatcher.loop.inEventLoop()) {
-      throw new IllegalStateException("a state transfer must not run on the client's event loop");
-    }
-    BlockingQueue<Object> events = new LinkedBlockingQueue<>();
-    Call call =
-        startCall(
-            new RetryingCall(
-                dispatcher,
-                request,
-                dispatcher.options.callTimeout,
-                (channel, sent, callback) ->
-                    events.add(new TransferAttempt(channel, sent, callback)),
-                events::add));
-    IOException localFailure = null;
-    boolean interrupted = false;
-    while (true) {
-      TransferAttempt attempt = null;
-      Response response = Responses.createFailure(FailureCode.UNAVAILABLE, "interrupted");
-      try {
-        Object event = events.take();
-        if (event instanceof Reply reply) {
-          if (interrupted) {
-            break;
-          }
-          if (localFailure != null && !(reply.toOutcome() instanceof Outcome.Unknown)) {
-            throw localFailure;
-          }
-          return reply;
-        }
-        attempt = (TransferAttempt) event;
-        try {
-          response = interrupted ? response : attempt.runRpc(rpc);
-        } catch (IOException e) {
-          // The stream was cancelled before its end, so the server has published nothing.
-          localFailure = e;
-          call.cancel();
-          response = Responses.createFailure(FailureCode.UNAVAILABLE, e.toString());
-        }
-      } catch (InterruptedException e) {
-        interrupted = true;
-        call.cancel();
-        response = Responses.createFailure(FailureCode.OUTCOME_UNKNOWN, "interrupted");
-      }
-      if (attempt != null) {
-        attempt.callback().accept(response);
-      }
-    }
-    throw new InterruptedException();
-  }
-
-  private interface BlockingRpc {
-    Response run(Channel channel, Request request)
-        throws IOException, InterruptedException, StatusException, TimeoutException;
-  }
-
-  private record TransferAttempt(Channel channel, Request request, Consumer<Response> callback) {
-    Response runRpc(BlockingRpc rpc) throws IOException, InterruptedException {
-      Context.CancellableContext context = Context.ROOT.withCancellation();
-      Context previous = context.attach();
-      try {
-        return rpc.run(channel, request);
-      } catch (StatusException e) {
-        return Responses.fromStatus(e.getStatus(), e.getTrailers());
-      } catch (TimeoutException e) {
-        return Responses.createFailure(
-            FailureCode.OUTCOME_UNKNOWN,
-            "the transfer made no progress for " + StateTransfers.MESSAGE_TIMEOUT_MILLIS + " ms");
-      } finally {
-        context.detachAndCancel(previous, null);
-      }
-    }
   }
 }

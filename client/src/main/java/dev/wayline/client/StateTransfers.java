@@ -80,6 +80,12 @@ final class StateTransfers {
     return HexFormat.of().formatHex(digest.digest());
   }
 
+  static String computeSha256(ByteString data) {
+    MessageDigest digest = createDigest();
+    data.asReadOnlyByteBufferList().forEach(digest::update);
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
   private static <T> T readFirstMessage(BlockingClientCall<?, T> call)
       throws InterruptedException, StatusException, TimeoutException {
     T message = call.read(MESSAGE_TIMEOUT_MILLIS, MILLISECONDS);

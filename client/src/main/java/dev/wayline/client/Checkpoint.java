@@ -1,0 +1,120 @@
+package dev.wayline.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.api.v1.DeleteStateRequest;
+import dev.wayline.api.v1.DeleteStateResponse;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.PutStateResponse;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a key, as its holder reads and writes it. Writes carry the fencing token and are
+ * numbered, so one whose outcome is unknown can never overwrite a later one. Thread-safe.
+ */
+public final class Checkpoint {
+  /** A larger value is streamed, so that it does not delay the other calls on the connection. */
+  private static final int MAX_UNSTREAMED_BYTES = 1 << 20;
+
+  final String key;
+  final long token;
+  private final WaylineClient client;
+  private final Renewer renewer;
+  private final @Nullable State grantedState;
+  private final AtomicLong sequence = new AtomicLong();
+
+  Checkpoint(
+      WaylineClient client, Renewer renewer, String key, long token, @Nullable State grantedState) {
+    this.client = client;
+    this.renewer = renewer;
+    this.key = key;
+    this.token = token;
+    this.grantedState = grantedState;
+  }
+
+  /** Returns the state at the time of the grant. It has {@code data} only if the value is small. */
+  public Optional<State> getGrantedState() {
+    return Optional.ofNullable(grantedState);
+  }
+
+  /**
+   * Returns the state with its data, or empty if the key has none. Until this handle writes, a
+   * small value comes from the grant and costs no call.
+   */
+  public Outcome<Optional<State>> getState() throws InterruptedException {
+    if (sequence.get() == 0 && grantedState == null) {
+      return new Outcome.Applied<>(Optional.empty());
+    }
+    if (sequence.get() == 0
+        && grantedState != null
+        && grantedState.hasData()
+        && StateTransfers.computeSha256(grantedState.getData()).equals(grantedState.getSha256())) {
+      return new Outcome.Applied<>(Optional.of(grantedState));
+    }
+    Outcome<State> outcome = client.getState(key);
+    return outcome.isRefusedWith(FailureCode.NOT_FOUND)
+        ? new Outcome.Applied<>(Optional.empty())
+        : outcome.map(Optional::of);
+  }
+
+  public Outcome<PutStateResponse> putState(StateSource value)
+      throws IOException, InterruptedException {
+    return writeState(PutStateRequest.newBuilder(), value);
+  }
+
+  /** Writes only if the state has {@code expectedVersion}; 0 means that there must be no state. */
+  public Outcome<PutStateResponse> putState(StateSource value, long expectedVersion)
+      throws IOException, InterruptedException {
+    return writeState(PutStateRequest.newBuilder().setExpectedVersion(expectedVersion), value);
+  }
+
+  public Outcome<DeleteStateResponse> deleteState() throws InterruptedException {
+    DeleteStateRequest.Builder request =
+        DeleteStateRequest.newBuilder()
+            .setKey(key)
+            .setToken(token)
+            .setSequence(sequence.incrementAndGet());
+    return detectLoss(client.call(Request.newBuilder().setDeleteState(request).build()))
+        .map(Response::getDeleteState);
+  }
+
+  Outcome<PutStateResponse> writeState(PutStateRequest.Builder request, StateSource value)
+      throws IOException, InterruptedException {
+    request.setKey(key).setToken(token);
+    if (!request.getStage()) {
+      request.setSequence(sequence.incrementAndGet());
+    }
+    ByteString data = readIfSmall(value);
+    Outcome<Response> outcome;
+    if (data == null) {
+      outcome = client.getExchangeClient().putState(request.build(), value).toOutcome();
+    } else {
+      request.setData(data).setSha256(StateTransfers.computeSha256(data));
+      outcome = client.call(Request.newBuilder().setPutState(request).build());
+    }
+    return detectLoss(outcome).map(Response::getPutState);
+  }
+
+  /** Returns null if the value must be streamed. */
+  static @Nullable ByteString readIfSmall(StateSource value) throws IOException {
+    try (InputStream input = value.openStream()) {
+      byte[] data = input.readNBytes(MAX_UNSTREAMED_BYTES + 1);
+      return data.length > MAX_UNSTREAMED_BYTES ? null : UnsafeByteOperations.unsafeWrap(data);
+    }
+  }
+
+  private Outcome<Response> detectLoss(Outcome<Response> outcome) {
+    if (outcome.isRefusedWith(FailureCode.FENCED)) {
+      renewer.reportLoss();
+    }
+    return outcome;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.wayline.client;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.CompleteResponse;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.ExtendRequest;
+import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.PutStateResponse;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * A delivered message, hidden from other consumers while it is valid. A task also holds its key.
+ * Closing it without acknowledging or completing it returns it to the queue.
+ */
+public final class ReceivedMessage extends Grant {
+  private final String queue;
+  private final Delivery delivery;
+  private final Checkpoint checkpoint;
+
+  private ReceivedMessage(WaylineClient client, Renewer renewer, String queue, Delivery delivery) {
+    super(client, renewer);
+    this.queue = queue;
+    this.delivery = delivery;
+    checkpoint =
+        new Checkpoint(
+            client,
+            renewer,
+            delivery.getKey(),
+            delivery.getToken(),
+            delivery.hasState() ? delivery.getState() : null);
+  }
+
+  static ReceivedMessage fromDelivery(
+      WaylineClient client, String queue, int visibilityMillis, Reply reply, Delivery delivery) {
+    ExtendRequest.Builder renewal =
+        ExtendRequest.newBuilder()
+            .setQueue(queue)
+            .addReceipts(delivery.getReceipt())
+            .setVisibilityMs(visibilityMillis);
+    Renewer renewer =
+        Renewer.start(
+            client.getExchangeClient(),
+            Request.newBuilder().setExtend(renewal).build(),
+            visibilityMillis,
+            reply.getValidUntilNanos(delivery.getValidForMs()));
+    return new ReceivedMessage(client, renewer, queue, delivery);
+  }
+
+  /** Returns the message ID, receipt and attempt number, and a task's key and fencing token. */
+  public Delivery getDelivery() {
+    return delivery;
+  }
+
+  public ByteString getBody() {
+    return delivery.getBody();
+  }
+
+  public boolean isTask() {
+    return !delivery.getKey().isEmpty();
+  }
+
+  /**
+   * Returns the state of a task's key. A write through it is an intermediate checkpoint: it stays
+   * if the task fails, and the next attempt starts from it.
+   */
+  public Checkpoint getCheckpoint() {
+    if (!isTask()) {
+      throw new IllegalStateException(
+          "message %s of queue \"%s\" has no key, so it has no checkpoint"
+              .formatted(delivery.getMessageId(), queue));
+    }
+    return checkpoint;
+  }
+
+  /** Removes the message from the queue. */
+  public Outcome<ReceiptResult> ack() throws InterruptedException {
+    AckRequest.Builder request =
+        AckRequest.newBuilder().setQueue(queue).addReceipts(delivery.getReceipt());
+    return endWith(Request.newBuilder().setAck(request).build())
+        .flatMap(response -> toOutcome(response.getAck().getResults(0)));
+  }
+
+  /** Returns the message to the queue, to be delivered again after {@code delay}. */
+  public Outcome<ReceiptResult> nack(Duration delay) throws InterruptedException {
+    return endWith(createNackRequest(Durations.toDelayMillis("delay", delay)))
+        .flatMap(response -> toOutcome(response.getNack().getResults(0)));
+  }
+
+  /**
+   * Publishes a task's checkpoint, enqueues its follow-ups, acknowledges it and releases its key,
+   * all or nothing. A message without a key takes only an empty completion, which acknowledges it.
+   */
+  public Outcome<CompleteResponse> complete(Completion completion)
+      throws IOException, InterruptedException {
+    if (!isTask() && completion.state == null && completion.followUps.isEmpty()) {
+      return ack().map(result -> CompleteResponse.getDefaultInstance());
+    }
+    CompleteRequest.Builder request =
+        CompleteRequest.newBuilder()
+            .setQueue(queue)
+            .setReceipt(delivery.getReceipt())
+            .addAllFollowUps(completion.followUps);
+    if (completion.state != null) {
+      ByteString data = Checkpoint.readIfSmall(completion.state);
+      if (data != null) {
+        request.setState(data);
+      } else {
+        Outcome<PutStateResponse> staged =
+            getCheckpoint()
+                .writeState(PutStateRequest.newBuilder().setStage(true), completion.state);
+        if (!(staged instanceof Outcome.Applied)) {
+          return staged.map(response -> CompleteResponse.getDefaultInstance());
+        }
+        request.setStagedState(staged.getOrThrow().getStagedState());
+      }
+    }
+    return endWith(Request.newBuilder().setComplete(request).build()).map(Response::getComplete);
+  }
+
+  @Override
+  Request createReleaseRequest() {
+    return createNackRequest(0);
+  }
+
+  static Outcome<ReceiptResult> toOutcome(ReceiptResult result) {
+    return result.getOk()
+        ? new Outcome.Applied<>(result)
+        : new Outcome.Refused<>(result.getError());
+  }
+
+  private Request createNackRequest(int delayMillis) {
+    return Request.newBuilder()
+        .setNack(
+            NackRequest.newBuilder()
+                .setQueue(queue)
+                .addReceipts(delivery.getReceipt())
+                .setDelayMs(delayMillis))
+        .build();
+  }
+}

@@ -1,0 +1,245 @@
+package dev.wayline.client;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetClusterStatusRequest;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.GetLeaseResponse;
+import dev.wayline.api.v1.ListQueuesRequest;
+import dev.wayline.api.v1.ListQueuesResponse;
+import dev.wayline.api.v1.QueueDescription;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.RevokeRequest;
+import dev.wayline.api.v1.RevokeResponse;
+import dev.wayline.api.v1.State;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The blocking client. Thread-safe; a process needs one for each cluster.
+ *
+ * <p>Every operation retries and fails over by itself, and returns an {@link Outcome}. Interrupting
+ * the calling thread ends the retries; a mutation may then have been applied.
+ */
+public final class WaylineClient implements AutoCloseable {
+  /** A reply and those of its grants that are valid. */
+  record Granted<G>(Reply reply, List<G> grants) {}
+
+  final String owner;
+  private final ExchangeClient exchange;
+
+  /** Creates a client for comma-separated {@code host:port} endpoints, with default options. */
+  public WaylineClient(String endpoints) {
+    this(ClientOptions.newBuilder(endpoints).build());
+  }
+
+  /** Creates a client. It connects on the first call. */
+  public WaylineClient(ClientOptions options) {
+    owner = options.owner;
+    exchange = new ExchangeClient(options);
+  }
+
+  /** Acquires {@code key}, or is refused with {@code LEASE_HELD} without waiting. */
+  public Outcome<Lease> tryAcquireLease(String key, Duration ttl) throws InterruptedException {
+    return acquireLease(key, ttl, Duration.ZERO);
+  }
+
+  /**
+   * Acquires {@code key}. Waits first in, first out for up to {@code wait}, of any length, and is
+   * then refused with {@code LEASE_HELD}. A grant that arrives after an interrupt is released.
+   *
+   * @param ttl how long the key stays held after this process stops renewing it
+   */
+  public Outcome<Lease> acquireLease(String key, Duration ttl, Duration wait)
+      throws InterruptedException {
+    int ttlMillis = Durations.toTtlMillis("ttl", ttl);
+    AcquireRequest.Builder request =
+        AcquireRequest.newBuilder().setKey(key).setOwner(owner).setTtlMs(ttlMillis);
+    if (!wait.isZero()) {
+      request.setWaiterId(exchange.createUniqueId());
+    }
+    long startNanos = System.nanoTime();
+    while (true) {
+      request.setWaitMs(Durations.computeWaitMillis(wait, startNanos));
+      Granted<Lease> granted =
+          requestGrants(
+              Request.newBuilder().setAcquire(request).build(),
+              reply ->
+                  reply.response().hasAcquire()
+                      ? List.of(Lease.fromReply(this, key, ttlMillis, reply))
+                      : List.of());
+      if (!granted.grants().isEmpty()) {
+        return new Outcome.Applied<>(granted.grants().get(0));
+      }
+      Outcome<Response> outcome = granted.reply().toOutcome();
+      boolean mayContinue =
+          outcome instanceof Outcome.Applied || outcome.isRefusedWith(FailureCode.LEASE_HELD);
+      if (!mayContinue || Durations.computeWaitMillis(wait, startNanos) == 0) {
+        String message =
+            "the lease on key \"%s\" expired before its grant arrived; use a ttl above %d ms"
+                .formatted(key, ttlMillis);
+        return outcome.flatMap(
+            expired -> new Outcome.Refused<>(Failures.create(FailureCode.FENCED, message)));
+      }
+    }
+  }
+
+  public Outcome<GetLeaseResponse> getLease(String key) throws InterruptedException {
+    GetLeaseRequest.Builder request = GetLeaseRequest.newBuilder().setKey(key);
+    return call(Request.newBuilder().setGetLease(request).build()).map(Response::getGetLease);
+  }
+
+  /** Fences the holder of {@code token}. The key is free when its lease would have ended. */
+  public Outcome<RevokeResponse> revokeLease(String key, long token) throws InterruptedException {
+    RevokeRequest.Builder request = RevokeRequest.newBuilder().setKey(key).setToken(token);
+    return call(Request.newBuilder().setRevoke(request).build()).map(Response::getRevoke);
+  }
+
+  /** Reads a key's verified state into memory. Refused with {@code NOT_FOUND} if it has none. */
+  public Outcome<State> getState(String key) throws InterruptedException {
+    ByteString.Output buffer = ByteString.newOutput();
+    StateSink sink =
+        () -> {
+          buffer.reset();
+          return buffer;
+        };
+    try {
+      return exchange
+          .getState(key, sink)
+          .toOutcome()
+          .map(
+              response ->
+                  response.getGetState().toBuilder().setData(buffer.toByteString()).build());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Streams a key's state to {@code file}, which is replaced atomically once the data is verified.
+   * The returned state has no {@code data}.
+   */
+  public Outcome<State> downloadState(String key, Path file)
+      throws IOException, InterruptedException {
+    Path temporary = file.resolveSibling(".wayline-" + exchange.createUniqueId());
+    try {
+      Reply reply = exchange.getState(key, () -> Files.newOutputStream(temporary));
+      if (reply.response().hasGetState()) {
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      }
+      return reply.toOutcome().map(Response::getGetState);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+  }
+
+  /** Returns a handle, without a call. A consumer should keep it: it remembers its partition. */
+  public WorkQueue getQueue(String name) {
+    return new WorkQueue(this, name);
+  }
+
+  /** Lists every queue whose name starts with {@code prefix}. */
+  public Outcome<List<QueueDescription>> listQueues(String prefix) throws InterruptedException {
+    List<QueueDescription> queues = new ArrayList<>();
+    ListQueuesRequest.Builder request = ListQueuesRequest.newBuilder().setPrefix(prefix);
+    while (true) {
+      Reply reply = awaitReply(Request.newBuilder().setListQueues(request).build());
+      ListQueuesResponse page = reply.response().getListQueues();
+      queues.addAll(page.getQueuesList());
+      if (page.getNextPageToken().isEmpty()) {
+        return reply.toOutcome().map(response -> queues);
+      }
+      request.setPageToken(page.getNextPageToken());
+    }
+  }
+
+  public Outcome<ClusterStatus> getClusterStatus() throws InterruptedException {
+    GetClusterStatusRequest request = GetClusterStatusRequest.getDefaultInstance();
+    return call(Request.newBuilder().setGetClusterStatus(request).build())
+        .map(Response::getGetClusterStatus);
+  }
+
+  /** Sends any request, with retries. Nothing renews or releases what it grants. */
+  public Outcome<Response> call(Request request) throws InterruptedException {
+    return awaitReply(request).toOutcome();
+  }
+
+  /** Returns the asynchronous client whose connections this client uses. */
+  public ExchangeClient getExchangeClient() {
+    return exchange;
+  }
+
+  /** Closes the connections. Leases and messages that are still open expire. */
+  @Override
+  public void close() {
+    exchange.close();
+  }
+
+  /** Sends a request whose grants are each either returned to the caller or given back. */
+  <G extends Grant> Granted<G> requestGrants(Request request, Function<Reply, List<G>> grantFactory)
+      throws InterruptedException {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    Call call = startCall(request, reply);
+    CompletableFuture<List<G>> grants = reply.thenApply(grantFactory);
+    try {
+      for (G grant : awaitResult(grants)) {
+        awaitResult(grant.renewer.confirmation);
+      }
+    } catch (InterruptedException e) {
+      call.cancel();
+      var unused = grants.thenAccept(late -> late.forEach(Grant::abandon));
+      throw e;
+    }
+    List<G> validGrants = new ArrayList<>();
+    for (G grant : grants.join()) {
+      if (grant.isValid()) {
+        validGrants.add(grant);
+      } else {
+        grant.abandon();
+      }
+    }
+    return new Granted<>(reply.join(), validGrants);
+  }
+
+  private Reply awaitReply(Request request) throws InterruptedException {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    Call call = startCall(request, reply);
+    try {
+      return awaitResult(reply);
+    } catch (InterruptedException e) {
+      call.cancel();
+      throw e;
+    }
+  }
+
+  private Call startCall(Request request, CompletableFuture<Reply> reply)
+      throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    return exchange.send(request, reply::complete);
+  }
+
+  static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)
+      throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package dev.wayline.client;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link Handler} for each message of a queue. It keeps the message's lease alive,
+ * interrupts the handler if the lease is lost, completes the message, and returns it with a backoff
+ * on failure.
+ */
+public final class Worker implements AutoCloseable {
+  private static final Logger LOGGER = System.getLogger(Worker.class.getName());
+  private static final Duration POLL_WAIT = Duration.ofMillis(Limits.MAX_WAIT_MILLIS);
+
+  private final WorkQueue queue;
+  private final Handler handler;
+  private final Duration visibility;
+  private final long initialBackoffMillis;
+  private final long maxBackoffMillis;
+  private final List<WorkerThread> threads;
+  private final AtomicReference<@Nullable Throwable> fatalFailure = new AtomicReference<>();
+  private volatile boolean stopping;
+
+  private Worker(Builder builder) {
+    queue = builder.queue;
+    handler = builder.handler;
+    visibility = builder.visibility;
+    initialBackoffMillis = builder.initialBackoffMillis;
+    maxBackoffMillis = builder.maxBackoffMillis;
+    threads = IntStream.range(0, builder.concurrency).mapToObj(WorkerThread::new).toList();
+  }
+
+  public static Builder newBuilder(WorkQueue queue, Handler handler) {
+    return new Builder(queue, handler);
+  }
+
+  /** Stops taking messages, without waiting. Running handlers finish and are completed. */
+  public void stop() {
+    stopping = true;
+    threads.forEach(WorkerThread::interruptPoll);
+  }
+
+  /**
+   * Waits until the worker has stopped.
+   *
+   * @throws WaylineException if it stopped because a dequeue failed in a way that no retry can fix,
+   *     such as a wrong bearer token
+   */
+  public void awaitTermination() throws InterruptedException {
+    joinThreads();
+    Throwable failure = fatalFailure.get();
+    if (failure instanceof WaylineException refusal) {
+      throw refusal;
+    }
+    if (failure != null) {
+      throw new IllegalStateException(
+          "the worker of queue " + queue.getName() + " failed", failure);
+    }
+  }
+
+  /** Stops the worker and waits for its running handlers. A handler calls {@link #stop} instead. */
+  @Override
+  public void close() {
+    stop();
+    try {
+      joinThreads();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void joinThreads() throws InterruptedException {
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+
+  private void processMessage(ReceivedMessage message) throws InterruptedException {
+    String subject =
+        "attempt %d of message %s in queue \"%s\""
+            .formatted(
+                message.getDelivery().getAttempt(),
+                message.getDelivery().getMessageId(),
+                queue.getName());
+    // FutureTask confines the interrupt to this handler call.
+    FutureTask<Completion> task = new FutureTask<>(() -> handler.handleMessage(message));
+    message.addLossListener(() -> task.cancel(/* mayInterruptIfRunning= */ true));
+    task.run();
+    Thread.interrupted();
+    try {
+      message.complete(task.get()).getOrThrow();
+    } catch (CancellationException e) {
+      LOGGER.log(Level.WARNING, subject + " was cancelled because its lease was lost");
+    } catch (ExecutionException | IOException | RuntimeException e) {
+      LOGGER.log(
+          Level.WARNING, subject + " failed", e instanceof ExecutionException ? e.getCause() : e);
+      // Safe after an unknown completion too: only the first of the two takes effect.
+      message.nack(computeBackoff(message.getDelivery().getAttempt()));
+    }
+  }
+
+  private Duration computeBackoff(int attempt) {
+    long millis = Math.min(initialBackoffMillis << Math.min(attempt - 1, 30), maxBackoffMillis);
+    return Duration.ofMillis(ThreadLocalRandom.current().nextLong(millis / 2, millis + 1));
+  }
+
+  private final class WorkerThread extends Thread {
+    /** A handle for each thread spreads the threads over the partitions. */
+    private final WorkQueue threadQueue = queue.client.getQueue(queue.getName());
+
+    private final Object pollLock = new Object();
+    private boolean polling;
+
+    WorkerThread(int index) {
+      super("wayline-worker-" + index);
+    }
+
+    @Override
+    public void run() {
+      try {
+        while (!stopping) {
+          for (ReceivedMessage message : pollMessages()) {
+            try (message) {
+              processMessage(message);
+            }
+          }
+        }
+      } catch (InterruptedException | RuntimeException | Error e) {
+        if (fatalFailure.compareAndSet(null, e)) {
+          LOGGER.log(Level.ERROR, "the worker of queue \"" + queue.getName() + "\" stops: " + e);
+        }
+        Worker.this.stop();
+      }
+    }
+
+    void interruptPoll() {
+      synchronized (pollLock) {
+        if (polling) {
+          interrupt();
+        }
+      }
+    }
+
+    private List<ReceivedMessage> pollMessages() {
+      setPolling(true);
+      try {
+        return stopping ? List.of() : dequeueMessage();
+      } catch (InterruptedException e) {
+        return List.of();
+      } finally {
+        setPolling(false);
+        Thread.interrupted();
+      }
+    }
+
+    private List<ReceivedMessage> dequeueMessage() throws InterruptedException {
+      try {
+        return threadQueue.dequeue(1, visibility, POLL_WAIT).getOrThrow();
+      } catch (WaylineException e) {
+        if (!Failures.isRetryable(e.getFailure().getCode())) {
+          throw e;
+        }
+        LOGGER.log(
+            Level.WARNING, "dequeue from \"" + queue.getName() + "\" failed: " + e.getMessage());
+        Thread.sleep(ThreadLocalRandom.current().nextLong(500, 1_500));
+        return List.of();
+      }
+    }
+
+    private void setPolling(boolean polling) {
+      synchronized (pollLock) {
+        this.polling = polling;
+      }
+    }
+  }
+
+  /** Configures and starts a {@link Worker}. */
+  public static final class Builder {
+    private final WorkQueue queue;
+    private final Handler handler;
+    private int concurrency = 1;
+    private Duration visibility = Duration.ofMillis(Limits.DEFAULT_TTL_MILLIS);
+    private long initialBackoffMillis = 1_000;
+    private long maxBackoffMillis = 60_000;
+
+    private Builder(WorkQueue queue, Handler handler) {
+      this.queue = queue;
+      this.handler = handler;
+    }
+
+    /** Sets the number of threads, each with one message at a time. Default: 1. */
+    public Builder setConcurrency(int concurrency) {
+      if (concurrency < 1) {
+        throw new IllegalArgumentException(
+            "concurrency is " + concurrency + "; it must be positive");
+      }
+      this.concurrency = concurrency;
+      return this;
+    }
+
+    /** Sets how long a message stays hidden after this process fails. Default: 30 seconds. */
+    public Builder setVisibility(Duration visibility) {
+      this.visibility = Duration.ofMillis(Durations.toTtlMillis("visibility", visibility));
+      return this;
+    }
+
+    /**
+     * Sets the delay after a failed attempt: {@code initial}, doubled for each attempt up to {@code
+     * max}, then reduced at random by up to half. Default: 1 second and 1 minute.
+     */
+    public Builder setBackoff(Duration initial, Duration max) {
+      initialBackoffMillis = Durations.toDelayMillis("initial", initial);
+      maxBackoffMillis = Durations.toDelayMillis("max", max);
+      return this;
+    }
+
+    public Worker start() {
+      Worker worker = new Worker(this);
+      worker.threads.forEach(Thread::start);
+      return worker;
+    }
+  }
+}
