@@ -1,0 +1,347 @@
+package dev.wayline.checker;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.AcquireResponse;
+import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.DeleteStateRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.FollowUp;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.ReceiptsResponse;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
+import dev.wayline.checker.proto.Event;
+import dev.wayline.checker.proto.Event.Kind;
+import dev.wayline.checker.proto.Event.Outcome;
+import dev.wayline.checker.proto.Violation.Check;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The events of one attempt. */
+final class CallEvents {
+  private final Event template;
+  private final Response response;
+  private final boolean isFirstAttempt;
+  private final List<Event> effects = new ArrayList<>();
+  private final List<Event> observations = new ArrayList<>();
+
+  CallEvents(
+      Event template,
+      Request request,
+      Response response,
+      List<Delivery> deliveries,
+      String stagedSha256) {
+    this.template = template;
+    this.response = response;
+    this.isFirstAttempt = isFirstAttempt(request);
+    if (!response.hasFailure()
+        && response.getResultCase().getNumber() != request.getOperationCase().getNumber()) {
+      addViolation(
+          Check.MALFORMED_RESPONSE,
+          request.getOperationCase() + " was answered with " + response.getResultCase());
+    }
+    switch (request.getOperationCase()) {
+      case ACQUIRE -> addAcquire(request.getAcquire());
+      case RENEW ->
+          addEffect(
+              newKeyEvent(Kind.RENEW, request.getRenew().getKey(), request.getRenew().getToken())
+                  .setValidityMicros(toValidityMicros(response.getRenew().getValidForMs())));
+      case RELEASE ->
+          addEffect(
+              newKeyEvent(
+                      Kind.RELEASE, request.getRelease().getKey(), request.getRelease().getToken())
+                  .setEndsLease(true));
+      case REVOKE ->
+          addEffect(
+              newKeyEvent(
+                  Kind.REVOKE, request.getRevoke().getKey(), request.getRevoke().getToken()));
+      case GET_LEASE ->
+          addObservation(
+              newKeyEvent(
+                  Kind.READ_LEASE,
+                  request.getGetLease().getKey(),
+                  response.getGetLease().getToken()));
+      case PUT_STATE -> addPutState(request.getPutState());
+      case GET_STATE -> {
+        if (response.hasGetState() || response.getFailure().getCode() == FailureCode.NOT_FOUND) {
+          addRead(request.getGetState().getKey(), 0, response.getGetState());
+        }
+      }
+      case DELETE_STATE -> addDeleteState(request.getDeleteState());
+      case ENQUEUE -> addEnqueue(request.getEnqueue());
+      case DEQUEUE -> addDequeue(request.getDequeue());
+      case ACK -> addReceipts(Kind.ACK, deliveries, response.getAck());
+      case NACK -> addReceipts(Kind.RELEASE, deliveries, response.getNack());
+      case EXTEND -> addReceipts(Kind.RENEW, deliveries, response.getExtend());
+      case COMPLETE -> addComplete(request.getComplete(), deliveries.getFirst(), stagedSha256);
+      case PURGE_QUEUE -> addPurge(request.getPurgeQueue().getQueue());
+      case DELETE_QUEUE -> addPurge(request.getDeleteQueue().getQueue());
+      default -> {}
+    }
+  }
+
+  /** Returns what the request asks for. Every attempt has the same effects, in the same order. */
+  List<Event> getEffects() {
+    return effects;
+  }
+
+  /** Returns what this attempt's response reveals in addition. */
+  List<Event> getObservations() {
+    return observations;
+  }
+
+  private void addAcquire(AcquireRequest acquire) {
+    AcquireResponse grant = response.getAcquire();
+    addEffect(
+        newKeyEvent(Kind.GRANT, acquire.getKey(), grant.getToken())
+            .setValidityMicros(toValidityMicros(grant.getValidForMs())));
+    if (grant.getValidForMs() > 0) {
+      addRead(acquire.getKey(), grant.getToken(), grant.getState());
+    }
+  }
+
+  private void addRead(String key, long token, State state) {
+    if (state.hasData()
+        && (state.getSize() != state.getData().size()
+            || !state.getSha256().equals(Digests.computeSha256(state.getData())))) {
+      addViolation(
+          Check.WRONG_CONTENT,
+          "key %s: the data of version %d does not match its size %d and sha256 %s"
+              .formatted(key, state.getVersion(), state.getSize(), state.getSha256()));
+    }
+    addObservation(
+        newKeyEvent(Kind.READ, key, token)
+            .setOutcome(Outcome.APPLIED)
+            .setVersion(state.getVersion())
+            .setDigest(Digests.hashText(state.getSha256())));
+  }
+
+  private void addPutState(PutStateRequest put) {
+    String sha256 =
+        put.getSha256().isEmpty() ? Digests.computeSha256(put.getData()) : put.getSha256();
+    if (response.hasPutState() && !response.getPutState().getSha256().equals(sha256)) {
+      addViolation(
+          Check.WRONG_CONTENT,
+          "key %s: a write was confirmed with sha256 %s, expected %s"
+              .formatted(put.getKey(), response.getPutState().getSha256(), sha256));
+    }
+    if (!put.getStage()) {
+      addWrite(
+          newKeyEvent(Kind.WRITE, put.getKey(), put.getToken())
+              .setVersion(response.getPutState().getVersion())
+              .setDigest(Digests.hashText(sha256))
+              .setSequence(put.getSequence())
+              .setEndsLease(put.getRelease()),
+          put.getExpectedVersion());
+    }
+  }
+
+  private void addDeleteState(DeleteStateRequest delete) {
+    addWrite(
+        newKeyEvent(Kind.DELETE, delete.getKey(), delete.getToken())
+            .setVersion(response.getDeleteState().getVersion())
+            .setSequence(delete.getSequence()),
+        delete.getExpectedVersion());
+  }
+
+  private void addWrite(Event.Builder write, long expectedVersion) {
+    if (!response.hasFailure()
+        && expectedVersion > 0
+        && write.getVersion() != expectedVersion + 1) {
+      addViolation(
+          Check.VERSION_ORDER,
+          "key %s: a write with expected_version %d created version %d"
+              .formatted(write.getKey(), expectedVersion, write.getVersion()));
+    }
+    addEffect(write);
+  }
+
+  private void addEnqueue(EnqueueRequest enqueue) {
+    List<String> messageIds = response.getEnqueue().getMessageIdsList();
+    boolean hasResults = checkResultCount(messageIds.size(), enqueue.getMessagesCount());
+    for (int index = 0; index < enqueue.getMessagesCount(); index++) {
+      NewMessage message = enqueue.getMessages(index);
+      addEffect(
+          newEnqueueEvent(enqueue.getQueue(), message.getKey(), message.getBody())
+              .setMessageIdHash(hasResults ? (int) Digests.hashText(messageIds.get(index)) : 0));
+    }
+  }
+
+  private void addDequeue(DequeueRequest dequeue) {
+    for (Delivery delivery : response.getDequeue().getMessagesList()) {
+      String key = delivery.getKey();
+      long validityMicros = toValidityMicros(delivery.getValidForMs());
+      // The delivery lease of a task is the lease of its key, and is checked there.
+      addObservation(
+          newMessageEvent(Kind.GRANT, delivery)
+              .setDigest(Digests.hashMessage(dequeue.getQueue(), key, delivery.getBody()))
+              .setMessageIdHash((int) Digests.hashText(delivery.getMessageId()))
+              .setValidityMicros(key.isEmpty() ? validityMicros : 0));
+      if (!key.isEmpty()) {
+        // The request number differs for each task, so that two tasks cannot share a token.
+        addObservation(
+            newKeyEvent(Kind.GRANT, key, delivery.getToken())
+                .setRequestNumber(
+                    template.getRequestNumber() ^ Digests.hashText(delivery.getMessageId()))
+                .setValidityMicros(validityMicros));
+        if (validityMicros > 0) {
+          addRead(key, delivery.getToken(), delivery.getState());
+        }
+      }
+    }
+  }
+
+  private void addReceipts(Kind kind, List<Delivery> deliveries, ReceiptsResponse receipts) {
+    boolean hasResults = checkResultCount(receipts.getResultsCount(), deliveries.size());
+    for (int index = 0; index < deliveries.size(); index++) {
+      Delivery delivery = deliveries.get(index);
+      ReceiptResult result =
+          hasResults ? receipts.getResults(index) : ReceiptResult.getDefaultInstance();
+      boolean isTask = !delivery.getKey().isEmpty();
+      if (isTask) {
+        Kind keyKind = kind == Kind.ACK ? Kind.RELEASE : kind;
+        addReceipt(newKeyEvent(keyKind, delivery.getKey(), delivery.getToken()), result);
+      }
+      if (!isTask || kind == Kind.ACK) {
+        addReceipt(newMessageEvent(kind, delivery), result);
+      }
+    }
+  }
+
+  private void addReceipt(Event.Builder event, ReceiptResult result) {
+    if (!response.hasFailure() && !result.getOk()) {
+      setFailure(event, result.getError());
+    }
+    addEffect(
+        event
+            .setEndsLease(event.getKind() != Kind.RENEW)
+            .setValidityMicros(toValidityMicros(result.getValidForMs())));
+  }
+
+  private void addComplete(CompleteRequest complete, Delivery task, String stagedSha256) {
+    Event.Builder keyEvent = newKeyEvent(Kind.RELEASE, task.getKey(), task.getToken());
+    if (complete.hasState() || complete.hasStagedState()) {
+      String sha256 =
+          complete.hasState() ? Digests.computeSha256(complete.getState()) : stagedSha256;
+      keyEvent
+          .setKind(Kind.WRITE)
+          .setVersion(response.getComplete().getVersion())
+          .setDigest(Digests.hashText(sha256));
+    }
+    addEffect(keyEvent.setEndsLease(true).setIsCompletion(true));
+    addEffect(newMessageEvent(Kind.ACK, task).setIsCompletion(true));
+    for (FollowUp followUp : complete.getFollowUpsList()) {
+      addEffect(
+          newEnqueueEvent(followUp.getQueue(), followUp.getKey(), followUp.getBody())
+              .setIsCompletion(true));
+    }
+  }
+
+  private void addPurge(String queue) {
+    // A purge spans partitions, so each attempt counts, also after an earlier one has succeeded.
+    Event purge = newEvent(Kind.PURGE).setQueueHash((int) Digests.hashText(queue)).build();
+    if (Events.mayBeApplied(purge)) {
+      observations.add(purge);
+    }
+  }
+
+  /** Returns whether the response is a success with one result for each element. */
+  private boolean checkResultCount(int resultCount, int expectedCount) {
+    if (!response.hasFailure() && resultCount != expectedCount) {
+      addViolation(
+          Check.MALFORMED_RESPONSE,
+          "%s has %d results, expected %d"
+              .formatted(response.getResultCase(), resultCount, expectedCount));
+    }
+    return resultCount == expectedCount;
+  }
+
+  private Event.Builder newEnqueueEvent(String queue, String key, ByteString body) {
+    return newEvent(Kind.ENQUEUE)
+        .setBodyId(getBodyId(body))
+        .setQueueHash((int) Digests.hashText(queue))
+        .setDigest(Digests.hashMessage(queue, key, body));
+  }
+
+  private Event.Builder newMessageEvent(Kind kind, Delivery delivery) {
+    return newEvent(kind).setBodyId(getBodyId(delivery.getBody())).setToken(delivery.getAttempt());
+  }
+
+  private Event.Builder newKeyEvent(Kind kind, String key, long token) {
+    return newEvent(kind).setKey(key).setToken(token);
+  }
+
+  private Event.Builder newEvent(Kind kind) {
+    Event.Builder event = template.toBuilder().setKind(kind);
+    if (response.hasFailure()) {
+      setFailure(event, response.getFailure());
+    }
+    return event;
+  }
+
+  private void setFailure(Event.Builder event, Failure failure) {
+    event.setIsFenced(failure.getCode() == FailureCode.FENCED);
+    event.setOutcome(
+        switch (failure.getCode()) {
+          // The refusal of a first attempt is not recorded, so another attempt may still apply.
+          case LEASE_HELD, FENCED, VERSION_MISMATCH, SUPERSEDED ->
+              isFirstAttempt ? Outcome.NOT_APPLIED : Outcome.REFUSED;
+          default -> Outcome.NOT_APPLIED;
+        });
+    if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN
+        || failure.getOutcome().equals("unknown")) {
+      event.setOutcome(Outcome.UNKNOWN);
+    }
+  }
+
+  private void addEffect(Event.Builder event) {
+    effects.add(event.build());
+  }
+
+  private void addObservation(Event.Builder event) {
+    if (event.getOutcome() == Outcome.APPLIED) {
+      observations.add(event.build());
+    }
+  }
+
+  private void addViolation(Check check, String description) {
+    observations.add(Events.createViolation(check, description));
+  }
+
+  private static long getBodyId(ByteString body) {
+    long bodyId = 0;
+    for (int index = 0; index < Math.min(HistoryRecorder.BODY_ID_BYTES, body.size()); index++) {
+      bodyId = (bodyId << Byte.SIZE) | Byte.toUnsignedLong(body.byteAt(index));
+    }
+    return bodyId;
+  }
+
+  private static long toValidityMicros(int validForMillis) {
+    return (long) (validForMillis * 1000L * (1 - Limits.CLOCK_DRIFT_MARGIN));
+  }
+
+  private static boolean isFirstAttempt(Request request) {
+    return switch (request.getOperationCase()) {
+      case ACQUIRE -> request.getAcquire().getFirstAttempt();
+      case RENEW -> request.getRenew().getFirstAttempt();
+      case RELEASE -> request.getRelease().getFirstAttempt();
+      case REVOKE -> request.getRevoke().getFirstAttempt();
+      case PUT_STATE -> request.getPutState().getFirstAttempt();
+      case DELETE_STATE -> request.getDeleteState().getFirstAttempt();
+      case ACK -> request.getAck().getFirstAttempt();
+      case NACK -> request.getNack().getFirstAttempt();
+      case EXTEND -> request.getExtend().getFirstAttempt();
+      case COMPLETE -> request.getComplete().getFirstAttempt();
+      default -> false;
+    };
+  }
+}

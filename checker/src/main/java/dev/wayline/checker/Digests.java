@@ -1,0 +1,26 @@
+package dev.wayline.checker;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+
+/** The hashes by which events identify content. */
+public final class Digests {
+  private Digests() {}
+
+  /** Returns the digest in lowercase hexadecimal. */
+  public static String computeSha256(ByteString data) {
+    return Hashing.sha256().hashBytes(data.asReadOnlyByteBuffer()).toString();
+  }
+
+  static long hashText(String text) {
+    return Hashing.farmHashFingerprint64().hashString(text, StandardCharsets.UTF_8).asLong();
+  }
+
+  static long hashMessage(String queue, String key, ByteString body) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(body.toByteArray());
+    return ((31L * queue.hashCode() + key.hashCode()) << Integer.SIZE) | checksum.getValue();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.wayline.checker;
+
+import dev.wayline.checker.proto.Event;
+import dev.wayline.checker.proto.Violation.Check;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The retained events of one key or message, during one pass of the checks.
+ *
+ * <p>An event is <i>due</i> in the one pass in which the watermark passes its receive time. Every
+ * attempt that can have influenced it is known by then, so a missing cause is a violation.
+ */
+final class History {
+  private final Object subject;
+  private final List<Event> events;
+  private final long checkedUntilMicros;
+  private final long watermarkMicros;
+  private final Findings findings;
+
+  History(
+      Object subject,
+      List<Event> unsortedEvents,
+      long checkedUntilMicros,
+      long watermarkMicros,
+      Findings findings) {
+    this.subject = subject;
+    this.events = new ArrayList<>(unsortedEvents);
+    this.checkedUntilMicros = checkedUntilMicros;
+    this.watermarkMicros = watermarkMicros;
+    this.findings = findings;
+    events.sort(Comparator.comparingLong(Events::getReceiveMicros));
+    if (events.stream().anyMatch(Events::isUnknown)) {
+      removeRedundantUnknownEvents();
+    }
+  }
+
+  /** Leaves one unknown event for each request that has no final result. */
+  private void removeRedundantUnknownEvents() {
+    Set<Long> coveredRequests = new HashSet<>();
+    for (Event event : events) {
+      if (Events.isFinal(event)) {
+        coveredRequests.add(event.getRequestNumber());
+      }
+    }
+    events.removeIf(
+        event -> Events.isUnknown(event) && !coveredRequests.add(event.getRequestNumber()));
+  }
+
+  /** Returns the events in the order of their receive times. */
+  List<Event> getEvents() {
+    return events;
+  }
+
+  boolean isDue(Event event) {
+    return Events.getReceiveMicros(event) >= checkedUntilMicros && !isPending(event);
+  }
+
+  /** Returns whether the event is due in a later pass. */
+  boolean isPending(Event event) {
+    return Events.getReceiveMicros(event) >= watermarkMicros;
+  }
+
+  /** Returns a time before which no pending or future attempt was sent. */
+  long getCutoffMicros() {
+    long cutoffMicros = watermarkMicros;
+    for (Event event : events) {
+      if (isPending(event)) {
+        cutoffMicros = Math.min(cutoffMicros, event.getSendMicros());
+      }
+    }
+    return cutoffMicros;
+  }
+
+  void reportViolation(Check check, String problem, Event... evidence) {
+    String description = Events.describeViolation(subject, problem, evidence);
+    findings.addViolation(Events.createViolation(check, description).getViolation());
+  }
+
+  /** Notes whether {@code effect} happened, if it is part of a complete with an unknown outcome. */
+  void reportCompletionEvidence(Event effect, boolean isApplied, String evidence) {
+    if (effect.getIsCompletion() && Events.isUnknown(effect)) {
+      findings.addCompletionEvidence(
+          effect.getRequestNumber(),
+          isApplied,
+          Events.describeViolation(subject, evidence, effect));
+    }
+  }
+}

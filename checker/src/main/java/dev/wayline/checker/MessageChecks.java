@@ -1,0 +1,176 @@
+package dev.wayline.checker;
+
+import static dev.wayline.checker.Events.getFirstSendMicros;
+import static dev.wayline.checker.Events.getReceiveMicros;
+
+import dev.wayline.checker.proto.Event;
+import dev.wayline.checker.proto.Violation.Check;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that one message is enqueued once, delivered until it is done, and done once. */
+final class MessageChecks {
+  private final History history;
+  private final List<Event> enqueues = new ArrayList<>();
+  private final List<Event> deliveries = new ArrayList<>();
+  private final List<Event> acks = new ArrayList<>();
+  private final @Nullable Event confirmedAck;
+  private final long purgeMicros;
+
+  MessageChecks(History history, Collection<Event> purges) {
+    this.history = history;
+    for (Event event : history.getEvents()) {
+      if (Events.mayBeApplied(event)) {
+        switch (event.getKind()) {
+          case ENQUEUE -> enqueues.add(event);
+          case GRANT -> deliveries.add(event);
+          case ACK -> acks.add(event);
+          default -> {}
+        }
+      }
+    }
+    this.confirmedAck = findApplied(acks);
+    this.purgeMicros = findPurgeMicros(enqueues, purges);
+  }
+
+  /** Returns the earliest time at which a purge can have removed the message. */
+  long getPurgeMicros() {
+    return purgeMicros;
+  }
+
+  void checkDueEvents() {
+    Event identified = null;
+    for (Event event : history.getEvents()) {
+      if (event.getMessageIdHash() == 0) {
+        continue;
+      }
+      if (identified == null) {
+        identified = event;
+      } else if (history.isDue(event)
+          && event.getMessageIdHash() != identified.getMessageIdHash()) {
+        history.reportViolation(Check.APPLIED_TWICE, "it has two message IDs", identified, event);
+      }
+    }
+    // The refusal of an enqueue may arrive long after a delivery that contradicts it.
+    boolean isRefusalDue =
+        enqueues.isEmpty()
+            && history.getEvents().stream()
+                .anyMatch(event -> event.getKind() == Event.Kind.ENQUEUE && history.isDue(event));
+    for (Event delivery : deliveries) {
+      if (history.isDue(delivery) || (isRefusalDue && !history.isPending(delivery))) {
+        checkOrigin(delivery);
+      }
+    }
+    if (confirmedAck != null) {
+      checkAfterAck(confirmedAck);
+    }
+  }
+
+  private void checkOrigin(Event delivery) {
+    for (Event enqueue : enqueues) {
+      if (getFirstSendMicros(enqueue) <= getReceiveMicros(delivery)) {
+        if (enqueue.getDigest() != delivery.getDigest()) {
+          history.reportViolation(
+              Check.WRONG_CONTENT, "its queue, key or body changed", enqueue, delivery);
+        }
+        return;
+      }
+    }
+    history.reportViolation(
+        Check.UNEXPLAINED_EFFECT,
+        "delivered, but it is already done, or no enqueue of it can have applied",
+        delivery);
+  }
+
+  private void checkAfterAck(Event ack) {
+    for (Event other : acks) {
+      if (Events.isApplied(other)
+          && history.isDue(other)
+          && other.getRequestNumber() != ack.getRequestNumber()) {
+        history.reportViolation(Check.COMPLETED_TWICE, "two requests finished it", ack, other);
+      }
+    }
+    for (Event delivery : deliveries) {
+      Event later = getReceiveMicros(delivery) > getReceiveMicros(ack) ? delivery : ack;
+      if (history.isDue(later)
+          && (delivery.getToken() > ack.getToken()
+              || delivery.getSendMicros() > getReceiveMicros(ack))) {
+        history.reportViolation(
+            Check.DELIVERED_AFTER_ACK, "delivered after it was done", ack, delivery);
+      }
+    }
+  }
+
+  /** Checks that the message is accounted for, once every queue is empty. */
+  void checkAfterDrain() {
+    Event confirmedEnqueue = findApplied(enqueues);
+    boolean isDelivered = !deliveries.isEmpty();
+    boolean mayBePurged = purgeMicros != Long.MAX_VALUE;
+    if (enqueues.size() == 1 && (isDelivered || !mayBePurged)) {
+      history.reportCompletionEvidence(
+          enqueues.getFirst(),
+          isDelivered,
+          isDelivered ? "the follow-up was delivered" : "the follow-up was never delivered");
+    }
+    long lastAttempt = deliveries.stream().mapToLong(Event::getToken).max().orElse(0);
+    List<Event> possibleAcks = new ArrayList<>();
+    for (Event ack : acks) {
+      if (confirmedAck == null && ack.getToken() >= lastAttempt) {
+        possibleAcks.add(ack);
+      } else {
+        history.reportCompletionEvidence(ack, false, "the task stayed in its queue");
+      }
+    }
+    if (confirmedAck != null || mayBePurged) {
+      return;
+    }
+    Event lastEvidence = isDelivered ? deliveries.getLast() : confirmedEnqueue;
+    if (possibleAcks.size() == 1) {
+      history.reportCompletionEvidence(possibleAcks.getFirst(), true, "the task left its queue");
+    } else if (possibleAcks.isEmpty() && lastEvidence != null) {
+      history.reportViolation(
+          Check.MESSAGE_LOST, "its queue is empty, but it was never acknowledged", lastEvidence);
+    }
+  }
+
+  /** Returns whether no correct future event needs this history. */
+  boolean isFinished() {
+    return confirmedAck != null
+        && findApplied(enqueues) != null
+        && !history.isPending(history.getEvents().getLast());
+  }
+
+  /** Adds what later passes need. */
+  void retainEvents(Set<Event> kept) {
+    kept.addAll(enqueues);
+    kept.addAll(acks);
+    deliveries.stream().max(Comparator.comparingLong(Event::getToken)).ifPresent(kept::add);
+  }
+
+  private static long findPurgeMicros(List<Event> enqueues, Collection<Event> purges) {
+    long purgeMicros = Long.MAX_VALUE;
+    for (Event purge : purges) {
+      for (Event enqueue : enqueues) {
+        if (purge.getQueueHash() == enqueue.getQueueHash()
+            && (Events.isUnknown(purge)
+                || getReceiveMicros(purge) >= getFirstSendMicros(enqueue))) {
+          purgeMicros = Math.min(purgeMicros, getFirstSendMicros(purge));
+        }
+      }
+    }
+    return purgeMicros;
+  }
+
+  private static @Nullable Event findApplied(List<Event> events) {
+    for (Event event : events) {
+      if (Events.isApplied(event)) {
+        return event;
+      }
+    }
+    return null;
+  }
+}

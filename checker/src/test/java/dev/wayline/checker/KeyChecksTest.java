@@ -1,0 +1,193 @@
+package dev.wayline.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.checker.proto.Violation.Check;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass(name = "online: {0}")
+@ValueSource(booleans = {false, true})
+final class KeyChecksTest {
+  private static final String ACQUIRE = "acquire { key: 'k' }";
+  private static final String READ = "get_state { key: 'k' }";
+  private static final String UNKNOWN = "failure { code: OUTCOME_UNKNOWN }";
+  private static final String FENCED = "failure { code: FENCED }";
+  private static final String NOT_FOUND = "failure { code: NOT_FOUND }";
+
+  private Calls calls;
+
+  KeyChecksTest(boolean isOnline) {
+    calls = new Calls(isOnline, 0);
+  }
+
+  @Test
+  void detectsGrantDuringValidity() {
+    recordGrant(1);
+    calls.advanceMillis(970);
+    recordGrant(2);
+    assertThat(calls.findViolations()).containsExactly(Check.OVERLAPPING_LEASES);
+  }
+
+  @Test
+  void detectsGrantDuringRenewalThatIsConfirmedLater() {
+    recordGrant(1);
+    var renewal = calls.beginCall("renew { key: 'k' token: 1 }");
+    calls.advanceMillis(2000);
+    recordGrant(2);
+    calls.endCall(renewal, "renew { valid_for_ms: 5000 }");
+    assertThat(calls.findViolations()).containsExactly(Check.OVERLAPPING_LEASES);
+  }
+
+  @Test
+  void acceptsGrantInsideDriftMarginOrAfterReleaseWasSent() {
+    recordGrant(1);
+    calls.advanceMillis(980);
+    recordGrant(2);
+    var release = calls.beginCall("release { key: 'k' token: 2 }");
+    recordGrant(3);
+    calls.endCall(release, UNKNOWN);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void acceptsOverlapInsideClockOffset() {
+    calls = new Calls(true, 10_000);
+    recordGrant(1);
+    calls.advanceMillis(970);
+    recordGrant(2);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsReusedToken() {
+    recordGrant(1);
+    calls.advanceMillis(2000);
+    recordGrant(1);
+    assertThat(calls.findViolations()).containsExactly(Check.TOKEN_REUSED);
+  }
+
+  @Test
+  void detectsWriteUnderOldToken() {
+    recordGrant(2);
+    recordWrite(1, "a", 1);
+    assertThat(calls.findViolations()).containsExactly(Check.STALE_TOKEN);
+  }
+
+  @Test
+  void detectsWriteAfterRevoke() {
+    recordGrant(1);
+    calls.recordCall("revoke { key: 'k' token: 1 }", "revoke {}");
+    recordWrite(1, "a", 1);
+    assertThat(calls.findViolations()).containsExactly(Check.STALE_TOKEN);
+  }
+
+  @Test
+  void detectsFencingOfValidHolder() {
+    recordGrant(1);
+    calls.recordCall(formatPut(1, "a"), FENCED);
+    assertThat(calls.findViolations()).containsExactly(Check.FENCED_WHILE_VALID);
+  }
+
+  @Test
+  void detectsStaleReadAndFalseNotFound() {
+    recordWrite(1, "a", 1);
+    recordWrite(1, "b", 2);
+    calls.recordCall(READ, formatState(1, "a"));
+    calls.recordCall(READ, NOT_FOUND);
+    assertThat(calls.findViolations()).containsExactly(Check.STALE_READ, Check.STALE_READ);
+  }
+
+  @Test
+  void acceptsOldVersionInConcurrentReadAndNotFoundAfterDelete() {
+    recordWrite(1, "a", 1);
+    var read = calls.beginCall(READ);
+    recordWrite(1, "b", 2);
+    calls.recordCall("delete_state { key: 'k' token: 1 }", UNKNOWN);
+    calls.recordCall(READ, NOT_FOUND);
+    calls.endCall(read, formatState(1, "a"));
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsWrongValueAndWrongChecksum() {
+    recordWrite(1, "a", 1);
+    calls.recordCall(READ, formatState(1, "b"));
+    calls.recordCall(READ, formatState(1, "a").replace("data: 'a'", "data: 'c'"));
+    assertThat(calls.findViolations()).containsExactly(Check.WRONG_CONTENT, Check.WRONG_CONTENT);
+  }
+
+  @Test
+  void detectsEffectOfWriteReportedAsNotApplied() {
+    calls.recordCall(formatPut(1, "a"), "failure { code: UNAVAILABLE }");
+    calls.recordCall(READ, formatState(1, "a"));
+    calls.recordAttempts(formatPut(1, "b"), UNKNOWN, FENCED);
+    calls.recordCall(READ, formatState(2, "b"));
+    assertThat(calls.findViolations())
+        .containsExactly(Check.UNEXPLAINED_EFFECT, Check.UNEXPLAINED_EFFECT);
+  }
+
+  @Test
+  void detectsRetryThatAppliesAgain() {
+    calls.recordAttempts(formatPut(1, "a"), formatWritten(1, "a"), formatWritten(2, "a"));
+    assertThat(calls.findViolations()).containsExactly(Check.APPLIED_TWICE);
+  }
+
+  @Test
+  void detectsUnknownWriteThatLandsOverLaterOne() {
+    calls.recordCall(formatPut(1, "a").replace("}", "sequence: 1 }"), UNKNOWN);
+    calls.recordCall(formatPut(1, "b").replace("}", "sequence: 2 }"), formatWritten(1, "b"));
+    calls.recordCall(READ, formatState(2, "a"));
+    assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER);
+  }
+
+  @Test
+  void detectsReusedVersionAndIgnoredPrecondition() {
+    recordWrite(1, "a", 5);
+    recordWrite(1, "b", 5);
+    calls.recordCall(
+        formatPut(1, "c").replace("}", "expected_version: 2 }"), formatWritten(6, "c"));
+    assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER, Check.VERSION_ORDER);
+  }
+
+  @Test
+  void detectsResponseOfAnotherOperation() {
+    calls.recordCall("get_queue { queue: 'q' }", "release {}");
+    assertThat(calls.findViolations()).containsExactly(Check.MALFORMED_RESPONSE);
+  }
+
+  @Test
+  void retainsConstantMemoryForBusyKey() {
+    for (int token = 1; token <= 2000; token++) {
+      calls.recordCall(ACQUIRE, "acquire { token: " + token + " }");
+      calls.recordCall("renew { key: 'k' token: " + token + " }", "renew { valid_for_ms: 900 }");
+      calls.recordCall(formatPut(token, "u"), UNKNOWN);
+      recordWrite(token, "a", token);
+      calls.recordCall("release { key: 'k' token: " + token + " }", "release {}");
+    }
+    assertThat(calls.findViolations()).isEmpty();
+    assertThat(calls.checkers).allMatch(checker -> checker.getRetainedBytes() < 200);
+  }
+
+  private void recordGrant(long token) {
+    calls.recordCall(ACQUIRE, "acquire { valid_for_ms: 1000 token: " + token + " }");
+  }
+
+  private void recordWrite(long token, String data, long version) {
+    calls.recordCall(formatPut(token, data), formatWritten(version, data));
+  }
+
+  private static String formatPut(long token, String data) {
+    return "put_state { key: 'k' token: %d data: '%s' }".formatted(token, data);
+  }
+
+  private static String formatWritten(long version, String data) {
+    return "put_state { version: %d %s }".formatted(version, Calls.formatSha256(data));
+  }
+
+  private static String formatState(long version, String data) {
+    return "get_state { version: %d size: 1 data: '%s' %s }"
+        .formatted(version, data, Calls.formatSha256(data));
+  }
+}

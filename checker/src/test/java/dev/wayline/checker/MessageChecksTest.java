@@ -1,0 +1,172 @@
+package dev.wayline.checker;
+
+import static dev.wayline.checker.Calls.formatBody;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.checker.proto.Violation.Check;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass(name = "online: {0}")
+@ValueSource(booleans = {false, true})
+final class MessageChecksTest {
+  private static final String ENQUEUED = "enqueue { message_ids: 'm' }";
+  private static final String UNKNOWN = "failure { code: OUTCOME_UNKNOWN }";
+  private static final String COMPLETE =
+      "complete { state: 's' follow_ups { queue: 'q' " + formatBody(2) + " } }";
+
+  private final Calls calls;
+
+  MessageChecksTest(boolean isOnline) {
+    calls = new Calls(isOnline, 0);
+  }
+
+  @Test
+  void acceptsRedeliveryAndRetainsNothingAfterAck() {
+    recordEnqueue("", ENQUEUED);
+    calls.recordCall("nack {}", UNKNOWN, recordDelivery(1, "attempt: 1 valid_for_ms: 1000"));
+    recordDelivery(1, "attempt: 2 valid_for_ms: 1000");
+    calls.advanceMillis(1000);
+    recordAck(recordDelivery(1, "attempt: 3 valid_for_ms: 1000"));
+    assertThat(calls.findViolations()).isEmpty();
+    assertThat(calls.checkers).allMatch(checker -> checker.getRetainedBytes() == 0);
+  }
+
+  @Test
+  void acceptsDeliveryBeforeEnqueueIsConfirmed() {
+    var enqueue = calls.beginCall(formatEnqueue(""));
+    recordAck(recordDelivery(1, "attempt: 1"));
+    calls.endCall(enqueue, ENQUEUED);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsLossDespiteEarlierPurge() {
+    calls.recordCall("purge_queue { queue: 'q' }", "purge_queue {}");
+    recordEnqueue("", ENQUEUED);
+    calls.recordCall("purge_queue { queue: 'other' }", "purge_queue {}");
+    assertThat(calls.findViolations()).containsExactly(Check.MESSAGE_LOST);
+  }
+
+  @Test
+  void acceptsLossByPurge() {
+    recordEnqueue("", ENQUEUED);
+    calls.recordCall("purge_queue { queue: 'q' }", UNKNOWN);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsDeliveryToTwoConsumers() {
+    recordEnqueue("", ENQUEUED);
+    recordDelivery(1, "attempt: 1 valid_for_ms: 1000");
+    recordAck(recordDelivery(1, "attempt: 2 valid_for_ms: 1000"));
+    assertThat(calls.findViolations()).containsExactly(Check.OVERLAPPING_LEASES);
+  }
+
+  @Test
+  void detectsAckWithOldReceipt() {
+    recordEnqueue("", ENQUEUED);
+    Delivery first = recordDelivery(1, "attempt: 1");
+    recordDelivery(1, "attempt: 2");
+    recordAck(first);
+    assertThat(calls.findViolations())
+        .containsExactlyInAnyOrder(Check.STALE_TOKEN, Check.DELIVERED_AFTER_ACK);
+  }
+
+  @Test
+  void detectsDeliveryAfterAck() {
+    recordEnqueue("", ENQUEUED);
+    recordAck(recordDelivery(1, "attempt: 1"));
+    recordDelivery(1, "attempt: 2");
+    assertThat(calls.findViolations())
+        .containsAnyOf(Check.DELIVERED_AFTER_ACK, Check.UNEXPLAINED_EFFECT);
+  }
+
+  @Test
+  void detectsDeliveryOfRefusedMessage() {
+    recordEnqueue("", "failure { code: OVERLOADED }");
+    recordAck(recordDelivery(1, "attempt: 1"));
+    assertThat(calls.findViolations()).containsExactly(Check.UNEXPLAINED_EFFECT);
+  }
+
+  @Test
+  void detectsEnqueueThatAppliedTwice() {
+    calls.recordAttempts(formatEnqueue(""), UNKNOWN, "enqueue { message_ids: 'second' }");
+    recordAck(recordDelivery(1, "attempt: 1"));
+    assertThat(calls.findViolations()).containsExactly(Check.APPLIED_TWICE);
+  }
+
+  @Test
+  void detectsChangedMessage() {
+    recordEnqueue("key: 'k'", ENQUEUED);
+    recordAck(recordDelivery(1, "attempt: 1"));
+    assertThat(calls.findViolations()).containsExactly(Check.WRONG_CONTENT);
+  }
+
+  @Test
+  void detectsTaskThatCompletesTwice() {
+    Delivery task = recordTask();
+    var concurrent = calls.beginCall("complete {}", task);
+    calls.recordCall("complete {}", "complete {}", task);
+    calls.endCall(concurrent, "complete {}");
+    assertThat(calls.findViolations()).containsExactly(Check.COMPLETED_TWICE);
+  }
+
+  @Test
+  void detectsLostFollowUp() {
+    calls.recordCall(COMPLETE, "complete { version: 1 }", recordTask());
+    assertThat(calls.findViolations()).containsExactly(Check.MESSAGE_LOST);
+  }
+
+  @Test
+  void acceptsUnknownCompleteWithAllEffects() {
+    calls.recordCall(COMPLETE, UNKNOWN, recordTask());
+    recordAck(recordDelivery(2, "attempt: 1"));
+    recordCheckpointRead();
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsUnknownCompleteThatOnlyRemovedTask() {
+    calls.recordCall(COMPLETE, UNKNOWN, recordTask());
+    assertThat(calls.findViolations()).containsExactly(Check.PARTIAL_COMPLETION);
+  }
+
+  @Test
+  void detectsUnknownCompleteThatOnlyPublishedCheckpoint() {
+    calls.recordCall(COMPLETE, UNKNOWN, recordTask());
+    recordCheckpointRead();
+    recordAck(recordDelivery(1, "attempt: 2 key: 'k' token: 2"));
+    assertThat(calls.findViolations()).containsExactly(Check.PARTIAL_COMPLETION);
+  }
+
+  private Delivery recordTask() {
+    recordEnqueue("key: 'k'", ENQUEUED);
+    return recordDelivery(1, "attempt: 1 key: 'k' token: 1 valid_for_ms: 1000");
+  }
+
+  private void recordCheckpointRead() {
+    calls.recordCall(
+        "get_state { key: 'k' }", "get_state { version: 1 " + Calls.formatSha256("s") + " }");
+  }
+
+  private void recordEnqueue(String fields, String response) {
+    calls.recordCall(formatEnqueue(fields), response);
+  }
+
+  private Delivery recordDelivery(long bodyId, String fields) {
+    String response =
+        "dequeue { messages { message_id: 'm' %s %s } }".formatted(formatBody(bodyId), fields);
+    return calls.recordCall("dequeue { queue: 'q' }", response).getDequeue().getMessages(0);
+  }
+
+  private void recordAck(Delivery delivery) {
+    calls.recordCall("ack {}", "ack { results { ok: true } }", delivery);
+  }
+
+  private static String formatEnqueue(String fields) {
+    return "enqueue { queue: 'q' messages { %s %s } }".formatted(formatBody(1), fields);
+  }
+}
