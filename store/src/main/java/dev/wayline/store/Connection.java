@@ -1,0 +1,172 @@
+package dev.wayline.store;
+
+import static dev.wayline.store.ClientLimits.MAX_RESPONSE_BYTES;
+import static dev.wayline.store.ClientLimits.TIMEOUT_NANOS_PER_BYTE;
+import static dev.wayline.store.ClientLimits.TIMEOUT_NANOS_PER_NAME;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.core.port.ObjectStore.Failed;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/1.1 connection, which carries one exchange at a time and never resends. */
+@SuppressWarnings("FutureReturnValueIgnored") // An I/O failure also ends the inbound side.
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+  /** Bounds the direct memory of an upload, and the time for which it occupies the loop. */
+  private static final int WRITE_SLICE_BYTES = 256 << 10;
+
+  private final ConnectionPool pool;
+  private @Nullable Channel channel;
+
+  private @Nullable Exchange exchange;
+  private boolean isBodyWritten;
+  private @Nullable HttpResponse response;
+  private ByteBuf responseBody = Unpooled.EMPTY_BUFFER;
+
+  /** The start and the timeout of the current exchange or idle period. */
+  private long startNanos;
+
+  private long timeoutNanos;
+
+  Connection(ConnectionPool pool) {
+    super(HttpObject.class);
+    this.pool = pool;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+  }
+
+  void sendRequest(Exchange exchange, String head, long baseTimeoutNanos) {
+    this.exchange = exchange;
+    S3Request request = exchange.request();
+    startTimeout(
+        baseTimeoutNanos
+            + request.body().size() * TIMEOUT_NANOS_PER_BYTE
+            + request.nameCount() * TIMEOUT_NANOS_PER_NAME);
+    writeSlice(head.getBytes(ISO_8859_1), request.body(), 0);
+  }
+
+  void startTimeout(long timeoutNanos) {
+    this.startNanos = System.nanoTime();
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  void closeIfTimedOut(long nowNanos) {
+    if (nowNanos - startNanos >= timeoutNanos) {
+      closeWithFailure("no complete response within " + NANOSECONDS.toMillis(timeoutNanos) + " ms");
+    }
+  }
+
+  boolean isActive() {
+    return getChannel().isActive();
+  }
+
+  private Channel getChannel() {
+    return requireNonNull(channel);
+  }
+
+  /** Copies the body once, into the direct buffer that the socket needs. */
+  private void writeSlice(byte[] head, ByteString body, int offset) {
+    int length = Math.min(body.size() - offset, WRITE_SLICE_BYTES);
+    int end = offset + length;
+    isBodyWritten = end == body.size();
+    ByteBuf buffer = getChannel().alloc().directBuffer(head.length + length).writeBytes(head);
+    body.substring(offset, end).copyTo(buffer.nioBuffer(head.length, length));
+    ChannelFuture written = getChannel().writeAndFlush(buffer.writerIndex(head.length + length));
+    if (end < body.size()) {
+      written.addListener(
+          _ -> {
+            if (written.isSuccess()) {
+              getChannel().eventLoop().execute(() -> writeSlice(new byte[0], body, end));
+            }
+          });
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (exchange == null || message.decoderResult().isFailure()) {
+      closeWithFailure("malformed HTTP response");
+      return;
+    }
+    if (message instanceof HttpResponse head
+        && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+      startResponse(head);
+    }
+    if (response != null && message instanceof HttpContent content) {
+      responseBody.writeBytes(content.content());
+      if (content instanceof LastHttpContent) {
+        finishResponse(response);
+      }
+    }
+  }
+
+  private void startResponse(HttpResponse head) {
+    long length = HttpUtil.getContentLength(head, 0L);
+    if (length > MAX_RESPONSE_BYTES) {
+      closeWithFailure("the response has " + length + " bytes; the limit is " + MAX_RESPONSE_BYTES);
+      return;
+    }
+    response = head;
+    responseBody = Unpooled.buffer((int) length, MAX_RESPONSE_BYTES);
+    timeoutNanos += length * TIMEOUT_NANOS_PER_BYTE;
+  }
+
+  private void finishResponse(HttpResponse head) {
+    int status = head.status().code();
+    ByteString body =
+        UnsafeByteOperations.unsafeWrap(responseBody.array(), 0, responseBody.writerIndex());
+    Exchange finished = requireNonNull(takeExchange());
+    // MinIO closes the connection without notice when it refuses a body that it has not read.
+    boolean isBodyRefused = status >= 300 && !finished.request().body().isEmpty();
+    if (isBodyWritten && !isBodyRefused && HttpUtil.isKeepAlive(head)) {
+      pool.releaseConnection(this);
+    } else {
+      getChannel().close();
+    }
+    finished.complete(new S3Response(status, head.headers(), body));
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closeWithFailure("the connection closed before the response was complete");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeWithFailure("the connection failed: " + cause);
+  }
+
+  private void closeWithFailure(String reason) {
+    Exchange failed = takeExchange();
+    getChannel().close();
+    if (failed != null) {
+      failed.fail(new Failed(true, reason));
+    }
+  }
+
+  private @Nullable Exchange takeExchange() {
+    Exchange taken = exchange;
+    exchange = null;
+    response = null;
+    responseBody = Unpooled.EMPTY_BUFFER;
+    return taken;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.wayline.store;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.GsonBuilder;
+import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.store.ProbeResult.Safe;
+import dev.wayline.store.ProbeResult.Unreachable;
+import dev.wayline.store.ProbeResult.Unsafe;
+import dev.wayline.store.StoreMeasurement.Summary;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code wayline doctor}. */
+@Command(
+    name = "doctor",
+    mixinStandardHelpOptions = true,
+    description = "Check whether an object store is safe to use, and measure its latency.",
+    exitCodeListHeading = "%nExit status:%n",
+    exitCodeList = {"0:The store is safe.", "1:It is unsafe or unreachable.", "2:Invalid options."})
+public final class DoctorCommand implements Callable<Integer> {
+  /** What {@code --json} prints. */
+  record Report(
+      String store,
+      String status,
+      @Nullable String reason,
+      @Nullable Boolean hasMd5Tags,
+      List<Summary> operations) {}
+
+  @Spec private @Nullable CommandSpec command;
+  @Mixin private StoreOptions storeOptions = new StoreOptions();
+
+  @Option(names = "--json", description = "Print the report as one JSON object.")
+  private boolean printsJson;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new DoctorCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    StoreConfig config = storeOptions.toConfig();
+    EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "doctor");
+    try (S3StoreFactory factory = new S3StoreFactory(config)) {
+      EventLoop loop = group.next();
+      Report report = checkStore(config.getUrl(), new FutureStore(factory.createStore(loop), loop));
+      PrintWriter output = getCommandLine().getOut();
+      output.println(printsJson ? formatJson(report) : formatText(report));
+      output.flush();
+      return report.reason() == null ? 0 : 1;
+    } finally {
+      group.shutdownGracefully(0, 5, SECONDS).await();
+    }
+  }
+
+  private Report checkStore(String url, FutureStore store) throws InterruptedException {
+    StoreProbe probe = StoreProbe.start(store);
+    probe.awaitCleanup();
+    return switch (probe.awaitResult()) {
+      case Safe(boolean hasMd5Tags) ->
+          new Report(url, "safe", null, hasMd5Tags, measureStore(store));
+      case Unsafe(String reason) -> new Report(url, "unsafe", reason, null, List.of());
+      case Unreachable(String reason) -> new Report(url, "unreachable", reason, null, List.of());
+    };
+  }
+
+  private List<Summary> measureStore(FutureStore store) throws InterruptedException {
+    ScratchObjects objects = new ScratchObjects(store);
+    List<Summary> summaries = new StoreMeasurement(store, objects).measureOperations();
+    if (objects.deleteObjects() instanceof Failed failed) {
+      getCommandLine()
+          .getErr()
+          .println("Cannot delete the objects under */probe/: " + failed.reason());
+    }
+    return summaries;
+  }
+
+  private CommandLine getCommandLine() {
+    return requireNonNull(command).commandLine();
+  }
+
+  private static String formatJson(Report report) {
+    return new GsonBuilder()
+        .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+        .disableHtmlEscaping()
+        .create()
+        .toJson(report);
+  }
+
+  private static String formatText(Report report) {
+    StringBuilder text = new StringBuilder(report.store() + " is " + report.status() + ": ");
+    if (report.reason() != null) {
+      return text.append(report.reason()).toString();
+    }
+    text.append("its conditional writes passed every check.\nVersion tags are ")
+        .append(requireNonNull(report.hasMd5Tags()) ? "the MD5 of the body.\n" : "opaque.\n")
+        .append(formatRow("Operation", "Succeeded", "Failed", "Median ms", "Max ms"));
+    for (Summary row : report.operations()) {
+      text.append(
+          formatRow(
+              row.operation(),
+              row.successCount(),
+              row.failureCount(),
+              formatMillis(row.medianMs()),
+              formatMillis(row.maxMs())));
+      if (row.lastFailure() != null) {
+        text.append("  last failure: ").append(row.lastFailure());
+      }
+    }
+    return text.toString();
+  }
+
+  private static String formatRow(Object... cells) {
+    return String.format("\n%-22s %10s %7s %10s %8s", cells);
+  }
+
+  private static String formatMillis(@Nullable Double millis) {
+    return millis == null ? "-" : String.format(Locale.ROOT, "%.1f", millis);
+  }
+}

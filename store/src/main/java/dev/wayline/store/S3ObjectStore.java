@@ -1,0 +1,190 @@
+package dev.wayline.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.escape.Escaper;
+import com.google.common.net.PercentEscaper;
+import com.google.protobuf.ByteString;
+import dev.wayline.core.port.ObjectStore;
+import dev.wayline.store.S3Request.Header;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Translates store calls to S3 requests, and S3 responses to results. */
+final class S3ObjectStore implements ObjectStore {
+  private static final int LIST_PAGE_SIZE = 1000;
+  private static final Escaper KEY_ESCAPER = new PercentEscaper("-_.~/", false);
+  private static final Escaper QUERY_ESCAPER = new PercentEscaper("-_.~", false);
+  private static final CharMatcher TAG_CHARACTERS =
+      CharMatcher.inRange('!', '~').and(CharMatcher.isNot('"')).precomputed();
+  private static final Failed INVALID_TAG = new Failed(true, "the response has no strong ETag");
+
+  private final EventLoop loop;
+  private final String storePrefix;
+  private final List<ConnectionPool> pools;
+
+  S3ObjectStore(EventLoop loop, String storePrefix, List<ConnectionPool> pools) {
+    this.loop = loop;
+    this.storePrefix = storePrefix;
+    this.pools = pools;
+  }
+
+  @Override
+  public void get(String name, @Nullable Range range, Consumer<GetResult> callback) {
+    List<Header> headers = range == null ? List.of() : List.of(createRangeHeader(range));
+    sendRequest(
+        name,
+        new S3Request("GET", encodeKey(name), "", headers, ByteString.EMPTY, 0),
+        response -> callback.accept(decodeGetResponse(response, range)),
+        callback::accept);
+  }
+
+  private static Header createRangeHeader(Range range) {
+    long lastIndex = range.offset() + range.length() - 1;
+    return new Header("range", "bytes=" + range.offset() + "-" + lastIndex);
+  }
+
+  private static GetResult decodeGetResponse(S3Response response, @Nullable Range range) {
+    if (response.status() != 200 && response.status() != 206) {
+      return response.isNoSuchKey() ? new NotFound() : response.toFailure();
+    }
+    if (!matchesRange(response, range)) {
+      return new Failed(true, "the response does not match the requested range " + range);
+    }
+    String tag = response.getTag();
+    return isValidTag(tag) ? new Found(response.body(), tag) : INVALID_TAG;
+  }
+
+  private static boolean matchesRange(S3Response response, @Nullable Range range) {
+    if (range == null) {
+      return response.status() == 200;
+    }
+    // A store may answer 200, without Content-Range, to a range that covers the object.
+    String contentRange = response.headers().get("content-range", "bytes 0-");
+    return contentRange.startsWith("bytes " + range.offset() + "-")
+        && response.body().size() <= range.length();
+  }
+
+  @Override
+  public void put(
+      String name, ByteString body, Precondition precondition, Consumer<PutResult> callback) {
+    Header checksum = createBase64Header("x-amz-checksum-crc32c", Checksums.computeCrc32c(body));
+    List<Header> headers =
+        switch (precondition) {
+          case Unconditional _ -> List.of(checksum);
+          case IfAbsent _ -> List.of(new Header("if-none-match", "*"), checksum);
+          case IfMatch(String tag) -> {
+            checkArgument(isValidTag(tag), "invalid tag '%s'", tag);
+            yield List.of(new Header("if-match", '"' + tag + '"'), checksum);
+          }
+        };
+    sendRequest(
+        name,
+        new S3Request("PUT", encodeKey(name), "", headers, body, 0),
+        response -> callback.accept(decodePutResponse(response, precondition)),
+        callback::accept);
+  }
+
+  private static PutResult decodePutResponse(S3Response response, Precondition precondition) {
+    if (response.status() == 412 || (precondition instanceof IfMatch && response.isNoSuchKey())) {
+      return new PreconditionFailed();
+    }
+    if (response.status() != 200 || !response.getErrorCode().isEmpty()) {
+      return response.toFailure();
+    }
+    String tag = response.getTag();
+    return isValidTag(tag) ? new Written(tag) : INVALID_TAG;
+  }
+
+  /** Sends one request to each endpoint that holds any of {@code names}. */
+  @Override
+  public void delete(List<String> names, Consumer<DeleteResult> callback) {
+    checkArgument(
+        names.size() <= MAX_DELETE_COUNT,
+        "cannot delete %s names at once; the limit is %s",
+        names.size(),
+        MAX_DELETE_COUNT);
+    if (names.isEmpty()) {
+      loop.execute(() -> callback.accept(new Deleted()));
+      return;
+    }
+    Collection<List<String>> groups = names.stream().collect(groupingBy(this::getPool)).values();
+    List<DeleteResult> results = new ArrayList<>();
+    for (List<String> group : groups) {
+      deleteAtEndpoint(
+          group,
+          result -> {
+            results.add(result);
+            if (results.size() == groups.size()) {
+              callback.accept(mergeDeleteResults(results));
+            }
+          });
+    }
+  }
+
+  private static DeleteResult mergeDeleteResults(List<DeleteResult> results) {
+    for (DeleteResult result : results) {
+      if (result instanceof Failed(boolean mayBeApplied, String reason)) {
+        return new Failed(mayBeApplied || results.size() > 1, reason);
+      }
+    }
+    return new Deleted();
+  }
+
+  private void deleteAtEndpoint(List<String> names, Consumer<DeleteResult> callback) {
+    ByteString body = S3Xml.encodeDeleteRequest(storePrefix, names);
+    // DeleteObjects requires a checksum, and older stores accept only this one.
+    Header checksum = createBase64Header("content-md5", Checksums.computeMd5(body));
+    sendRequest(
+        names.getFirst(),
+        new S3Request("POST", "", "delete=", List.of(checksum), body, names.size()),
+        response -> callback.accept(S3Xml.decodeDeleteResponse(response)),
+        callback::accept);
+  }
+
+  @Override
+  public void list(String prefix, @Nullable String pageToken, Consumer<ListResult> callback) {
+    String query =
+        (pageToken == null ? "" : "continuation-token=" + QUERY_ESCAPER.escape(pageToken) + "&")
+            + "encoding-type=url&list-type=2&max-keys="
+            + LIST_PAGE_SIZE
+            + "&prefix="
+            + QUERY_ESCAPER.escape(storePrefix + prefix);
+    sendRequest(
+        prefix,
+        new S3Request("GET", "", query, List.of(), ByteString.EMPTY, LIST_PAGE_SIZE),
+        response -> callback.accept(S3Xml.decodeListResponse(response, storePrefix)),
+        callback::accept);
+  }
+
+  private void sendRequest(
+      String name, S3Request request, Consumer<S3Response> onResponse, Consumer<Failed> onFailure) {
+    checkState(loop.inEventLoop(), "an ObjectStore may only be called on its event loop");
+    getPool(name).submitExchange(new Exchange(request, onResponse, onFailure));
+  }
+
+  /** Shards by the first character as a hexadecimal digit, or as 0 if it is not one. */
+  private ConnectionPool getPool(String name) {
+    return pools.get(Math.max(0, Character.digit(name.charAt(0), 16)) % pools.size());
+  }
+
+  private String encodeKey(String name) {
+    return KEY_ESCAPER.escape(storePrefix + name);
+  }
+
+  private static boolean isValidTag(String tag) {
+    return !tag.isEmpty() && TAG_CHARACTERS.matchesAllOf(tag);
+  }
+
+  private static Header createBase64Header(String name, byte[] value) {
+    return new Header(name, Base64.getEncoder().encodeToString(value));
+  }
+}

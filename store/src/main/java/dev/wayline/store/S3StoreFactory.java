@@ -1,0 +1,85 @@
+package dev.wayline.store;
+
+import dev.wayline.core.port.ObjectStore;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLException;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+
+/**
+ * Creates an {@link ObjectStore} for each event loop of a process. The stores share credentials and
+ * a connection limit. A store's connections close when its loop shuts down.
+ */
+public final class S3StoreFactory implements AutoCloseable {
+  /** The SDK's providers cache credentials, and renew them at least a minute before expiry. */
+  private static final Duration CREDENTIALS_POLL_INTERVAL = Duration.ofSeconds(10);
+
+  private final StoreConfig config;
+  private final CredentialsCache credentials;
+  private final ClientLimits limits;
+  private final List<Connector> connectors = new ArrayList<>();
+  private final AtomicInteger poolCount = new AtomicInteger();
+
+  /**
+   * Uses the standard AWS credential chain, and blocks while it is first consulted. Requests fail
+   * until the chain supplies credentials.
+   */
+  public S3StoreFactory(StoreConfig config) {
+    this(
+        config,
+        new CredentialsCache(
+            DefaultCredentialsProvider.builder().build(), CREDENTIALS_POLL_INTERVAL),
+        SslContextBuilder.forClient(),
+        ClientLimits.DEFAULT);
+  }
+
+  S3StoreFactory(
+      StoreConfig config,
+      CredentialsCache credentials,
+      SslContextBuilder tls,
+      ClientLimits limits) {
+    this.config = config;
+    this.credentials = credentials;
+    this.limits = limits;
+    for (Endpoint endpoint : Endpoint.listEndpoints(config)) {
+      SslContext sslContext = endpoint.usesTls() ? buildSslContext(tls) : null;
+      connectors.add(new Connector(endpoint, sslContext, limits.baseTimeout()));
+    }
+  }
+
+  /** Returns a store for {@code loop}, which comes from {@link NettyTransport}. */
+  public ObjectStore createStore(EventLoop loop) {
+    poolCount.addAndGet(connectors.size());
+    List<ConnectionPool> pools = new ArrayList<>();
+    for (Connector connector : connectors) {
+      RequestSigner signer = new RequestSigner(connector.getEndpoint(), config.region());
+      pools.add(
+          new ConnectionPool(loop, connector, signer, credentials, limits, this::getPoolLimit));
+    }
+    return new S3ObjectStore(loop, config.prefix(), pools);
+  }
+
+  /** Equal shares keep an endpoint that hangs from taking the other endpoints' connections. */
+  private int getPoolLimit() {
+    return Math.max(1, limits.maxConnectionCount() / poolCount.get());
+  }
+
+  private static SslContext buildSslContext(SslContextBuilder builder) {
+    try {
+      return builder.endpointIdentificationAlgorithm("HTTPS").build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot initialize TLS for the store", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    credentials.close();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.wayline.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The location of a store. Invalid values throw {@link IllegalArgumentException}.
+ *
+ * @param prefix empty, or a path that ends with a slash
+ * @param endpoints the S3-compatible servers over which names are sharded; empty for Amazon S3
+ */
+public record StoreConfig(String bucket, String prefix, List<URI> endpoints, String region) {
+  private static final int MAX_PREFIX_BYTES = 256;
+
+  /** Names are sharded by one hexadecimal digit. */
+  private static final int MAX_ENDPOINT_COUNT = 16;
+
+  private static final Pattern STORE_URL = Pattern.compile("s3://([^/@:]*)(?:/(.*?)/?)?");
+  private static final Pattern BUCKET = Pattern.compile("[a-zA-Z0-9][a-zA-Z0-9._-]{0,254}");
+  private static final Pattern REGION = Pattern.compile("[a-zA-Z0-9_-]{1,64}");
+
+  /** Stores and proxies may normalize empty, "." and ".." segments. */
+  private static final Pattern PREFIX = Pattern.compile("((?!\\.{1,2}/)[^/\\p{Cntrl}]+/)*");
+
+  public StoreConfig {
+    endpoints = List.copyOf(endpoints);
+    checkArgument(BUCKET.matcher(bucket).matches(), "invalid bucket name '%s'", bucket);
+    checkArgument(
+        prefix.getBytes(UTF_8).length <= MAX_PREFIX_BYTES,
+        "the store prefix is longer than %s bytes",
+        MAX_PREFIX_BYTES);
+    checkArgument(
+        PREFIX.matcher(prefix).matches(),
+        "the store prefix '%s' has a control character or an empty, '.' or '..' segment",
+        prefix);
+    checkArgument(REGION.matcher(region).matches(), "invalid store region '%s'", region);
+    checkArgument(
+        endpoints.size() <= MAX_ENDPOINT_COUNT,
+        "a store has at most %s endpoints, got %s",
+        MAX_ENDPOINT_COUNT,
+        endpoints.size());
+    endpoints.forEach(StoreConfig::checkEndpoint);
+  }
+
+  /** Parses {@code s3://bucket/prefix}. Errors omit the URLs, which may contain a password. */
+  public static StoreConfig parse(String storeUrl, List<String> endpointUrls, String region) {
+    Matcher matcher = STORE_URL.matcher(storeUrl.strip());
+    checkArgument(matcher.matches(), "the store URL must have the form s3://bucket[/prefix]");
+    String path = matcher.group(2);
+    return new StoreConfig(
+        matcher.group(1),
+        path == null || path.isEmpty() ? "" : path + "/",
+        endpointUrls.stream().map(StoreConfig::parseEndpoint).toList(),
+        region.strip());
+  }
+
+  public String getUrl() {
+    return "s3://" + bucket + "/" + prefix;
+  }
+
+  private static URI parseEndpoint(String url) {
+    try {
+      return new URI(url.strip());
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException("a store endpoint is not a URL: " + e.getReason());
+    }
+  }
+
+  private static void checkEndpoint(URI url) {
+    checkArgument(
+        ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
+            && url.getHost() != null
+            && url.getPort() <= 65_535
+            && url.getUserInfo() == null
+            && url.getPath().length() <= 1
+            && url.getQuery() == null
+            && url.getFragment() == null,
+        "a store endpoint must have the form http[s]://host[:port]");
+  }
+}

@@ -1,0 +1,80 @@
+package dev.wayline.store;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
+
+/** The picocli mixin of every command that opens a store. */
+public final class StoreOptions {
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec command;
+
+  @Option(
+      names = "--store",
+      paramLabel = "URL",
+      required = true,
+      defaultValue = "${env:WAYLINE_STORE}",
+      description = "The bucket and prefix, as s3://bucket/prefix. Env: WAYLINE_STORE.")
+  private @Nullable String storeUrl;
+
+  @Option(
+      names = "--store-endpoint",
+      paramLabel = "URL",
+      split = ",",
+      defaultValue = "${env:WAYLINE_STORE_ENDPOINT}",
+      description =
+          "An S3-compatible server, as http[s]://host[:port]. Objects are sharded over several"
+              + " endpoints, so their order must never change. Default: Amazon S3."
+              + " Env: WAYLINE_STORE_ENDPOINT.")
+  private @Nullable List<String> endpointUrls;
+
+  @Option(
+      names = "--store-region",
+      paramLabel = "REGION",
+      defaultValue = "${env:WAYLINE_STORE_REGION}",
+      description =
+          "The bucket's region. Default: the AWS configuration's region, or else us-east-1 with"
+              + " --store-endpoint. Env: WAYLINE_STORE_REGION.")
+  private @Nullable String region;
+
+  /** Validates the options, and throws {@link ParameterException} if one is invalid. */
+  public StoreConfig toConfig() {
+    List<String> endpoints = requireNonNullElse(endpointUrls, List.of());
+    try {
+      return StoreConfig.parse(
+          requireNonNull(storeUrl),
+          endpoints,
+          region != null ? region : findDefaultRegion(endpoints.isEmpty()));
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
+    }
+  }
+
+  private static String findDefaultRegion(boolean isAmazonS3) {
+    // The default chain ends at EC2's metadata service, which knows nothing about other stores.
+    AwsRegionProviderChain chain =
+        isAmazonS3
+            ? new DefaultAwsRegionProviderChain()
+            : new AwsRegionProviderChain(
+                new SystemSettingsRegionProvider(),
+                new AwsProfileRegionProvider(),
+                () -> Region.US_EAST_1);
+    try {
+      return chain.getRegion().id();
+    } catch (SdkClientException e) {
+      throw new IllegalArgumentException("no AWS region: set --store-region or AWS_REGION", e);
+    }
+  }
+}
