@@ -3,7 +3,9 @@ package dev.wayline.client;
 import dev.wayline.api.Limits;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
-import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettySslContextChannelCredentials;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable settings of a client. */
@@ -35,7 +38,7 @@ public final class ClientOptions {
     endpoints = builder.endpoints;
     preferredEndpoint = builder.preferredEndpoint;
     bearerToken = builder.bearerToken;
-    credentials = builder.usesTls ? builder.tls.build() : InsecureChannelCredentials.create();
+    credentials = builder.createCredentials();
     owner = builder.owner;
     callTimeout = builder.callTimeout;
     eventLoops = builder.eventLoops == null ? EventLoops.getDefault() : builder.eventLoops;
@@ -72,8 +75,7 @@ public final class ClientOptions {
   /** Builds {@link ClientOptions}. It may be changed and used again after {@link #build}. */
   public static final class Builder {
     private final List<String> endpoints;
-    private final TlsChannelCredentials.Builder tls = TlsChannelCredentials.newBuilder();
-    private boolean usesTls;
+    private @Nullable SslContextBuilder tls;
     private @Nullable String preferredEndpoint;
     private @Nullable String bearerToken;
     private String owner = "java-" + ProcessHandle.current().pid();
@@ -112,20 +114,21 @@ public final class ClientOptions {
 
     /** Enables TLS, by default with the JVM's trusted certificates. */
     public Builder enableTls() {
-      usesTls = true;
+      getOrCreateTls();
       return this;
     }
 
     /** Enables TLS and trusts only the certificates in a PEM file. */
     public Builder setTrustedCertificates(Path certificates) throws IOException {
-      tls.trustManager(certificates.toFile());
-      return enableTls();
+      getOrCreateTls().trustManager(certificates.toRealPath().toFile());
+      return this;
     }
 
     /** Enables mutual TLS with a PEM certificate chain and an unencrypted PKCS #8 PEM key. */
     public Builder setClientCertificate(Path certificateChain, Path privateKey) throws IOException {
-      tls.keyManager(certificateChain.toFile(), privateKey.toFile());
-      return enableTls();
+      getOrCreateTls()
+          .keyManager(certificateChain.toRealPath().toFile(), privateKey.toRealPath().toFile());
+      return this;
     }
 
     /** Sets the label shown as the owner of this client's leases. Default: {@code java-<pid>}. */
@@ -153,6 +156,24 @@ public final class ClientOptions {
 
     public ClientOptions build() {
       return new ClientOptions(this);
+    }
+
+    private SslContextBuilder getOrCreateTls() {
+      if (tls == null) {
+        tls = GrpcSslContexts.forClient();
+      }
+      return tls;
+    }
+
+    /** Creates one TLS context, which every connection with these options shares. */
+    private ChannelCredentials createCredentials() {
+      try {
+        return tls == null
+            ? InsecureChannelCredentials.create()
+            : NettySslContextChannelCredentials.create(tls.build());
+      } catch (SSLException e) {
+        throw new IllegalArgumentException("the TLS settings are invalid: " + e.getMessage(), e);
+      }
     }
   }
 }

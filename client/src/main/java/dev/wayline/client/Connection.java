@@ -9,6 +9,7 @@ import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.api.v1.WaylineGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -35,6 +36,8 @@ final class Connection {
     DRAINING,
     CLOSED
   }
+
+  static final int MAX_SILENT_TICKS = 7;
 
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -102,7 +105,10 @@ final class Connection {
     openCalls.put(callId, call);
     if (call.transfer != null) {
       call.transfer.startAttempt(
-          channel, request, response -> loop.execute(() -> endAttempt(callId, response)));
+          ClientInterceptors.intercept(
+              channel, new ProgressInterceptor(() -> loop.execute(this::recordActivity))),
+          request,
+          response -> loop.execute(() -> endAttempt(callId, response)));
       return;
     }
     // An oversized frame would fail the stream, and every other call with it.
@@ -150,9 +156,8 @@ final class Connection {
     silentTickCount++;
     if (silentTickCount == SILENT_TICKS_BEFORE_PING) {
       stream.sendMessage(RequestBatch.getDefaultInstance());
-    } else if (silentTickCount
-        >= SILENT_TICKS_BEFORE_PING + endpoint.getPingTimeoutTicks(nowNanos)) {
-      endpoint.recordPingTimeout(nowNanos);
+    } else if (isUnresponsive(nowNanos)) {
+      openCalls.values().forEach(RetryingCall::recordPingTimeout);
       close("no response for " + silentTickCount * Dispatcher.TICK_MILLIS + " ms");
       return;
     }
@@ -167,12 +172,24 @@ final class Connection {
     }
   }
 
+  private boolean isUnresponsive(long nowNanos) {
+    if (phase == Phase.CONNECTING) {
+      return silentTickCount >= endpoint.getHandshakeTimeoutTicks();
+    }
+    return silentTickCount >= MAX_SILENT_TICKS
+        && openCalls.values().stream().noneMatch(call -> call.isInGracePeriod(nowNanos));
+  }
+
+  private void recordActivity() {
+    // The tick in progress is not a silent one.
+    silentTickCount = -1;
+  }
+
   private void receiveBatch(ResponseBatch responses) {
     if (phase == Phase.CLOSED) {
       return;
     }
-    // The tick in progress is not a silent one.
-    silentTickCount = -1;
+    recordActivity();
     if (responses.getDraining() && phase != Phase.DRAINING) {
       phase = Phase.DRAINING;
       endpoint.recordDisconnection(this, "the server is shutting down");

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The health of one server across its connections. Confined to the event loop. */
 final class Endpoint {
-  private static final int MIN_PING_TIMEOUT_TICKS = 4;
-  private static final int MAX_PING_TIMEOUT_TICKS = 128;
-  private static final long PING_TIMEOUT_RESET_NANOS = SECONDS.toNanos(60);
   private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_RECONNECT_DELAY_NANOS = SECONDS.toNanos(2);
   private static final int FAILURES_BEFORE_EJECTION = 3;
@@ -25,10 +22,8 @@ final class Endpoint {
   private String lastError = "no response";
   private int disconnectionCount;
   private int consecutiveFailureCount;
-  private int pingTimeoutTicks = MIN_PING_TIMEOUT_TICKS;
   private long reconnectAtNanos;
   private long ejectedUntilNanos;
-  private long lastPingTimeoutNanos;
   private long lastUsedNanos;
 
   Endpoint(Dispatcher dispatcher, String address) {
@@ -53,6 +48,11 @@ final class Endpoint {
   /** Returns whether the server answers but fails every call, as an isolated server does. */
   boolean isEjected(long nowNanos) {
     return consecutiveFailureCount >= FAILURES_BEFORE_EJECTION && nowNanos - ejectedUntilNanos < 0;
+  }
+
+  /** Grows with each failed handshake, so that a slow link or a busy server still connects. */
+  int getHandshakeTimeoutTicks() {
+    return Connection.MAX_SILENT_TICKS << Math.min(disconnectionCount, 3);
   }
 
   String describeError() {
@@ -81,18 +81,6 @@ final class Endpoint {
     } else if (++consecutiveFailureCount >= FAILURES_BEFORE_EJECTION) {
       ejectedUntilNanos = System.nanoTime() + applyJitter(EJECTION_NANOS);
     }
-  }
-
-  int getPingTimeoutTicks(long nowNanos) {
-    return nowNanos - lastPingTimeoutNanos < PING_TIMEOUT_RESET_NANOS
-        ? pingTimeoutTicks
-        : MIN_PING_TIMEOUT_TICKS;
-  }
-
-  /** Doubles the timeout, so that a slow link or an overloaded server still makes progress. */
-  void recordPingTimeout(long nowNanos) {
-    pingTimeoutTicks = Math.min(2 * getPingTimeoutTicks(nowNanos), MAX_PING_TIMEOUT_TICKS);
-    lastPingTimeoutNanos = nowNanos;
   }
 
   void disconnectIfIdle(long nowNanos) {

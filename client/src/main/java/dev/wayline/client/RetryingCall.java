@@ -2,6 +2,7 @@ package dev.wayline.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
@@ -47,6 +48,7 @@ final class RetryingCall implements Call {
   private @Nullable Attempt attempt;
   private long attemptDeadlineNanos;
   private int attemptCount;
+  private int pingTimeoutCount;
   private @Nullable Connection connection;
   private @Nullable Future<?> retryTimer;
   private @Nullable Response lastFailure;
@@ -79,7 +81,7 @@ final class RetryingCall implements Call {
     dispatcher.loop.execute(
         () -> {
           cancelled = true;
-          if (connection != null) {
+          if (connection != null && waitMillis > 0) {
             connection.cancelWait(Objects.requireNonNull(attempt).request().getCallId());
           } else if (dispatcher.removeUnsent(this)) {
             abandon("the call was cancelled");
@@ -133,7 +135,9 @@ final class RetryingCall implements Call {
     Attempt ended = Objects.requireNonNull(attempt);
     runCallback(() -> dispatcher.options.observer.onReceived(ended, response));
     Failure failure = response.getFailure();
-    if (!response.hasFailure() || settlesEarlierAttempts(failure.getCode())) {
+    if (!response.hasFailure()
+        || (settlesEarlierAttempts(failure.getCode())
+            && !isPastSettlementLimit(System.nanoTime()))) {
       deliverReply(response);
       return;
     }
@@ -198,7 +202,25 @@ final class RetryingCall implements Call {
   boolean isAttemptExpired(long nowNanos) {
     return transfer == null
         ? nowNanos - attemptDeadlineNanos >= 0
-        : maybeApplied && nowNanos - startNanos >= SETTLEMENT_LIMIT_NANOS;
+        : isPastSettlementLimit(nowNanos);
+  }
+
+  private boolean isPastSettlementLimit(long nowNanos) {
+    return maybeApplied && nowNanos - startNanos >= SETTLEMENT_LIMIT_NANOS;
+  }
+
+  void recordPingTimeout() {
+    pingTimeoutCount++;
+  }
+
+  /**
+   * On a slow link, a ping waits behind a large request or response. Each ping timeout therefore
+   * doubles the time for which this call's next attempt may keep its connection silent.
+   */
+  boolean isInGracePeriod(long nowNanos) {
+    return pingTimeoutCount > 0
+        && nowNanos - Objects.requireNonNull(attempt).sentNanos()
+            < SECONDS.toNanos(1L << Math.min(pingTimeoutCount, 6));
   }
 
   /** One failure is usually the key's owner or the store; a second suggests the endpoint. */

@@ -1,0 +1,127 @@
+package dev.wayline.client;
+
+import static dev.wayline.api.v1.Request.OperationCase.ACQUIRE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Response;
+import io.grpc.TlsServerCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ClientOptionsTest extends ClientTestBase {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "host", "host:0", "host:65536", "http://host:1", "a:1,,b:2", "::1:7400"})
+  void malformedEndpointIsRejected(String endpoints) {
+    assertThatThrownBy(() -> ClientOptions.newBuilder(endpoints))
+        .hasMessageEndingWith("is not a valid host:port");
+  }
+
+  @Test
+  void endpointsMayHaveSpacesAndDuplicates() {
+    assertThat(ClientOptions.newBuilder("a:1, [::1]:2 ,a:1\n").build().endpoints)
+        .containsExactly("a:1", "[::1]:2");
+  }
+
+  @Test
+  void callTimeoutNearDeduplicationWindowIsRejected() {
+    assertThatThrownBy(() -> createOptions().setCallTimeout(Duration.ofMinutes(3)))
+        .hasMessageEndingWith("at most 120000 ms");
+  }
+
+  @Test
+  void bearerTokenIsSentAndWrongOneIsRefused() throws Exception {
+    server.expectedAuthorization = "Bearer secret";
+    server.setHandler(ACQUIRE, request -> createGrant(1_000));
+
+    assertThat(sendCall(createOptions().setBearerToken("\uFEFFsecret\r\n")))
+        .isInstanceOf(Outcome.Applied.class);
+    assertThat(
+            sendCall(createOptions().setBearerToken("wrong"))
+                .isRefusedWith(FailureCode.UNAUTHENTICATED))
+        .isTrue();
+    assertThatThrownBy(() -> createOptions().setBearerToken("top\nsecret"))
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void mutualTlsNeedsTrustedServerAndClientCertificate() throws Exception {
+    Path certificate = directory.resolve("certificate.pem");
+    Path key = directory.resolve("key.pem");
+    writeSelfSignedCertificate(certificate, key);
+    server.kill();
+    server =
+        new FakeServer(
+            0,
+            TlsServerCredentials.newBuilder()
+                .keyManager(certificate.toFile(), key.toFile())
+                .trustManager(certificate.toFile())
+                .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+                .build());
+    server.setHandler(ACQUIRE, request -> createGrant(1_000));
+
+    assertThat(
+            sendCall(
+                createOptions()
+                    .setTrustedCertificates(certificate)
+                    .setClientCertificate(certificate, key)))
+        .isInstanceOf(Outcome.Applied.class);
+    for (ClientOptions.Builder incomplete :
+        List.of(
+            createOptions().setTrustedCertificates(certificate),
+            createOptions().setClientCertificate(certificate, key))) {
+      assertThat(sendCall(incomplete.setCallTimeout(Duration.ofSeconds(1))))
+          .isInstanceOf(Outcome.Refused.class);
+    }
+  }
+
+  @Test
+  void malformedCertificateIsRejectedBeforeFirstCall() throws Exception {
+    Path file = Files.writeString(directory.resolve("ca.pem"), "not a certificate");
+
+    assertThatThrownBy(() -> createOptions().setTrustedCertificates(file).build())
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("ca.pem");
+  }
+
+  private Outcome<Response> sendCall(ClientOptions.Builder options) throws InterruptedException {
+    return createClient(options).call(createAcquireRequest(0));
+  }
+
+  private void writeSelfSignedCertificate(Path certificate, Path key) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    Collections.addAll(
+        command, "-genkeypair -keyalg EC -dname CN=test -ext san=ip:127.0.0.1".split(" "));
+    Collections.addAll(command, "-alias test -keystore store.p12 -storepass password".split(" "));
+    assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor())
+        .isZero();
+    char[] password = "password".toCharArray();
+    KeyStore store = KeyStore.getInstance(directory.resolve("store.p12").toFile(), password);
+    writePem(certificate, "CERTIFICATE", store.getCertificate("test").getEncoded());
+    writePem(key, "PRIVATE KEY", store.getKey("test", password).getEncoded());
+  }
+
+  /** Writes a byte order mark and CRLF line ends, as a Windows editor does. */
+  private static void writePem(Path file, String type, byte[] der) throws IOException {
+    Files.writeString(
+        file,
+        "\uFEFF-----BEGIN %s-----\r\n%s\r\n-----END %s-----\r\n"
+            .formatted(type, Base64.getMimeEncoder().encodeToString(der), type));
+  }
+}

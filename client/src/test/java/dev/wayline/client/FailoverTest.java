@@ -1,0 +1,120 @@
+package dev.wayline.client;
+
+import static dev.wayline.api.v1.Request.OperationCase.ACQUIRE;
+import static dev.wayline.client.FakeServer.createFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.client.FakeServer.OpenCall;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class FailoverTest extends ClientTestBase {
+  @BeforeEach
+  void scriptStandby() {
+    standby.setHandler(ACQUIRE, request -> createGrant(1_000));
+  }
+
+  @Test
+  void longPollMovesFromKilledServerAndCallsReturnAfterRestart() throws Exception {
+    ExchangeClient client = createFailoverClient().getExchangeClient();
+    Future<Reply> reply = client.send(createAcquireRequest(60_000));
+    String requestId = server.takeCall().request().getAcquire().getRequestId();
+
+    server.kill();
+
+    assertThat(reply.get().response().hasAcquire()).isTrue();
+    assertThat(standby.requests.element().getAcquire().getRequestId()).isEqualTo(requestId);
+
+    server = new FakeServer(server.getPort());
+    sendUntilPreferredServerAnswers(client);
+  }
+
+  @Test
+  void longPollMovesFromFrozenServerBeforeItsWaitEnds() throws Exception {
+    Future<Reply> reply =
+        createFailoverClient().getExchangeClient().send(createAcquireRequest(60_000));
+    server.takeCall();
+
+    server.answersPings = false;
+
+    assertThat(reply.get().response().hasAcquire()).isTrue();
+    assertThat(standby.requests.element().getAcquire().getWaitMs()).isGreaterThan(30_000);
+  }
+
+  @Test
+  void longPollStaysOnServerThatAnswersPings() throws Exception {
+    Future<Reply> reply =
+        createFailoverClient().getExchangeClient().send(createAcquireRequest(60_000));
+    OpenCall call = server.takeCall();
+
+    waitUntil(() -> server.pingCount.get() >= 4);
+    call.respond(createGrant(1_000));
+
+    assertThat(reply.get().attemptCount()).isEqualTo(1);
+    assertThat(standby.pingCount).hasValue(0);
+  }
+
+  @Test
+  void isolatedServerIsLeftAndUsedAgainAfterRecovery() throws Exception {
+    server.setHandler(ACQUIRE, request -> createFailure(FailureCode.UNAVAILABLE));
+    ExchangeClient client = createFailoverClient().getExchangeClient();
+
+    for (int index = 0; index < 200; index++) {
+      assertThat(client.send(createAcquireRequest(0)).get().response().hasAcquire()).isTrue();
+    }
+
+    assertThat(server.requests).hasSizeBetween(3, 50);
+    server.requests.clear();
+    sendUntilPreferredServerAnswers(client);
+  }
+
+  @Test
+  void drainingServerFinishesOpenCallsAndGetsNoNewOnes() throws Exception {
+    ExchangeClient client = createFailoverClient().getExchangeClient();
+    Future<Reply> finished = client.send(createAcquireRequest(0));
+    OpenCall finishedCall = server.takeCall();
+    Future<Reply> moved = client.send(createAcquireRequest(60_000));
+    OpenCall movedCall = server.takeCall();
+
+    server.announceDraining();
+    movedCall.fail(FailureCode.UNAVAILABLE);
+
+    assertThat(moved.get().response().hasAcquire()).isTrue();
+    assertThat(client.send(createAcquireRequest(0)).get().attemptCount()).isEqualTo(1);
+    finishedCall.respond(createGrant(1_000));
+    assertThat(finished.get().attemptCount()).isEqualTo(1);
+    assertThat(standby.requests).hasSize(2);
+  }
+
+  @Test
+  void unreachableClusterIsRefusalThatNamesEndpoint() throws Exception {
+    server.kill();
+    WaylineClient client = createClient(createOptions().setCallTimeout(Duration.ofMillis(500)));
+
+    assertThatThrownBy(client.call(createAcquireRequest(0))::getOrThrow)
+        .hasMessageStartingWith("UNAVAILABLE: no server is reachable (" + server.getEndpoint());
+  }
+
+  @Test
+  void serverFrozenBeforeHandshakeReceivesNoCall() throws Exception {
+    server.answersPings = false;
+
+    Reply reply = createFailoverClient().getExchangeClient().send(createAcquireRequest(0)).get();
+
+    assertThat(reply.attemptCount()).isEqualTo(1);
+    assertThat(server.requests).isEmpty();
+  }
+
+  private void sendUntilPreferredServerAnswers(ExchangeClient client) throws InterruptedException {
+    server.setHandler(ACQUIRE, request -> createGrant(1_000));
+    waitUntil(
+        () -> {
+          assertThat(client.send(createAcquireRequest(0)).join().response().hasAcquire()).isTrue();
+          return !server.requests.isEmpty();
+        });
+  }
+}

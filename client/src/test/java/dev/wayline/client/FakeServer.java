@@ -1,0 +1,194 @@
+package dev.wayline.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.PutStateResponse;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.RequestBatch;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ResponseBatch;
+import dev.wayline.api.v1.State;
+import dev.wayline.api.v1.WaylineGrpc;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerCredentials;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A scripted gRPC server on a loopback port. */
+final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInterceptor {
+  /** A request that the test answers. */
+  record OpenCall(Request request, StreamObserver<ResponseBatch> stream) {
+    void respond(Response.Builder response) {
+      sendBatch(
+          stream, ResponseBatch.newBuilder().addResponses(response.setCallId(request.getCallId())));
+    }
+
+    void fail(FailureCode code) {
+      respond(createFailure(code));
+    }
+  }
+
+  final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+  final Queue<Long> cancelledCallIds = new ConcurrentLinkedQueue<>();
+  final List<StreamObserver<ResponseBatch>> streams = new CopyOnWriteArrayList<>();
+  final AtomicInteger pingCount = new AtomicInteger();
+  final AtomicInteger batchCount = new AtomicInteger();
+  volatile boolean answersPings = true;
+  volatile String expectedAuthorization;
+  volatile Function<StreamObserver<PutStateResponse>, StreamObserver<PutStateRequest>> putHandler;
+  volatile Consumer<StreamObserver<State>> getHandler;
+
+  private final Map<Request.OperationCase, Function<Request, Response.Builder>> handlers =
+      new ConcurrentHashMap<>();
+  private final BlockingQueue<OpenCall> openCalls = new LinkedBlockingQueue<>();
+  private final Server server;
+  private final int port;
+
+  FakeServer(int port) throws IOException {
+    this(port, InsecureServerCredentials.create());
+  }
+
+  FakeServer(int port, ServerCredentials credentials) throws IOException {
+    server =
+        NettyServerBuilder.forAddress(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), port), credentials)
+            .addService(this)
+            .intercept(this)
+            .build()
+            .start();
+    this.port = server.getPort();
+  }
+
+  static Response.Builder createFailure(FailureCode code) {
+    return Responses.createFailure(code, "scripted " + code).toBuilder();
+  }
+
+  int getPort() {
+    return port;
+  }
+
+  String getEndpoint() {
+    return "127.0.0.1:" + port;
+  }
+
+  /** Answers {@code operation} automatically. Others wait for {@link #takeCall}. */
+  void setHandler(Request.OperationCase operation, Function<Request, Response.Builder> handler) {
+    handlers.put(operation, handler);
+  }
+
+  OpenCall takeCall() throws InterruptedException {
+    OpenCall call = openCalls.poll(30, TimeUnit.SECONDS);
+    assertThat(call).as("a request within 30 s").isNotNull();
+    return call;
+  }
+
+  List<Request> getRequests(Request.OperationCase operation) {
+    return requests.stream().filter(request -> request.getOperationCase() == operation).toList();
+  }
+
+  void announceDraining() {
+    streams.forEach(stream -> sendBatch(stream, ResponseBatch.newBuilder().setDraining(true)));
+  }
+
+  void kill() throws InterruptedException {
+    server.shutdownNow().awaitTermination();
+  }
+
+  @Override
+  public StreamObserver<RequestBatch> exchange(StreamObserver<ResponseBatch> stream) {
+    ((ServerCallStreamObserver<ResponseBatch>) stream).setOnCancelHandler(() -> {});
+    streams.add(stream);
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(RequestBatch batch) {
+        receiveBatch(batch, stream);
+      }
+
+      @Override
+      public void onError(Throwable error) {
+        streams.remove(stream);
+      }
+
+      @Override
+      public void onCompleted() {
+        streams.remove(stream);
+      }
+    };
+  }
+
+  @Override
+  public StreamObserver<PutStateRequest> putState(StreamObserver<PutStateResponse> stream) {
+    return putHandler.apply(stream);
+  }
+
+  @Override
+  public void getState(GetStateRequest request, StreamObserver<State> stream) {
+    getHandler.accept(stream);
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    String authorization =
+        headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
+    if (Objects.equals(authorization, expectedAuthorization)) {
+      return next.startCall(call, headers);
+    }
+    call.close(Status.UNAUTHENTICATED.withDescription("unknown token"), new Metadata());
+    return new ServerCall.Listener<>() {};
+  }
+
+  private void receiveBatch(RequestBatch batch, StreamObserver<ResponseBatch> stream) {
+    if (batch.getSerializedSize() == 0) {
+      pingCount.incrementAndGet();
+      if (answersPings) {
+        sendBatch(stream, ResponseBatch.newBuilder());
+      }
+      return;
+    }
+    batchCount.incrementAndGet();
+    cancelledCallIds.addAll(batch.getCancelledCallIdsList());
+    for (Request request : batch.getRequestsList()) {
+      requests.add(request);
+      OpenCall call = new OpenCall(request, stream);
+      Function<Request, Response.Builder> handler = handlers.get(request.getOperationCase());
+      if (handler == null) {
+        openCalls.add(call);
+      } else {
+        call.respond(handler.apply(request));
+      }
+    }
+  }
+
+  private static void sendBatch(StreamObserver<ResponseBatch> stream, ResponseBatch.Builder batch) {
+    synchronized (stream) {
+      stream.onNext(batch.build());
+    }
+  }
+}

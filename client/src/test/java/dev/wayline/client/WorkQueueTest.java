@@ -1,0 +1,142 @@
+package dev.wayline.client;
+
+import static dev.wayline.api.v1.Request.OperationCase.ACK;
+import static dev.wayline.api.v1.Request.OperationCase.DEQUEUE;
+import static dev.wayline.api.v1.Request.OperationCase.LIST_QUEUES;
+import static dev.wayline.api.v1.Request.OperationCase.NACK;
+import static dev.wayline.client.FakeServer.createFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ListQueuesResponse;
+import dev.wayline.api.v1.QueueDescription;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.ReceiptsResponse;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class WorkQueueTest extends ClientTestBase {
+  @BeforeEach
+  void scriptNack() {
+    server.setHandler(NACK, request -> Response.newBuilder().setNack(createReceiptsResponse(0)));
+  }
+
+  @Test
+  void dequeueFollowsHintWithNewRequestIdAndStaysOnPartition() throws Exception {
+    int hint = 1 << 21;
+    server.setHandler(
+        DEQUEUE,
+        request ->
+            request.getDequeue().getPartition() == hint
+                ? createDelivery("", 1, 60_000)
+                : createHint(hint));
+    WorkQueue queue = createClient().getQueue("queue");
+
+    dequeueOne(queue).close();
+    dequeueOne(queue).close();
+
+    assertThat(server.getRequests(DEQUEUE))
+        .extracting(request -> request.getDequeue().getRequestId())
+        .hasSize(3)
+        .doesNotHaveDuplicates();
+    assertThat(server.getRequests(NACK)).hasSize(2);
+  }
+
+  @Test
+  void dequeueWithoutWaitEndsDespiteEndlessHints() throws Exception {
+    server.setHandler(DEQUEUE, request -> createHint(1));
+
+    assertThat(createClient().getQueue("queue").dequeue(1, MINUTE, Duration.ZERO).getOrThrow())
+        .isEmpty();
+  }
+
+  @Test
+  void retryNamesSamePartition() throws Exception {
+    server.setHandler(
+        DEQUEUE,
+        request ->
+            request.getDequeue().getFirstAttempt()
+                ? createFailure(FailureCode.OUTCOME_UNKNOWN)
+                : createDelivery("", 1, 60_000));
+
+    dequeueOne(createClient().getQueue("queue")).close();
+
+    List<Request> requests = server.getRequests(DEQUEUE);
+    assertThat(requests.get(0).getDequeue().hasPartition()).isTrue();
+    assertThat(requests.get(1).getDequeue())
+        .isEqualTo(requests.get(0).getDequeue().toBuilder().clearFirstAttempt().build());
+  }
+
+  @Test
+  void consumerLeavesPartitionThatIsNeverEmpty() throws Exception {
+    server.setHandler(DEQUEUE, request -> createDelivery("", 1, 60_000));
+    WorkQueue queue = createClient().getQueue("queue");
+
+    for (int index = 0; index < 128; index++) {
+      dequeueOne(queue).close();
+    }
+
+    assertThat(server.getRequests(DEQUEUE))
+        .extracting(request -> request.getDequeue().getPartition() % 4)
+        .contains(0, 1, 2, 3);
+  }
+
+  @Test
+  void messageAcknowledgedInBatchIsNotReturnedOnClose() throws Exception {
+    server.setHandler(DEQUEUE, request -> createDelivery("", 1, 60_000));
+    server.setHandler(ACK, request -> Response.newBuilder().setAck(createReceiptsResponse(0)));
+    WorkQueue queue = createClient().getQueue("queue");
+
+    try (ReceivedMessage message = dequeueOne(queue)) {
+      assertThat(queue.ack(List.of(message)).getOrThrow()).hasSize(1);
+    }
+
+    assertThat(server.getRequests(NACK)).isEmpty();
+  }
+
+  @Test
+  void staleReceiptIsRefusal() throws Exception {
+    ReceiptResult.Builder stale =
+        ReceiptResult.newBuilder().setError(Failures.create(FailureCode.FENCED, "stale"));
+    server.setHandler(DEQUEUE, request -> createDelivery("", 1, 60_000));
+    server.setHandler(
+        ACK,
+        request -> Response.newBuilder().setAck(ReceiptsResponse.newBuilder().addResults(stale)));
+
+    assertThat(dequeueOne(createClient().getQueue("queue")).ack().isRefusedWith(FailureCode.FENCED))
+        .isTrue();
+  }
+
+  @Test
+  void listQueuesReadsEveryPage() throws Exception {
+    server.setHandler(
+        LIST_QUEUES,
+        request -> {
+          boolean isFirstPage = request.getListQueues().getPageToken().isEmpty();
+          return Response.newBuilder()
+              .setListQueues(
+                  ListQueuesResponse.newBuilder()
+                      .addQueues(QueueDescription.newBuilder().setQueue(isFirstPage ? "a" : "b"))
+                      .setNextPageToken(isFirstPage ? "a" : ""));
+        });
+
+    assertThat(createClient().listQueues("").getOrThrow())
+        .extracting(QueueDescription::getQueue)
+        .containsExactly("a", "b");
+  }
+
+  private static ReceivedMessage dequeueOne(WorkQueue queue) throws InterruptedException {
+    return queue.dequeue(1, MINUTE, Duration.ZERO).getOrThrow().get(0);
+  }
+
+  private static Response.Builder createHint(int partition) {
+    return Response.newBuilder()
+        .setDequeue(DequeueResponse.newBuilder().setHintPartition(partition));
+  }
+}

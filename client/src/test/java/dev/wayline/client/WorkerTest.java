@@ -1,0 +1,140 @@
+package dev.wayline.client;
+
+import static dev.wayline.api.v1.Request.OperationCase.ACK;
+import static dev.wayline.api.v1.Request.OperationCase.COMPLETE;
+import static dev.wayline.api.v1.Request.OperationCase.DEQUEUE;
+import static dev.wayline.api.v1.Request.OperationCase.NACK;
+import static dev.wayline.client.FakeServer.createFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.CompleteResponse;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.ReceiptsResponse;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class WorkerTest extends ClientTestBase {
+  private Worker worker;
+
+  @BeforeEach
+  void scriptServer() {
+    server.setHandler(NACK, request -> Response.newBuilder().setNack(createReceiptsResponse(0)));
+    server.setHandler(ACK, request -> Response.newBuilder().setAck(createReceiptsResponse(0)));
+    server.setHandler(
+        COMPLETE,
+        request -> Response.newBuilder().setComplete(CompleteResponse.getDefaultInstance()));
+  }
+
+  @AfterEach
+  void closeWorker() {
+    worker.close();
+  }
+
+  @Test
+  void taskIsCompletedAndPlainMessageIsAcknowledged() throws Exception {
+    startWorker(
+        message ->
+            message.isTask()
+                ? new Completion()
+                    .setState(StateSource.ofUtf8("done"))
+                    .addTask("next", "other", ByteString.EMPTY)
+                : new Completion());
+
+    server.takeCall().respond(createDelivery("key", 1, 60_000));
+    server.takeCall().respond(createDelivery("", 1, 60_000));
+    server.takeCall();
+
+    CompleteRequest request = server.getRequests(COMPLETE).get(0).getComplete();
+    assertThat(request.getState().toStringUtf8()).isEqualTo("done");
+    assertThat(request.getFollowUps(0).getKey()).isEqualTo("other");
+    assertThat(server.getRequests(ACK)).hasSize(1);
+    assertThat(server.getRequests(NACK)).isEmpty();
+  }
+
+  @Test
+  void failedAttemptIsReturnedWithExponentialBackoff() throws Exception {
+    startWorker(
+        message -> {
+          throw new IOException("scripted handler failure");
+        });
+
+    server.takeCall().respond(createDelivery("key", 4, 60_000));
+    server.takeCall().respond(createDelivery("key", 1_000, 60_000));
+    server.takeCall();
+
+    List<Request> nacks = server.getRequests(NACK);
+    assertThat(nacks).hasSize(2);
+    assertThat(nacks.get(0).getNack().getDelayMs()).isBetween(4_000, 8_000);
+    assertThat(nacks.get(1).getNack().getDelayMs()).isBetween(30_000, 60_000);
+  }
+
+  @Test
+  void handlerIsInterruptedOnLossAndItsResultIsDiscarded() throws Exception {
+    CountDownLatch started = new CountDownLatch(1);
+    startWorker(
+        message -> {
+          started.countDown();
+          assertThatThrownBy(() -> Thread.sleep(80_000)).isInstanceOf(InterruptedException.class);
+          return new Completion();
+        });
+
+    server.takeCall().respond(createDelivery("key", 1, 40_000));
+    started.await();
+    ReceiptResult.Builder fenced =
+        ReceiptResult.newBuilder().setError(Failures.create(FailureCode.FENCED, "revoked"));
+    server
+        .takeCall()
+        .respond(Response.newBuilder().setExtend(ReceiptsResponse.newBuilder().addResults(fenced)));
+
+    assertThat(server.takeCall().request().hasDequeue()).isTrue();
+    assertThat(server.getRequests(COMPLETE)).isEmpty();
+  }
+
+  @Test
+  void stopLetsRunningHandlerComplete() throws Exception {
+    CountDownLatch started = new CountDownLatch(1);
+    CountDownLatch stopped = new CountDownLatch(1);
+    startWorker(
+        message -> {
+          started.countDown();
+          stopped.await();
+          return new Completion();
+        });
+    server.takeCall().respond(createDelivery("key", 1, 60_000));
+    started.await();
+
+    worker.stop();
+    stopped.countDown();
+    worker.awaitTermination();
+
+    assertThat(server.requests)
+        .extracting(Request::getOperationCase)
+        .containsExactly(DEQUEUE, COMPLETE);
+  }
+
+  @Test
+  void permanentDequeueFailureStopsWorker() {
+    server.setHandler(DEQUEUE, request -> createFailure(FailureCode.PERMISSION_DENIED));
+    startWorker(message -> new Completion());
+
+    assertThatThrownBy(worker::awaitTermination)
+        .isInstanceOf(WaylineException.class)
+        .hasMessageStartingWith("PERMISSION_DENIED");
+  }
+
+  private void startWorker(Handler handler) {
+    worker =
+        Worker.newBuilder(createClient().getQueue("queue"), handler).setVisibility(MINUTE).start();
+  }
+}
