@@ -2,6 +2,7 @@ import contextlib
 import os
 
 import pytest
+from dev_cluster import start_dev_cluster
 from fake_cluster import FakeCluster
 
 import wayline
@@ -22,4 +23,16 @@ def fake():
 @pytest.fixture
 def fake_client(fake):
     with wayline.Client(fake.endpoints) as client:
+        yield client
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    with start_dev_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with wayline.Client(cluster.endpoints, timeout=120) as client:
         yield client

@@ -135,6 +135,16 @@ def test_paused_process_does_not_retry_after_the_deduplication_window(fake, queu
     assert len(fake.requests["enqueue"]) == 1
 
 
+def test_refusal_after_the_deduplication_window_settles_nothing(fake, queue, clock):
+    def refuse_late():
+        clock.now += 400
+        return create_failure("FENCED")
+
+    fake.set_replies("enqueue", DISCONNECT, refuse_late)
+    with pytest.raises(wayline.OutcomeUnknownError):
+        queue.enqueue(b"x")
+
+
 def test_retry_after_is_a_minimum_and_jitter_ignores_the_global_seed(fake, queue, clock):
     for _ in range(20):
         random.seed(0)

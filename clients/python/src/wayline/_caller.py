@@ -174,10 +174,10 @@ class Caller:
             if not self._back_off(request, attempt_count, retry_after, deadline):
                 break
 
-        may_have_earlier_call = request.request_id and error.code in _RETRYABLE_CODES
-        if may_have_earlier_call or (
-            unknown_since < math.inf and error.code not in _SETTLING_CODES
-        ):
+        # A refusal that comes too late may be from a server that has expired the record.
+        is_timely = time.monotonic() < unknown_since + MAX_RETRY_DURATION
+        is_settled = unknown_since == math.inf or (error.code in _SETTLING_CODES and is_timely)
+        if not is_settled or (request.request_id and error.code in _RETRYABLE_CODES):
             raise _create_unknown_error(request, fields, error) from error
         if error.code == "OUTCOME_UNKNOWN":
             raise UnavailableError(error.message, "UNAVAILABLE")  # A read has no outcome.

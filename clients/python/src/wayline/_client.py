@@ -1,7 +1,6 @@
 """The entry point."""
 
 import os
-import re
 import secrets
 import socket
 import ssl
@@ -31,9 +30,8 @@ from ._protocol import (
 )
 from ._queue import Queue
 from ._renewer import Renewer
+from ._settings import resolve_addresses, resolve_bearer_token, resolve_tls
 from ._transport import Endpoint
-
-_DEV_CLUSTER_ENDPOINTS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 
 
 class Client:
@@ -44,37 +42,25 @@ class Client:
         endpoints: str | Iterable[str] | None = None,
         *,
         bearer_token: str | None = None,
-        tls: ssl.SSLContext | bool = False,
+        tls: ssl.SSLContext | bool | None = None,
         owner: str | None = None,
-        timeout: float = 60,
+        timeout: float = 30,
     ) -> None:
         """Connects on first use.
 
         Args:
             endpoints: `host:port` addresses, in a list or separated by commas. The default is
                 `WAYLINE_ENDPOINTS`, else the dev cluster.
-            bearer_token: The default is `WAYLINE_TOKEN`.
-            tls: True trusts the system's authorities. A context can set others, and a certificate.
+            bearer_token: The default is in `WAYLINE_BEARER_TOKEN_FILE` or `WAYLINE_BEARER_TOKEN`.
+            tls: Whether to use TLS, or its context. The default follows `WAYLINE_TLS`,
+                `WAYLINE_TLS_CA`, `WAYLINE_TLS_CERT` and `WAYLINE_TLS_KEY`.
             owner: The label of this client's leases. The default is `hostname:pid`.
             timeout: The seconds for which a call is retried, in addition to its `wait`.
         """
         if not timeout > 0:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout}")
-        if endpoints is None:
-            endpoints = os.environ.get("WAYLINE_ENDPOINTS", _DEV_CLUSTER_ENDPOINTS)
-        if isinstance(endpoints, str):
-            endpoints = endpoints.split(",")
-        if not (addresses := [address.strip() for address in endpoints if address.strip()]):
-            raise ValueError("endpoints (or WAYLINE_ENDPOINTS) must have at least one host:port")
-        if bearer_token is None:
-            bearer_token = os.environ.get("WAYLINE_TOKEN", "")
-        bearer_token = bearer_token.strip("\ufeff \t\r\n")
-        # The error that http.client raises for an invalid header would contain the secret.
-        if not re.fullmatch("[!-~]*", bearer_token):
-            raise ValueError(
-                "bearer_token must consist of printable ASCII characters, without spaces"
-            )
-        context = ssl.create_default_context() if tls is True else tls or None
+        addresses = resolve_addresses(endpoints)
+        context, bearer_token = resolve_tls(tls), resolve_bearer_token(bearer_token)
         self._caller = Caller(
             [Endpoint(address, context, bearer_token) for address in addresses], timeout
         )
