@@ -14,5 +14,9 @@
       <groupId>dev.wayline</groupId>
       <artifactId>wayline-simulator</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.wayline</groupId>
+      <artifactId>wayline-server</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,41 @@
+package dev.wayline.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.wayline.server.ServerCommand;
+import dev.wayline.simulator.SimulatorCommand;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.util.Arrays;
+import picocli.CommandLine;
+
+/**
+ * The entry point of a {@link LocalCluster}'s processes. Standard input carries {@link
+ * ServerFaults} commands. It closes when the parent dies, even by SIGKILL, and the process halts.
+ */
+final class ChildMain {
+  static final String SERVER = "server";
+  static final String STORE = "store-simulator";
+
+  private ChildMain() {}
+
+  public static void main(String[] arguments) {
+    ServerFaults faults = new ServerFaults();
+    Thread.ofPlatform().daemon().name("parent-pipe").start(() -> readCommands(faults));
+    Object command =
+        arguments[0].equals(SERVER) ? new ServerCommand(faults) : new SimulatorCommand();
+    String[] flags = Arrays.copyOfRange(arguments, 1, arguments.length);
+    // An extra flag overrides the cluster's own.
+    System.exit(new CommandLine(command).setOverwrittenOptionsAllowed(true).execute(flags));
+  }
+
+  private static void readCommands(ServerFaults faults) {
+    try {
+      new BufferedReader(new InputStreamReader(System.in, UTF_8))
+          .lines()
+          .forEach(faults::applyCommand);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,307 @@
+package dev.wayline.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.wayline.cluster.ChildProcess.appendEnvironmentFlags;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.wayline.cluster.ClusterOptions.StoreAccess;
+import dev.wayline.simulator.control.StoreControl;
+import dev.wayline.simulator.model.Faults;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * A store and servers, each in its own JVM on the loopback interface. No process outlives this JVM.
+ * A server is identified by its index, and keeps its port across restarts. Methods block until they
+ * have taken effect, and may be called from any thread.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final int PROBE_TIMEOUT_MILLIS = 5_000;
+
+  private final ClusterOptions options;
+  private final Path logDirectory;
+  private final CoreAllocator cores;
+  private final SimulatorGroup simulators;
+  private final StoreAccess storeAccess;
+  private final StoreControl storeControl;
+  private final List<ChildProcess> servers = new CopyOnWriteArrayList<>();
+  private final Set<ChildProcess> isolatedServers = new HashSet<>();
+  private volatile Faults faultsBeforeKill;
+
+  private LocalCluster(ClusterOptions options) {
+    this.options = options;
+    this.logDirectory = createLogDirectory(options);
+    this.cores = new CoreAllocator(options.sharedCores);
+    this.simulators = new SimulatorGroup(options, cores, logDirectory);
+    this.storeAccess =
+        options.externalStore == null ? simulators.getAccess() : options.externalStore;
+    this.storeControl =
+        new StoreControl(storeAccess.endpoints(), storeAccess.url().replace("s3://", "") + "/");
+    this.faultsBeforeKill = options.faults;
+  }
+
+  public static ClusterOptions newBuilder() {
+    return new ClusterOptions();
+  }
+
+  static LocalCluster startCluster(ClusterOptions options) {
+    LocalCluster cluster = new LocalCluster(options);
+    try {
+      for (int index = 0; index < options.serverCount; index++) {
+        cluster.createServer();
+      }
+      cluster.startStore();
+      cluster.startServers();
+      return cluster;
+    } catch (RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  public int getServerCount() {
+    return servers.size();
+  }
+
+  /** Returns the server's {@code host:port}. */
+  public String getEndpoint(int index) {
+    return servers.get(index).getAddress();
+  }
+
+  public List<String> getEndpoints() {
+    return servers.stream().map(ChildProcess::getAddress).toList();
+  }
+
+  public boolean isServerRunning(int index) {
+    return servers.get(index).isRunning();
+  }
+
+  /** Returns the access key ID by which the simulator knows the server as a caller. */
+  public String getAccessKeyId(int index) {
+    return options.externalStore == null ? servers.get(index).getName() : storeAccess.accessKeyId();
+  }
+
+  public StoreAccess getStoreAccess() {
+    return storeAccess;
+  }
+
+  /** Returns the simulator's control client: faults, profile, counters and audits. */
+  public StoreControl getStore() {
+    checkState(options.externalStore == null, "an external store has no control API");
+    return storeControl;
+  }
+
+  /** Returns the directory of {@code server-N.log} and {@code store-N.log}. */
+  public Path getLogDirectory() {
+    return logDirectory;
+  }
+
+  /** Returns the allowed cores to which no process of the cluster is pinned. */
+  public List<Integer> getFreeCores() {
+    return cores.getFreeCores();
+  }
+
+  public ProcessUsage getServerUsage(int index) {
+    return servers.get(index).getUsage();
+  }
+
+  public List<ProcessUsage> getStoreUsage() {
+    return simulators.getUsage();
+  }
+
+  /** Starts one more server, and returns its index. */
+  @CanIgnoreReturnValue
+  public int addServer() {
+    int index = createServer();
+    startServer(index);
+    return index;
+  }
+
+  /** Starts a server that is down, and waits until it is ready. */
+  public void startServer(int index) {
+    spawnServer(index);
+    waitUntilReady(index);
+  }
+
+  /** Starts a server that is down, without waiting for it. */
+  public synchronized void spawnServer(int index) {
+    ChildProcess server = servers.get(index);
+    List<String> storeEndpoints = storeAccess.endpoints().stream().map(URI::toString).toList();
+    List<String> arguments = new ArrayList<>();
+    arguments.add(ChildMain.SERVER);
+    arguments.add("--store=" + storeAccess.url());
+    arguments.add("--store-endpoint=" + String.join(",", storeEndpoints));
+    arguments.add("--listen=" + server.getAddress());
+    arguments.add("--layout=" + options.layout);
+    if (options.hasSeeds) {
+      arguments.add("--seeds=" + String.join(",", getEndpoints()));
+    }
+    arguments.addAll(appendEnvironmentFlags(options.serverFlags, "WAYLINE_SERVER_FLAGS"));
+    server.start(
+        arguments,
+        Map.of(
+            "AWS_ACCESS_KEY_ID",
+            getAccessKeyId(index),
+            "AWS_SECRET_ACCESS_KEY",
+            storeAccess.secretAccessKey(),
+            "AWS_REGION",
+            "us-east-1",
+            "AWS_EC2_METADATA_DISABLED",
+            "true"));
+    isolatedServers.forEach(isolated -> sendPeerCommand(server, ServerFaults.BLOCK_PEER, isolated));
+  }
+
+  public void waitUntilReady(int index) {
+    ChildProcess server = servers.get(index);
+    if (options.waitsUntilReady) {
+      server.waitUntil("become ready", () -> isServerReady(index));
+    } else {
+      server.waitUntilListening();
+    }
+  }
+
+  /** Returns whether the server answers {@code /readyz} with 200. */
+  public boolean isServerReady(int index) {
+    try {
+      URI uri = URI.create("http://" + getEndpoint(index) + "/readyz");
+      var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
+      connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+      int status = connection.getResponseCode();
+      connection.disconnect();
+      return status == 200;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Starts every server that is down, in parallel, and waits until those are ready. */
+  public void startServers() {
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = 0; index < servers.size(); index++) {
+      if (!isServerRunning(index)) {
+        spawnServer(index);
+        indexes.add(index);
+      }
+    }
+    indexes.forEach(this::waitUntilReady);
+  }
+
+  /** Sends SIGKILL. */
+  public void killServer(int index) {
+    servers.get(index).kill();
+  }
+
+  public void killServers() {
+    servers.forEach(ChildProcess::kill);
+  }
+
+  /** Sends SIGTERM, and waits until the server has handed over and exited. */
+  public void stopServer(int index) {
+    servers.get(index).terminate();
+  }
+
+  /** Kills the server if it is running, and starts it. */
+  public void restartServer(int index) {
+    killServer(index);
+    startServer(index);
+  }
+
+  /** Stops each server gracefully and starts it again, one at a time. */
+  public void runRollingRestart() {
+    for (int index = 0; index < servers.size(); index++) {
+      stopServer(index);
+      startServer(index);
+    }
+  }
+
+  /** Sends SIGSTOP. The server's connections stay open. */
+  public void pauseServer(int index) {
+    servers.get(index).pause();
+  }
+
+  public void resumeServer(int index) {
+    servers.get(index).resume();
+  }
+
+  /** Cuts the server off from the store and, in both directions, its peers, but not its clients. */
+  public synchronized void isolateServer(int index) {
+    ChildProcess isolated = servers.get(index);
+    isolatedServers.add(isolated);
+    servers.forEach(server -> sendPeerCommand(server, ServerFaults.BLOCK_PEER, isolated));
+    getStore().setCallerConnected(getAccessKeyId(index), false);
+  }
+
+  /** Reverts {@link #isolateServer}. */
+  public synchronized void reconnectServer(int index) {
+    ChildProcess isolated = servers.get(index);
+    isolatedServers.remove(isolated);
+    servers.forEach(server -> sendPeerCommand(server, ServerFaults.UNBLOCK_PEER, isolated));
+    getStore().setCallerConnected(getAccessKeyId(index), true);
+  }
+
+  /** Shifts the server's wall clock by {@code offset} from the true time, until it restarts. */
+  public void setClockOffset(int index, Duration offset) {
+    servers.get(index).sendLine(ServerFaults.SET_CLOCK_OFFSET + " " + offset.toMillis());
+  }
+
+  /** Sends SIGKILL to the simulator. Without a data directory, its objects are lost. */
+  public void killStore() {
+    faultsBeforeKill = getStore().getFaults();
+    simulators.kill();
+  }
+
+  /** Starts the simulator after {@link #killStore}, with the same faults and zeroed counters. */
+  public synchronized void startStore() {
+    simulators.start(faultsBeforeKill);
+    isolatedServers.forEach(server -> storeControl.setCallerConnected(server.getName(), false));
+  }
+
+  /** Kills every process. That loses nothing durable, so there is no graceful variant. */
+  @Override
+  public void close() {
+    killServers();
+    simulators.kill();
+    storeControl.close();
+  }
+
+  private synchronized int createServer() {
+    int index = servers.size();
+    servers.add(
+        new ChildProcess(
+            "server-" + index,
+            options.firstPort == 0 ? Ports.reservePort() : options.firstPort + index,
+            logDirectory,
+            cores.allocateCores(options.coresPerServer),
+            options.coresPerServer,
+            appendEnvironmentFlags(options.serverJvmFlags, "WAYLINE_SERVER_JVM_FLAGS")));
+    return index;
+  }
+
+  private static void sendPeerCommand(ChildProcess server, String command, ChildProcess isolated) {
+    server.sendLine(
+        command + " " + (server.equals(isolated) ? ServerFaults.ALL_PEERS : isolated.getAddress()));
+  }
+
+  private static Path createLogDirectory(ClusterOptions options) {
+    try {
+      return options.logDirectory == null
+          ? Files.createTempDirectory("wayline-logs-")
+          : Files.createDirectories(options.logDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot create the log directory: " + e, e);
+    }
+  }
+}

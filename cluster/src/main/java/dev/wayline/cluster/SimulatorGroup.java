@@ -1,0 +1,73 @@
+package dev.wayline.cluster;
+
+import dev.wayline.cluster.ClusterOptions.StoreAccess;
+import dev.wayline.simulator.control.ControlProtocol;
+import dev.wayline.simulator.model.Faults;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The simulator processes of a cluster; none if it uses an external store. */
+final class SimulatorGroup {
+  private static final String PREFIX = "wayline/local";
+
+  private final ClusterOptions options;
+  private final List<ChildProcess> processes = new ArrayList<>();
+
+  SimulatorGroup(ClusterOptions options, CoreAllocator cores, Path logDirectory) {
+    this.options = options;
+    int count = options.externalStore == null ? options.storeCount : 0;
+    for (int index = 0; index < count; index++) {
+      List<String> jvmFlags = new ArrayList<>();
+      // Bodies are outside the heap, where the default limit is the heap's size.
+      jvmFlags.add("-XX:MaxDirectMemorySize=1t");
+      jvmFlags.addAll(options.storeJvmFlags);
+      processes.add(
+          new ChildProcess(
+              "store-" + index,
+              Ports.reservePort(),
+              logDirectory,
+              cores.allocateCores(options.coresPerStore),
+              options.coresPerStore,
+              ChildProcess.appendEnvironmentFlags(jvmFlags, "WAYLINE_STORE_JVM_FLAGS")));
+    }
+  }
+
+  StoreAccess getAccess() {
+    List<URI> endpoints =
+        processes.stream().map(process -> URI.create("http://" + process.getAddress())).toList();
+    return new StoreAccess("s3://" + PREFIX, endpoints, "wayline-local", "wayline-local-secret");
+  }
+
+  List<ProcessUsage> getUsage() {
+    return processes.stream().map(ChildProcess::getUsage).toList();
+  }
+
+  /** Starts every process, and returns when they all listen. */
+  void start(Faults faults) {
+    for (int index = 0; index < processes.size(); index++) {
+      ChildProcess process = processes.get(index);
+      List<String> arguments = new ArrayList<>();
+      arguments.add(ChildMain.STORE);
+      arguments.add("--listen=" + process.getAddress());
+      arguments.add("--prefix=" + PREFIX);
+      arguments.add("--profile=" + options.profile);
+      arguments.add("--seed=" + (options.seed + index));
+      arguments.add("--faults=" + ControlProtocol.formatJson(faults));
+      if (options.tagKind != null) {
+        arguments.add("--tags=" + options.tagKind);
+      }
+      if (options.dataDirectory != null) {
+        arguments.add("--data-dir=" + options.dataDirectory.resolve(process.getName()));
+      }
+      process.start(arguments, Map.of());
+    }
+    processes.forEach(ChildProcess::waitUntilListening);
+  }
+
+  void kill() {
+    processes.forEach(ChildProcess::kill);
+  }
+}

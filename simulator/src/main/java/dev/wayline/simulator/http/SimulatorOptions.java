@@ -1,0 +1,34 @@
+package dev.wayline.simulator.http;
+
+import dev.wayline.simulator.model.Faults;
+import dev.wayline.simulator.model.Profile;
+import dev.wayline.simulator.model.TagKind;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link SimulatorServer}.
+ *
+ * @param prefix {@code bucket/prefix/}; the character after it selects a rate limit partition
+ * @param dataDirectory the directory of the log, or null to keep objects in memory
+ */
+public record SimulatorOptions(
+    InetSocketAddress address,
+    Profile profile,
+    TagKind tagKind,
+    Faults faults,
+    long seed,
+    String prefix,
+    @Nullable Path dataDirectory,
+    int threadCount,
+    boolean allowsRemoteControl) {
+
+  /** Returns the settings of an instant store in memory, on a free loopback port. */
+  public static SimulatorOptions createEphemeral(TagKind tagKind) {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    return new SimulatorOptions(
+        address, Profile.INSTANT, tagKind, Faults.NONE, 1, "", null, 1, false);
+  }
+}

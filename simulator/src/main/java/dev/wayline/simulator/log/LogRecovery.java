@@ -1,0 +1,67 @@
+package dev.wayline.simulator.log;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel.MapMode;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Rebuilds the live entries from the segments. */
+final class LogRecovery {
+  private LogRecovery() {}
+
+  /** Returns the newest entry of each name, tombstones included. */
+  static Collection<LogEntry> recoverEntries(SegmentDirectory directory) throws IOException {
+    Map<String, LogEntry> entries = new HashMap<>();
+    Segment active = directory.getActiveSegment();
+    for (Segment segment : directory.getSegments()) {
+      long validSize = scanSegment(segment, entries);
+      if (validSize == segment.size) {
+        continue;
+      }
+      // A segment is synced before its successor is created, so only the last can be torn.
+      if (segment.id != active.id) {
+        throw new IOException(segment.path + " has a corrupt record at offset " + validSize);
+      }
+      System.err.printf(
+          "Truncating the torn tail of %s: %d bytes%n", segment.path, segment.size - validSize);
+      segment.channel.truncate(validSize);
+      segment.size = validSize;
+    }
+    // After SIGKILL the last records may exist only in the page cache, and they are about to be
+    // read.
+    active.channel.force(true);
+    for (LogEntry entry : entries.values()) {
+      directory.addLiveEntry(entry);
+      if (entry.isTombstone()) {
+        directory.reviewTombstone(entry);
+      }
+    }
+    return entries.values();
+  }
+
+  /** Merges the valid records at the start of {@code segment}, and returns their total size. */
+  private static long scanSegment(Segment segment, Map<String, LogEntry> entries)
+      throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer input =
+          segment.channel.map(MapMode.READ_ONLY, 0, segment.size, arena).asByteBuffer();
+      for (LogEntry entry; (entry = RecordCodec.decodeRecord(input)) != null; ) {
+        entry.setLocation(segment, input.position() - RecordCodec.CHECKSUM_BYTES - entry.getSize());
+        entries.merge(entry.object.name(), entry, LogRecovery::selectNewer);
+      }
+      return input.position();
+    }
+  }
+
+  private static LogEntry selectNewer(LogEntry first, LogEntry second) {
+    boolean isFirstNewer = first.sequence > second.sequence;
+    LogEntry newer = isFirstNewer ? first : second;
+    LogEntry older = isFirstNewer ? second : first;
+    newer.extendSegmentRange(older.firstSegmentId, older.lastSegmentId);
+    older.release();
+    return newer;
+  }
+}

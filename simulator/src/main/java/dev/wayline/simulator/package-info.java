@@ -1,0 +1,5 @@
+/** The store simulator as a process. */
+@NullMarked
+package dev.wayline.simulator;
+
+import org.jspecify.annotations.NullMarked;
