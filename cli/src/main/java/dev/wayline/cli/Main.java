@@ -1,8 +1,21 @@
 package dev.wayline.cli;
 
-import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.wayline.server.ServerCommand;
+import dev.wayline.store.DoctorCommand;
+import io.netty.util.internal.logging.InternalLoggerFactory;
+import io.netty.util.internal.logging.JdkLoggerFactory;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of the {@code wayline} command. */
 @Command(
@@ -10,25 +23,107 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     description = "Leases, versioned state and work queues on an object store.")
 public final class Main {
-  private static final Map<String, String> COMMAND_CLASSES =
-      Map.of(
-          "server", "dev.wayline.server.ServerCommand",
-          "store-simulator", "dev.wayline.simulator.SimulatorCommand",
-          "dev", "dev.wayline.cluster.DevCommand",
-          "bench", "dev.wayline.bench.BenchCommand",
-          "doctor", "dev.wayline.store.DoctorCommand");
+  private static final List<String> COMMAND_NAMES =
+      List.of(
+          "lease",
+          "state",
+          "queue",
+          "work",
+          "cluster",
+          "dev",
+          "server",
+          "doctor",
+          "inspect",
+          "bench",
+          "store-simulator");
 
   private Main() {}
 
   public static void main(String[] arguments) {
-    CommandLine commandLine = new CommandLine(new Main());
-    COMMAND_CLASSES.forEach(
-        (name, className) -> {
-          Class<?> type = Class.forName(Main.class.getModule(), className);
-          if (type != null) {
-            commandLine.addSubcommand(name, type);
-          }
-        });
-    System.exit(commandLine.execute(arguments));
+    System.exit(
+        runCommand(
+            new PrintWriter(System.out, /* autoFlush= */ true, UTF_8),
+            new PrintWriter(System.err, /* autoFlush= */ true, UTF_8),
+            arguments));
+  }
+
+  /** Runs one command and returns its exit status. */
+  static int runCommand(PrintWriter output, PrintWriter errors, String... arguments) {
+    // Loading a command takes time, so the others are loaded only for help and completion.
+    String name = arguments.length > 0 ? arguments[0] : "";
+    boolean isKnown = COMMAND_NAMES.contains(name);
+    CommandLine root = createCommandLine(isKnown ? List.of(name) : COMMAND_NAMES);
+    root.setOut(output).setErr(errors);
+    CommandLine selected = root.getSubcommands().get(name);
+    if (selected == null || !(selected.getCommand() instanceof ClientCommand command)) {
+      return root.execute(arguments);
+    }
+    // Netty would otherwise initialize the servers' logging library.
+    InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
+    selected.registerConverter(Duration.class, new DurationConverter());
+    for (CommandLine operation : selected.getSubcommands().values()) {
+      // Lists an operation's own options before the inherited ones.
+      operation.getCommandSpec().usageMessage().sortOptions(false).abbreviateSynopsis(true);
+    }
+    try {
+      return root.execute(arguments);
+    } finally {
+      command.closeClient();
+    }
+  }
+
+  @Command(name = "completion", description = "Prints the completion script for bash and zsh.")
+  void printCompletion() {
+    System.out.print(AutoComplete.bash("wayline", createCommandLine(COMMAND_NAMES)));
+  }
+
+  private static CommandLine createCommandLine(List<String> names) {
+    CommandLine root = new CommandLine(new Main());
+    root.getCommandSpec().version("wayline " + Main.class.getPackage().getImplementationVersion());
+    for (String name : names) {
+      Class<?> type = getCommandClass(name);
+      if (type != null) {
+        root.addSubcommand(name, type);
+      }
+    }
+    // A key, a body or an argument of the user's command may start with "@".
+    return root.setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(28)
+        .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+        .setExecutionExceptionHandler(
+            (exception, commandLine, _) ->
+                ExitStatus.reportException(exception, commandLine.getErr()));
+  }
+
+  private static @Nullable Class<?> getCommandClass(String name) {
+    return switch (name) {
+      case "lease" -> LeaseCommand.class;
+      case "state" -> StateCommand.class;
+      case "queue" -> QueueCommand.class;
+      case "work" -> WorkCommand.class;
+      case "cluster" -> ClusterCommand.class;
+      case "dev" -> Class.forName(Main.class.getModule(), "dev.wayline.cluster.DevCommand");
+      case "server" -> ServerCommand.class;
+      case "doctor" -> DoctorCommand.class;
+      case "inspect" -> Class.forName(Main.class.getModule(), "dev.wayline.cli.InspectCommand");
+      case "bench" -> Class.forName(Main.class.getModule(), "dev.wayline.bench.BenchCommand");
+      case "store-simulator" ->
+          Class.forName(Main.class.getModule(), "dev.wayline.simulator.SimulatorCommand");
+      default -> throw new IllegalArgumentException("unknown command " + name);
+    };
+  }
+
+  private static int reportUsageError(ParameterException exception) {
+    CommandLine commandLine = exception.getCommandLine();
+    PrintWriter errors = commandLine.getErr();
+    errors.println("wayline: " + exception.getMessage());
+    boolean hasSuggestions = UnmatchedArgumentException.printSuggestions(exception, errors);
+    if (hasSuggestions || commandLine.getSubcommands().isEmpty()) {
+      errors.println("See `" + commandLine.getCommandSpec().qualifiedName() + " --help`.");
+    } else {
+      commandLine.usage(errors);
+    }
+    return ExitCode.USAGE;
   }
 }

@@ -1,0 +1,120 @@
+package dev.wayline.cli;
+
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.State;
+import dev.wayline.client.Checkpoint;
+import dev.wayline.client.Completion;
+import dev.wayline.client.Grant;
+import dev.wayline.client.StateSource;
+import dev.wayline.client.WaylineClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** One run of a user's command: the variables and files that it gets, and those that it returns. */
+final class Job implements AutoCloseable {
+  /** The options that {@code lease run} and {@code work} share. */
+  static final class Options {
+    @Option(
+        names = {"--ttl", "--visibility"},
+        paramLabel = "DURATION",
+        description = "How long the lease lasts if this process fails. Default: 30s.")
+    Duration ttl = DurationConverter.DEFAULT_TTL;
+
+    @Option(
+        names = "--grace-period",
+        paramLabel = "DURATION",
+        description =
+            "The time from SIGTERM to SIGKILL when this process is stopped. Default: 10s.")
+    Duration gracePeriod = Duration.ofSeconds(10);
+  }
+
+  private final Options options;
+  private final GuardedCommand guard;
+  private final ProcessBuilder builder;
+  private final Path newStateFile;
+  private final Path followUpsFile;
+
+  Job(Grant grant, Options options, List<String> command, Map<String, String> environment)
+      throws IOException {
+    this.options = options;
+    builder = new ProcessBuilder(command).inheritIO();
+    builder.environment().putAll(environment);
+    restoreLocale();
+    guard = new GuardedCommand(grant::getRemainingTime, options.ttl);
+    newStateFile = guard.getDirectory().resolve("new-state");
+    followUpsFile = guard.getDirectory().resolve("follow-ups.jsonl");
+    setVariable("WAYLINE_NEW_STATE_FILE", newStateFile);
+  }
+
+  void provideKey(WaylineClient client, String key, long token, Checkpoint checkpoint)
+      throws IOException, InterruptedException {
+    Path stateFile = guard.getDirectory().resolve("state");
+    State state = checkpoint.getGrantedState().orElse(State.getDefaultInstance());
+    if (state.hasData() || state.getSize() == 0) {
+      Files.write(
+          stateFile, checkpoint.getState().getOrThrow().orElse(state).getData().toByteArray());
+    } else {
+      client.downloadState(key, stateFile).getOrThrow();
+    }
+    setVariable("WAYLINE_KEY", key);
+    setVariable("WAYLINE_FENCING_TOKEN", token);
+    setVariable("WAYLINE_STATE_VERSION", state.getVersion());
+    setVariable("WAYLINE_STATE_FILE", stateFile);
+  }
+
+  void provideMessage(String queue, Delivery delivery) throws IOException {
+    Path bodyFile = guard.getDirectory().resolve("body");
+    Files.write(bodyFile, delivery.getBody().toByteArray());
+    builder.redirectInput(bodyFile.toFile());
+    setVariable("WAYLINE_QUEUE", queue);
+    setVariable("WAYLINE_MESSAGE_ID", delivery.getMessageId());
+    setVariable("WAYLINE_ATTEMPT", delivery.getAttempt());
+    setVariable("WAYLINE_BODY_FILE", bodyFile);
+    setVariable("WAYLINE_FOLLOW_UPS_FILE", followUpsFile);
+  }
+
+  /** See {@link GuardedCommand#runCommand}. */
+  int runCommand() throws IOException, InterruptedException {
+    return guard.runCommand(builder, options.gracePeriod);
+  }
+
+  Optional<StateSource> getNewState() {
+    return Optional.of(newStateFile).filter(Files::exists).map(StateSource::of);
+  }
+
+  Completion readCompletion(boolean isTask) throws IOException {
+    if (!isTask && Files.exists(newStateFile)) {
+      throw new IllegalArgumentException(
+          "the command wrote WAYLINE_NEW_STATE_FILE, but the message has no key; enqueue it with --key");
+    }
+    Completion completion = new Completion();
+    getNewState().ifPresent(completion::setState);
+    if (Files.exists(followUpsFile)) {
+      MessageFile.readFollowUps(followUpsFile).forEach(completion::addFollowUp);
+    }
+    return completion;
+  }
+
+  @Override
+  public void close() {
+    guard.close();
+  }
+
+  /** The launcher replaces LC_ALL for the JVM, and passes the caller's value as a property. */
+  private void restoreLocale() {
+    String locale = System.getProperty("wayline.callerLocale");
+    if (locale != null) {
+      builder.environment().compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale);
+    }
+  }
+
+  private void setVariable(String name, Object value) {
+    builder.environment().put(name, value.toString());
+  }
+}

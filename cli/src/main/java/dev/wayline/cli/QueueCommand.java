@@ -1,0 +1,262 @@
+package dev.wayline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static dev.wayline.cli.DurationConverter.toMillis;
+
+import com.google.common.primitives.Booleans;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.ExtendRequest;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.ReceiptsResponse;
+import dev.wayline.api.v1.Request;
+import dev.wayline.client.WaylineException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code wayline queue} commands for messages. It inherits those for administration. */
+@Command(
+    name = "queue",
+    description = "Sends and receives messages and tasks, and administers queues.")
+final class QueueCommand extends QueueAdministrationCommand {
+  /** Names deliveries: their queue and their receipts. */
+  static final class Deliveries {
+    @Parameters(index = "0", paramLabel = "QUEUE")
+    String queue = "";
+
+    @Parameters(index = "1..*", arity = "1..*", paramLabel = "RECEIPT")
+    List<String> receipts = List.of();
+  }
+
+  /** The length of a delivery lease. */
+  static final class Visibility {
+    @Option(
+        names = "--visibility",
+        paramLabel = "DURATION",
+        description = "How long the messages stay hidden from other consumers. Default: 30s.")
+    Duration value = DurationConverter.DEFAULT_TTL;
+  }
+
+  /** The time before a message can be delivered. */
+  static final class Delay {
+    @Option(
+        names = "--delay",
+        paramLabel = "DURATION",
+        description = "The time before delivery. Default: 0.")
+    Duration value = Duration.ZERO;
+  }
+
+  @Command(
+      name = "enqueue",
+      description = "Enqueues one message from BODY, a file or standard input.")
+  void enqueueMessage(
+      @Parameters(index = "0", paramLabel = "QUEUE") String queue,
+      @Parameters(index = "1", arity = "0..1", paramLabel = "BODY") @Nullable String body,
+      @Option(names = "--file", paramLabel = "FILE", description = "Holds the body.")
+          @Nullable Path file,
+      @Option(
+              names = "--key",
+              paramLabel = "KEY",
+              description = "Makes it a task: its delivery also acquires this key.")
+          @Nullable String key,
+      @Mixin Delay delay,
+      @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    checkArgument(body == null || file == null, "give either BODY or --file");
+    checkArgument(key == null || !key.isEmpty(), "--key is empty; a task needs a key");
+    NewMessage message =
+        NewMessage.newBuilder()
+            .setBody(
+                body != null
+                    ? ByteString.copyFromUtf8(body)
+                    : Input.readBytes(
+                        file == null ? Input.STANDARD_INPUT : file, Limits.MAX_MESSAGE_BYTES))
+            .setKey(key == null ? "" : key)
+            .setDelayMs(toMillis(delay.value))
+            .build();
+    sendMessages(queue, List.of(message), requestId);
+  }
+
+  @Command(
+      name = "enqueue-batch",
+      description = {
+        "Enqueues the messages of a JSON Lines file, all or none.",
+        "Each line is an object with body_text or body_base64, and optionally key and delay_ms."
+      })
+  void enqueueBatch(
+      @Parameters(paramLabel = "QUEUE") String queue,
+      @Option(
+              names = "--file",
+              paramLabel = "FILE",
+              defaultValue = "-",
+              description = "Default: standard input.")
+          Path file,
+      @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    sendMessages(queue, MessageFile.readMessages(file), requestId);
+  }
+
+  @Command(name = "dequeue", description = "Receives messages. Prints none if the queue is empty.")
+  void dequeueMessages(
+      @Parameters(paramLabel = "QUEUE") String queue,
+      @Option(
+              names = "--max-messages",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "Default: 1.")
+          int maxMessages,
+      @Mixin Visibility visibility,
+      @Option(
+              names = "--wait",
+              paramLabel = "DURATION",
+              defaultValue = "0",
+              description = "How long to wait for a message. Default: 0.")
+          Duration wait)
+      throws IOException, InterruptedException {
+    // Not closed: the delivery leases outlive this process.
+    List<Delivery> deliveries =
+        getClient()
+            .getQueue(queue)
+            .dequeue(maxMessages, visibility.value, wait)
+            .getOrThrow()
+            .stream()
+            .map(
+                message ->
+                    message.getDelivery().toBuilder()
+                        .setValidForMs(toMillis(message.getRemainingTime()))
+                        .build())
+            .toList();
+    printResult(
+        DequeueResponse.newBuilder().addAllMessages(deliveries).build(),
+        () -> deliveries.stream().map(Output::formatFields).collect(Collectors.joining("\n")));
+  }
+
+  @Command(name = "ack", description = "Removes delivered messages.")
+  int ackMessages(@Mixin Deliveries deliveries, @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    AckRequest.Builder request =
+        AckRequest.newBuilder()
+            .setQueue(deliveries.queue)
+            .addAllReceipts(deliveries.receipts)
+            .setRequestId(requestId.value);
+    return printReceiptResults(
+        deliveries, sendRequest(Request.newBuilder().setAck(request)).getAck());
+  }
+
+  @Command(name = "nack", description = "Returns delivered messages to the queue.")
+  int nackMessages(@Mixin Deliveries deliveries, @Mixin Delay delay, @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    NackRequest.Builder request =
+        NackRequest.newBuilder()
+            .setQueue(deliveries.queue)
+            .addAllReceipts(deliveries.receipts)
+            .setDelayMs(toMillis(delay.value))
+            .setRequestId(requestId.value);
+    return printReceiptResults(
+        deliveries, sendRequest(Request.newBuilder().setNack(request)).getNack());
+  }
+
+  @Command(name = "extend", description = "Keeps delivered messages hidden for longer.")
+  int extendMessages(
+      @Mixin Deliveries deliveries, @Mixin Visibility visibility, @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    ExtendRequest.Builder request =
+        ExtendRequest.newBuilder()
+            .setQueue(deliveries.queue)
+            .addAllReceipts(deliveries.receipts)
+            .setVisibilityMs(toMillis(visibility.value))
+            .setRequestId(requestId.value);
+    return printReceiptResults(
+        deliveries, sendRequest(Request.newBuilder().setExtend(request)).getExtend());
+  }
+
+  @Command(
+      name = "complete",
+      description = "Commits a task's checkpoint and follow-ups, and removes the task.")
+  void completeTask(
+      @Parameters(index = "0", paramLabel = "QUEUE") String queue,
+      @Parameters(index = "1", paramLabel = "RECEIPT") String receipt,
+      @Option(names = "--state", paramLabel = "VALUE", description = "The new checkpoint.")
+          Optional<String> state,
+      @Option(
+              names = "--state-file",
+              paramLabel = "FILE",
+              description = "Holds the new checkpoint, of at most 8 MiB.")
+          @Nullable Path stateFile,
+      @Option(
+              names = "--staged-state",
+              paramLabel = "REFERENCE",
+              description = "The new checkpoint, from `state stage`.")
+          Optional<String> stagedState,
+      @Option(
+              names = "--follow-ups",
+              paramLabel = "FILE",
+              description = "JSON Lines as for enqueue-batch, with a queue on each line.")
+          @Nullable Path followUpsFile,
+      @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    checkArgument(
+        Booleans.countTrue(state.isPresent(), stateFile != null, stagedState.isPresent()) <= 1,
+        "give only one of --state, --state-file and --staged-state");
+    CompleteRequest.Builder request =
+        CompleteRequest.newBuilder()
+            .setQueue(queue)
+            .setReceipt(receipt)
+            .setRequestId(requestId.value);
+    state.map(ByteString::copyFromUtf8).ifPresent(request::setState);
+    stagedState.ifPresent(request::setStagedState);
+    if (stateFile != null) {
+      request.setState(Input.readBytes(stateFile, Limits.MAX_UNSTREAMED_STATE_BYTES));
+    }
+    if (followUpsFile != null) {
+      request.addAllFollowUps(MessageFile.readFollowUps(followUpsFile));
+    }
+    printResult(sendRequest(Request.newBuilder().setComplete(request)).getComplete());
+  }
+
+  private void sendMessages(String queue, List<NewMessage> messages, RequestId requestId)
+      throws IOException, InterruptedException {
+    EnqueueRequest.Builder request =
+        EnqueueRequest.newBuilder()
+            .setQueue(queue)
+            .addAllMessages(messages)
+            .setRequestId(requestId.value);
+    EnqueueResponse result = sendRequest(Request.newBuilder().setEnqueue(request)).getEnqueue();
+    printResult(result, () -> String.join("\n", result.getMessageIdsList()) + "\n");
+  }
+
+  /** Returns the exit status of the last receipt that failed, or 0. */
+  private int printReceiptResults(Deliveries deliveries, ReceiptsResponse response)
+      throws IOException {
+    printResult(response, () -> "");
+    int status = 0;
+    for (int index = 0; index < response.getResultsCount(); index++) {
+      if (!response.getResults(index).getOk()) {
+        Failure error = response.getResults(index).getError();
+        String message = "receipt " + deliveries.receipts.get(index) + ": " + error.getMessage();
+        status =
+            ExitStatus.reportException(
+                new WaylineException(Failures.create(error.getCode(), message)), getErrors());
+      }
+    }
+    return status;
+  }
+}
