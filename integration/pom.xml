@@ -9,6 +9,11 @@
   <artifactId>wayline-integration</artifactId>
   <description>Tests on real processes</description>
 
+  <properties>
+    <!-- The number of test classes that run at once. `./wayline test` scales it to the machine. -->
+    <integration.forkCount>1</integration.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.wayline</groupId>
@@ -16,4 +21,18 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${integration.forkCount}</forkCount>
+          <systemPropertyVariables>
+            <wayline.version>${project.version}</wayline.version>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -45,7 +45,7 @@ final class ConnectionOptions {
       scope = INHERIT,
       paramLabel = "FILE",
       defaultValue = "${env:WAYLINE_BEARER_TOKEN_FILE}",
-      description = "Holds the bearer token. Default: the token in WAYLINE_TOKEN.")
+      description = "Holds the bearer token. Default: the token in WAYLINE_BEARER_TOKEN.")
   @Nullable Path bearerTokenFile;
 
   @Option(
@@ -88,8 +88,8 @@ final class ConnectionOptions {
     }
     if (bearerTokenFile != null) {
       builder.setBearerToken(Input.readText(bearerTokenFile));
-    } else if (!System.getenv().getOrDefault("WAYLINE_TOKEN", "").isEmpty()) {
-      builder.setBearerToken(System.getenv("WAYLINE_TOKEN"));
+    } else if (!System.getenv().getOrDefault("WAYLINE_BEARER_TOKEN", "").isEmpty()) {
+      builder.setBearerToken(System.getenv("WAYLINE_BEARER_TOKEN"));
     }
     // Any other value enables TLS, so that a spelling such as "1" never sends a token in plain
     // text.
