@@ -39,6 +39,7 @@ public final class SimulatorServer implements Closeable {
   private final SimulatorOptions options;
   private final @Nullable ObjectLog log;
   private final SimulatedStore store;
+  private final EventLoopGroup acceptor;
   private final EventLoopGroup loops;
   private final ExecutorService workers = Executors.newWorkStealingPool();
   private final int port;
@@ -55,10 +56,9 @@ public final class SimulatorServer implements Closeable {
             new SplittableRandom(options.seed()),
             options.prefix(),
             log == null ? Persistence.NONE : log);
-    loops =
-        new MultiThreadIoEventLoopGroup(
-            options.threadCount(),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    var transport = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    acceptor = new MultiThreadIoEventLoopGroup(1, transport);
+    loops = new MultiThreadIoEventLoopGroup(options.threadCount(), transport);
     try {
       store.setFaults(options.faults());
       if (log != null) {
@@ -98,6 +98,7 @@ public final class SimulatorServer implements Closeable {
   public void close() throws IOException {
     try (ObjectLog _ = log;
         workers) {
+      acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
       loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
   }
@@ -105,7 +106,7 @@ public final class SimulatorServer implements Closeable {
   private int bindPort() throws IOException {
     var binding =
         new ServerBootstrap()
-            .group(loops)
+            .group(acceptor, loops)
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)

@@ -17,22 +17,15 @@ final class LogRecovery {
     Map<String, LogEntry> entries = new HashMap<>();
     Segment active = directory.getActiveSegment();
     for (Segment segment : directory.getSegments()) {
-      long validSize = scanSegment(segment, entries);
-      if (validSize == segment.size) {
-        continue;
+      segment.size = scanSegment(segment, entries);
+      // A segment is truncated and synced before its successor exists, so only the last can be
+      // torn.
+      if (segment.size < segment.fileSize && segment.id != active.id) {
+        throw new IOException(segment.path + " has a corrupt record at offset " + segment.size);
       }
-      // A segment is synced before its successor is created, so only the last can be torn.
-      if (segment.id != active.id) {
-        throw new IOException(segment.path + " has a corrupt record at offset " + validSize);
-      }
-      System.err.printf(
-          "Truncating the torn tail of %s: %d bytes%n", segment.path, segment.size - validSize);
-      segment.channel.truncate(validSize);
-      segment.size = validSize;
     }
-    // After SIGKILL the last records may exist only in the page cache, and they are about to be
-    // read.
-    active.channel.force(true);
+    // This also syncs the records that SIGKILL left in the page cache, before they can be read.
+    active.truncateToRecords();
     for (LogEntry entry : entries.values()) {
       directory.addLiveEntry(entry);
       if (entry.isTombstone()) {
@@ -47,8 +40,8 @@ final class LogRecovery {
       throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer input =
-          segment.channel.map(MapMode.READ_ONLY, 0, segment.size, arena).asByteBuffer();
-      for (LogEntry entry; (entry = RecordCodec.decodeRecord(input)) != null; ) {
+          segment.channel.map(MapMode.READ_ONLY, 0, segment.fileSize, arena).asByteBuffer();
+      for (LogEntry entry; (entry = RecordCodec.decodeRecord(input, segment)) != null; ) {
         entry.setLocation(segment, input.position() - RecordCodec.CHECKSUM_BYTES - entry.getSize());
         entries.merge(entry.object.name(), entry, LogRecovery::selectNewer);
       }

@@ -25,7 +25,7 @@ final class LogWriter {
   }
 
   boolean hasCompactionWork() {
-    return directory.findSparseSegment() != null;
+    return directory.findSparseSegment() != null || directory.hasSurplusFile();
   }
 
   /** Makes {@code changes} durable, and with the same fsync a step of compaction. */
@@ -43,11 +43,12 @@ final class LogWriter {
     syncActiveSegment();
   }
 
-  void deleteEmptySegments() throws IOException {
+  void reclaimSegments() throws IOException {
     Segment segment;
     while ((segment = directory.findSparseSegment()) != null && segment.liveEntries.isEmpty()) {
-      directory.deleteSegment(segment);
+      directory.retireSegment(segment);
     }
+    directory.deleteSurplusFile();
   }
 
   private void moveLiveEntries(long budgetBytes) throws IOException {
@@ -63,6 +64,7 @@ final class LogWriter {
   private void appendEntry(LogEntry entry) throws IOException {
     if (directory.getActiveSegment().size >= segmentBytes) {
       syncActiveSegment();
+      directory.getActiveSegment().truncateToRecords();
       directory.addSegment();
     }
     Segment segment = directory.getActiveSegment();

@@ -120,7 +120,7 @@ public final class ObjectLog implements Persistence, Closeable {
       for (List<Change> batch; (batch = takeBatch(writer.hasCompactionWork())) != null; ) {
         writer.writeBatch(batch);
         finishBatch().forEach(Runnable::run);
-        writer.deleteEmptySegments();
+        writer.reclaimSegments();
       }
       termination.complete(null);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {

@@ -14,14 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * sequence (8) | modified Unix ms (8) | body size, -1 for a tombstone (4) | name size (2)
- * | tag size (2) | name | tag | body | CRC32C of all preceding fields (4)
+ * | tag size (2) | name | tag | body | checksum (4)
  * </pre>
+ *
+ * The checksum is the CRC32C of the other fields, XOR the segment's ID. A record that remains from
+ * an earlier use of the file is therefore never valid.
  */
 final class RecordCodec {
   private static final int HEADER_BYTES = 24;
   static final int CHECKSUM_BYTES = 4;
 
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(512 << 10);
+  private final ByteBuffer zeros = ByteBuffer.allocateDirect(256 << 10);
   private final CRC32C checksum = new CRC32C();
 
   static int getRecordSize(LogEntry entry) {
@@ -33,7 +37,7 @@ final class RecordCodec {
   }
 
   /** Consumes the next record, or returns null and consumes nothing if it is short or corrupt. */
-  static @Nullable LogEntry decodeRecord(ByteBuffer input) {
+  static @Nullable LogEntry decodeRecord(ByteBuffer input, Segment segment) {
     ByteBuffer record = input.slice();
     if (record.remaining() < HEADER_BYTES) {
       return null;
@@ -49,7 +53,7 @@ final class RecordCodec {
     }
     CRC32C actual = new CRC32C();
     actual.update(record.slice(0, (int) end));
-    if ((int) actual.getValue() != record.getInt((int) end)) {
+    if ((int) (actual.getValue() ^ segment.id) != record.getInt((int) end)) {
       return null;
     }
     record.get(name).get(tag);
@@ -76,7 +80,7 @@ final class RecordCodec {
       entry.read(offset, part);
       checksum.update(part.flip());
     }
-    reserveBytes(CHECKSUM_BYTES, segment).putInt((int) checksum.getValue());
+    reserveBytes(CHECKSUM_BYTES, segment).putInt((int) (checksum.getValue() ^ segment.id));
     return bodyPosition;
   }
 
@@ -84,6 +88,10 @@ final class RecordCodec {
     buffer.flip();
     while (buffer.hasRemaining()) {
       segment.channel.write(buffer, segment.size - buffer.remaining());
+    }
+    // Growing the file costs the fsync a file system commit, so small writes grow it in advance.
+    if (segment.size > segment.fileSize && buffer.limit() <= zeros.capacity() / 8) {
+      segment.fileSize = segment.size + segment.channel.write(zeros.clear(), segment.size);
     }
     buffer.clear();
   }

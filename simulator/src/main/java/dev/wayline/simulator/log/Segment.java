@@ -15,16 +15,22 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
- * One file of the log. It stays open after its deletion for as long as a stale read can reach one
- * of its bodies. Any thread may read and count references; the rest belongs to the writer.
+ * One file of the log. It stays readable after its retirement for as long as a stale read can reach
+ * one of its bodies. Any thread may read and count references; the rest belongs to the writer.
  */
 final class Segment {
   final long id;
   final Path path;
   final FileChannel channel;
+
+  /** The size of the records. */
   long size;
+
+  /** The size of the file, whose remainder holds zeros or the records of a retired segment. */
+  long fileSize;
 
   /** The entries that recovery needs. */
   final SequencedSet<LogEntry> liveEntries = new LinkedHashSet<>();
@@ -36,11 +42,14 @@ final class Segment {
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  Segment(long id, Path path) throws IOException {
+  private final Consumer<Segment> onUnreferenced;
+
+  Segment(long id, Path path, Consumer<Segment> onUnreferenced) throws IOException {
+    this.onUnreferenced = onUnreferenced;
     this.id = id;
     this.path = path;
     this.channel = FileChannel.open(path, CREATE, READ, WRITE);
-    this.size = channel.size();
+    this.fileSize = channel.size();
   }
 
   void readFully(long position, ByteBuffer destination) {
@@ -56,22 +65,18 @@ final class Segment {
     }
   }
 
+  void truncateToRecords() throws IOException {
+    channel.truncate(size).force(true);
+    fileSize = size;
+  }
+
   void retain() {
     referenceCount.incrementAndGet();
   }
 
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      // Closing a deleted file frees its pages, which is too slow for a thread that holds a lock.
-      Thread.startVirtualThread(this::closeChannel);
-    }
-  }
-
-  private void closeChannel() {
-    try {
-      channel.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot close " + path, e);
+      onUnreferenced.accept(this);
     }
   }
 }

@@ -11,17 +11,24 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The segments in a locked data directory, and which of their entries recovery needs. */
 final class SegmentDirectory implements Closeable {
   private static final int ID_DIGITS = 16;
   private static final String SUFFIX = ".segment";
+  private static final String RETIRED_SUFFIX = ".retired";
+  private static final int MAX_REUSABLE_COUNT = 2;
 
   private final Path directory;
   private final FileChannel lockFile;
   private final NavigableMap<Long, Segment> segments = new TreeMap<>();
+
+  /** Retired segments that no read can reach. An fsync after overwriting one is twice as fast. */
+  private final Queue<Segment> reusableSegments = new ConcurrentLinkedQueue<>();
 
   SegmentDirectory(Path directory) throws IOException {
     this.directory = directory;
@@ -31,12 +38,20 @@ final class SegmentDirectory implements Closeable {
       lockFile.close();
       throw new IOException("another process is using the data directory " + directory);
     }
-    try (var paths = Files.newDirectoryStream(directory, "[0-9a-f]".repeat(ID_DIGITS) + SUFFIX)) {
+    String idGlob = "[0-9a-f]".repeat(ID_DIGITS);
+    try (var paths = Files.newDirectoryStream(directory, idGlob + RETIRED_SUFFIX)) {
       for (Path path : paths) {
-        long id = HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, ID_DIGITS);
-        segments.put(id, new Segment(id, path));
+        Files.delete(path);
       }
     }
+    try (var paths = Files.newDirectoryStream(directory, idGlob + SUFFIX)) {
+      for (Path path : paths) {
+        long id = HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, ID_DIGITS);
+        segments.put(id, new Segment(id, path, reusableSegments::add));
+      }
+    }
+    // After SIGKILL, the last rename may not be durable yet.
+    syncDirectory(directory);
     if (segments.isEmpty()) {
       addSegment();
     }
@@ -53,18 +68,37 @@ final class SegmentDirectory implements Closeable {
 
   void addSegment() throws IOException {
     long id = segments.isEmpty() ? 1 : segments.lastKey() + 1;
-    segments.put(id, new Segment(id, directory.resolve(HexFormat.of().toHexDigits(id) + SUFFIX)));
+    Path path = getPath(id, SUFFIX);
+    Segment reused = reusableSegments.poll();
+    if (reused != null) {
+      reused.channel.close();
+      Files.move(getPath(reused.id, RETIRED_SUFFIX), path);
+    }
+    segments.put(id, new Segment(id, path, reusableSegments::add));
     syncDirectory(directory);
   }
 
-  /** Deletes a segment with no live entries. The entries that replace them must be durable. */
-  void deleteSegment(Segment segment) throws IOException {
+  /** Retires a segment with no live entries. The entries that replace them must be durable. */
+  void retireSegment(Segment segment) throws IOException {
     segments.remove(segment.id);
-    Files.delete(segment.path);
+    Files.move(segment.path, getPath(segment.id, RETIRED_SUFFIX));
     syncDirectory(directory);
     segment.dependentTombstones.forEach(this::reviewTombstone);
     segment.dependentTombstones.clear();
     segment.release();
+  }
+
+  /** Deletes at most one file, because freeing its pages delays the next commit. */
+  void deleteSurplusFile() throws IOException {
+    if (hasSurplusFile()) {
+      Segment surplus = reusableSegments.remove();
+      surplus.channel.close();
+      Files.delete(getPath(surplus.id, RETIRED_SUFFIX));
+    }
+  }
+
+  boolean hasSurplusFile() {
+    return reusableSegments.size() > MAX_REUSABLE_COUNT;
   }
 
   /**
@@ -115,6 +149,10 @@ final class SegmentDirectory implements Closeable {
         segment.channel.close();
       }
     }
+  }
+
+  private Path getPath(long id, String suffix) {
+    return directory.resolve(HexFormat.of().toHexDigits(id) + suffix);
   }
 
   /** Creates the missing directories of {@code path} so that they survive a power loss. */
