@@ -1,0 +1,61 @@
+package dev.wayline.core.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.Heartbeat.StoreStatus;
+import dev.wayline.core.storage.Counters;
+import dev.wayline.core.storage.Counters.Counter;
+import dev.wayline.core.storage.Envelope;
+import dev.wayline.core.storage.ObjectNames;
+import dev.wayline.core.storage.Priority;
+import dev.wayline.core.storage.Storage;
+
+/**
+ * Detects that the store has stopped answering. It counts ticks, so a pause does not mislead it.
+ */
+final class StoreMonitor {
+  private static final int SILENT_TICK_COUNT = 6;
+
+  private final Storage storage;
+  private final ByteString formatBody;
+  private long successCount;
+  private long requestCount;
+  private int ticksWithoutSuccess;
+  private int unansweredTickCount;
+
+  StoreMonitor(Storage storage, Format format) {
+    this.storage = storage;
+    this.formatBody = Envelope.encode(Envelope.Kind.FORMAT, format);
+  }
+
+  StoreStatus getStatus() {
+    if (unansweredTickCount >= SILENT_TICK_COUNT) {
+      return StoreStatus.SILENT;
+    }
+    return ticksWithoutSuccess < SILENT_TICK_COUNT / 2 ? StoreStatus.RESPONDING : StoreStatus.IDLE;
+  }
+
+  /** Updates the status. With {@code mustProbe}, an idle server also finds out what it is. */
+  void tick(boolean mustProbe) {
+    Counters counters = storage.counters();
+    long newSuccessCount = counters.get(Counter.STORE_SUCCESSES);
+    long newRequestCount = counters.get(Counter.STORE_READS) + counters.get(Counter.STORE_WRITES);
+    if (newSuccessCount != successCount) {
+      ticksWithoutSuccess = 0;
+      unansweredTickCount = 0;
+      requestCount = newRequestCount;
+      successCount = newSuccessCount;
+    } else {
+      ticksWithoutSuccess = Math.min(ticksWithoutSuccess + 1, SILENT_TICK_COUNT);
+      unansweredTickCount += newRequestCount == requestCount ? 0 : 1;
+    }
+    if (unansweredTickCount > 1 || (mustProbe && ticksWithoutSuccess > 0)) {
+      // A write that always fails its precondition. Owners need writes, and can do without reads.
+      storage
+          .store()
+          .put(ObjectNames.FORMAT, formatBody, new IfAbsent(), Priority.URGENT, (_, _) -> true)
+          .setTimeout(Membership.TICK_MILLIS, () -> {});
+    }
+  }
+}

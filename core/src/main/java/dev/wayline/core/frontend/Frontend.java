@@ -1,0 +1,97 @@
+package dev.wayline.core.frontend;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.Service;
+import dev.wayline.core.port.Service.DownloadSink;
+import dev.wayline.core.queue.QueueDirectory;
+import dev.wayline.core.root.CommandSender;
+import dev.wayline.core.storage.Storage;
+import java.util.function.Consumer;
+
+/** The entry point of public requests on one loop. Its methods are those of {@link Service}. */
+public final class Frontend {
+  /** The handle of an upload that has already failed. */
+  public static final Service.Upload FAILED_UPLOAD =
+      new Service.Upload() {
+        @Override
+        public void write(ByteString data, Runnable onReady) {
+          onReady.run();
+        }
+
+        @Override
+        public void finish() {}
+
+        @Override
+        public void abort() {}
+      };
+
+  private final Loop loop;
+  private final CommandSender sender;
+  private final StateOperations state;
+  private final MessageOperations messages;
+
+  public Frontend(Storage storage, CommandSender sender, QueueDirectory directory) {
+    this.loop = storage.loop();
+    this.sender = sender;
+    this.state = new StateOperations(storage, sender);
+    this.messages = new MessageOperations(directory, state);
+  }
+
+  public Cancellable call(Request request, Consumer<Response> callback) {
+    Attempt attempt = new Attempt(loop, sender, request.getTimeoutMs(), callback);
+    try {
+      switch (request.getOperationCase()) {
+        case ACQUIRE -> LeaseOperations.acquire(attempt, request.getAcquire());
+        case RENEW -> LeaseOperations.renew(attempt, request.getRenew());
+        case RELEASE -> LeaseOperations.release(attempt, request.getRelease());
+        case REVOKE -> LeaseOperations.revoke(attempt, request.getRevoke());
+        case GET_LEASE -> LeaseOperations.getLease(attempt, request.getGetLease());
+        case PUT_STATE -> state.put(attempt, request.getPutState());
+        case GET_STATE -> state.get(attempt, request.getGetState());
+        case DELETE_STATE -> state.delete(attempt, request.getDeleteState());
+        case ENQUEUE -> messages.enqueue(attempt, request.getEnqueue());
+        case DEQUEUE -> messages.dequeue(attempt, request.getDequeue());
+        case COMPLETE -> messages.complete(attempt, request.getComplete());
+        case ACK -> ReceiptOperations.ack(attempt, request.getAck());
+        case NACK -> ReceiptOperations.nack(attempt, request.getNack());
+        case EXTEND -> ReceiptOperations.extend(attempt, request.getExtend());
+        case CONFIGURE_QUEUE -> QueueAdministration.configure(attempt, request.getConfigureQueue());
+        case GET_QUEUE -> QueueAdministration.get(attempt, request.getGetQueue());
+        case LIST_QUEUES -> QueueAdministration.list(attempt, request.getListQueues());
+        case PURGE_QUEUE -> QueueAdministration.purge(attempt, request.getPurgeQueue());
+        case REDRIVE_QUEUE -> QueueAdministration.redrive(attempt, request.getRedriveQueue());
+        case DELETE_QUEUE -> QueueAdministration.delete(attempt, request.getDeleteQueue());
+        default ->
+            throw Validation.createInvalid("The request has no operation that this server knows");
+      }
+    } catch (InvalidRequestException e) {
+      attempt.fail(e.toFailure());
+    }
+    return attempt;
+  }
+
+  public Service.Upload openUpload(PutStateRequest header, Consumer<Response> callback) {
+    Attempt attempt = new Attempt(loop, sender, 0, callback);
+    try {
+      return state.openUpload(attempt, header);
+    } catch (InvalidRequestException e) {
+      attempt.fail(e.toFailure());
+      return FAILED_UPLOAD;
+    }
+  }
+
+  public Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
+    try {
+      return state.openDownload(request, sink);
+    } catch (InvalidRequestException e) {
+      sink.onFailure(e.toFailure());
+      return Cancellable.NONE;
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package dev.wayline.core.frontend;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.ExtendRequest;
+import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.ReceiptsResponse;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.Receipt;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.proto.TaskId;
+import dev.wayline.core.queue.Receipts;
+import dev.wayline.core.root.Outcomes;
+import dev.wayline.core.storage.Join;
+import dev.wayline.core.storage.RootId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ack, nack and extend. Plain messages are settled on their partitions. A task's delivery lease is
+ * its key's lease, so for a task they become complete, release and renew on the key.
+ */
+final class ReceiptOperations {
+  private ReceiptOperations() {}
+
+  /** The receipts that one command covers: a task's, or a partition's plain ones. */
+  private record Target(int partition, @Nullable Receipt task) {}
+
+  private record Operation(
+      Function<Command.Settle.Builder, Command.Builder> forPartition,
+      Function<Holder, Command.Builder> forTask) {}
+
+  static void ack(Attempt attempt, AckRequest request) {
+    MessageOperations.identify(
+        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    Operation operation =
+        new Operation(
+            settle -> Command.newBuilder().setAck(settle),
+            holder ->
+                Command.newBuilder().setComplete(Command.Complete.newBuilder().setHolder(holder)));
+    run(
+        attempt,
+        request.getQueue(),
+        request.getReceiptsList(),
+        operation,
+        Response.Builder::setAck);
+  }
+
+  static void nack(Attempt attempt, NackRequest request) {
+    MessageOperations.identify(
+        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    int delayMillis = Validation.checkDelay(request.getDelayMs());
+    Operation operation =
+        new Operation(
+            settle -> Command.newBuilder().setNack(settle.setDurationMs(delayMillis)),
+            holder ->
+                Command.newBuilder()
+                    .setRelease(
+                        Command.Release.newBuilder().setHolder(holder).setDelayMs(delayMillis)));
+    run(
+        attempt,
+        request.getQueue(),
+        request.getReceiptsList(),
+        operation,
+        Response.Builder::setNack);
+  }
+
+  static void extend(Attempt attempt, ExtendRequest request) {
+    MessageOperations.identify(
+        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    int visibilityMillis = Validation.checkTtl("visibility_ms", request.getVisibilityMs());
+    Operation operation =
+        new Operation(
+            settle -> Command.newBuilder().setExtend(settle.setDurationMs(visibilityMillis)),
+            holder ->
+                Command.newBuilder()
+                    .setRenew(
+                        Command.Renew.newBuilder().setHolder(holder).setTtlMs(visibilityMillis)));
+    run(
+        attempt,
+        request.getQueue(),
+        request.getReceiptsList(),
+        operation,
+        Response.Builder::setExtend);
+  }
+
+  static Receipt parseReceipt(String queue, String text) {
+    Receipt receipt = Receipts.decode(queue, text, Receipt.parser());
+    if (receipt == null
+        || Integer.compareUnsigned(receipt.getPartition(), Limits.MAX_PARTITION_COUNT) >= 0
+        || receipt.getKey().length() > Limits.MAX_KEY_BYTES) {
+      throw Validation.createInvalid(
+          "The receipt \""
+              + Ascii.truncate(text, 64, "...")
+              + "\" was not issued by queue \""
+              + queue
+              + '"');
+    }
+    return receipt;
+  }
+
+  static Holder getHolder(String queue, Receipt receipt) {
+    RootRef partition = RootId.forPartition(queue, receipt.getPartition()).toRef();
+    return Holder.newBuilder()
+        .setToken(receipt.getToken())
+        .setTask(TaskId.newBuilder().setPartition(partition).setSequence(receipt.getSequence()))
+        .build();
+  }
+
+  private static void run(
+      Attempt attempt,
+      String queue,
+      List<String> texts,
+      Operation operation,
+      BiConsumer<Response.Builder, ReceiptsResponse> setter) {
+    Validation.checkBatchCount("receipts", texts.size());
+    ReceiptResult[] results = new ReceiptResult[texts.size()];
+    Receipt[] receipts = new Receipt[texts.size()];
+    Map<Target, List<Integer>> indexesByTarget = new LinkedHashMap<>();
+    for (int index = 0; index < texts.size(); index++) {
+      try {
+        Receipt receipt = parseReceipt(queue, texts.get(index));
+        receipts[index] = receipt;
+        Target target =
+            new Target(receipt.getPartition(), receipt.getKey().isEmpty() ? null : receipt);
+        indexesByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(index);
+      } catch (InvalidRequestException e) {
+        results[index] = ReceiptResult.newBuilder().setError(e.toFailure()).build();
+      }
+    }
+    List<List<Integer>> groups = List.copyOf(indexesByTarget.values());
+    Join.<List<Integer>, Reply>runAll(
+        groups,
+        (indexes, onReply, onFailure) ->
+            send(
+                attempt,
+                queue,
+                Lists.transform(indexes, index -> receipts[index]),
+                operation,
+                reply -> {
+                  if (Failures.isRetryable(reply.getFailure().getCode())) {
+                    onFailure.accept(reply.getFailure());
+                    return;
+                  }
+                  for (int position = 0; position < indexes.size(); position++) {
+                    results[indexes.get(position)] = getResult(reply, position);
+                  }
+                  onReply.accept(reply);
+                }),
+        _ -> {
+          Response.Builder response = Response.newBuilder();
+          setter.accept(
+              response,
+              ReceiptsResponse.newBuilder().addAllResults(Arrays.asList(results)).build());
+          attempt.respond(response);
+        },
+        failure -> attempt.fail(groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
+  }
+
+  private static void send(
+      Attempt attempt,
+      String queue,
+      List<Receipt> receipts,
+      Operation operation,
+      Consumer<Reply> onReply) {
+    Receipt first = receipts.getFirst();
+    if (first.getKey().isEmpty()) {
+      Command.Builder command =
+          operation.forPartition.apply(Command.Settle.newBuilder().addAllReceipts(receipts));
+      attempt.send(
+          RootId.forPartition(queue, first.getPartition()),
+          command.setQueue(QueueEntry.newBuilder().setName(queue)),
+          onReply);
+    } else {
+      attempt.sendToTask(first, operation.forTask.apply(getHolder(queue, first)), onReply);
+    }
+  }
+
+  private static ReceiptResult getResult(Reply reply, int position) {
+    if (reply.hasFailure()) {
+      return ReceiptResult.newBuilder().setError(reply.getFailure()).build();
+    }
+    return reply.hasReceipts()
+        ? reply.getReceipts().getResults(position)
+        : ReceiptResult.newBuilder().setOk(true).setValidForMs(reply.getValidForMs()).build();
+  }
+}

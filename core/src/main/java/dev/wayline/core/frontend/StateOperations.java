@@ -1,0 +1,248 @@
+package dev.wayline.core.frontend;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.DeleteStateRequest;
+import dev.wayline.api.v1.DeleteStateResponse;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.PutStateResponse;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Service;
+import dev.wayline.core.port.Service.DownloadSink;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Empty;
+import dev.wayline.core.proto.NewState;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.queue.Receipts;
+import dev.wayline.core.root.CommandSender;
+import dev.wayline.core.root.Outcomes;
+import dev.wayline.core.storage.Digests;
+import dev.wayline.core.storage.RootId;
+import dev.wayline.core.storage.Storage;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * The public operations on state. The server that receives a value stages it; its owner does not.
+ */
+final class StateOperations {
+  private static final Pattern SHA256_PATTERN = Pattern.compile("([0-9a-fA-F]{64})?");
+
+  private final Storage storage;
+  private final CommandSender sender;
+
+  StateOperations(Storage storage, CommandSender sender) {
+    this.storage = storage;
+    this.sender = sender;
+  }
+
+  void put(Attempt attempt, PutStateRequest request) {
+    stageValue(
+        attempt,
+        request.getKey(),
+        request.getToken(),
+        request.getData(),
+        preparePut(attempt, request));
+  }
+
+  Service.Upload openUpload(Attempt attempt, PutStateRequest header) {
+    Consumer<NewState> publish = preparePut(attempt, header);
+    ValueWriter writer =
+        createWriter(
+            attempt,
+            header.getKey(),
+            header.getToken(),
+            state -> {
+              attempt.restartTimeout();
+              publish.accept(state);
+            });
+    writer.write(header.getData(), () -> {});
+    return writer;
+  }
+
+  /** Stages a value that has arrived whole. */
+  void stageValue(
+      Attempt attempt, String key, long token, ByteString data, Consumer<NewState> onStaged) {
+    Validation.checkSize(
+        "byte count of a state that is not streamed",
+        data.size(),
+        Limits.MAX_UNSTREAMED_STATE_BYTES);
+    ValueWriter writer = createWriter(attempt, key, token, onStaged);
+    writer.write(data, () -> {});
+    if (!writer.isInline()) {
+      attempt.startTimer(writer::abort);
+    }
+    writer.finish();
+  }
+
+  /** Returns the value that an earlier write with {@code stage} left for this key and token. */
+  static NewState parseStagedState(String key, long token, String text) {
+    NewState state = Receipts.decode(getStagingScope(key, token), text, NewState.parser());
+    if (state == null
+        || state.getData().size() > Limits.MAX_INLINE_STATE_BYTES
+        || (state.getValue().hasBlob() && state.getValue().getBlob().getToken() != token)) {
+      throw Validation.createInvalid(
+          "staged_state was not staged for key \"" + key + "\" with token " + token);
+    }
+    return state;
+  }
+
+  void delete(Attempt attempt, DeleteStateRequest request) {
+    LeaseOperations.identify(
+        attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+    Command.WriteState.Builder write = createWrite(request.getToken(), request.getSequence());
+    if (request.hasExpectedVersion()) {
+      write.setExpectedVersion(request.getExpectedVersion());
+    }
+    attempt.sendToKey(
+        request.getKey(),
+        Command.newBuilder().setWriteState(write),
+        attempt.respondWith(
+            (response, reply) ->
+                response.setDeleteState(
+                    DeleteStateResponse.newBuilder().setVersion(reply.getNumber()))));
+  }
+
+  void get(Attempt attempt, GetStateRequest request) {
+    String key = Validation.checkKey(request.getKey());
+    attempt.sendToKey(
+        key,
+        createRead(),
+        attempt.onSuccess(
+            reply -> {
+              if (!reply.hasBlob()
+                  || reply.getState().getSize() > Limits.MAX_UNSTREAMED_STATE_BYTES) {
+                attempt.respond(Response.newBuilder().setGetState(reply.getState()));
+              } else {
+                ValueReader reader =
+                    new ValueReader(
+                        storage, sender.getKeyRoot(key), key, new CollectingSink(attempt));
+                attempt.startTimer(reader);
+                reader.start(reply);
+              }
+            }));
+  }
+
+  Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
+    RootId root = sender.getKeyRoot(Validation.checkKey(request.getKey()));
+    ValueReader reader = new ValueReader(storage, root, request.getKey(), sink);
+    sender.send(root, createRead().setKey(request.getKey()), reader::start);
+    return reader;
+  }
+
+  /** Validates the request, and returns what to do with its value once that is staged. */
+  private Consumer<NewState> preparePut(Attempt attempt, PutStateRequest request) {
+    LeaseOperations.identify(
+        attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+    if (!SHA256_PATTERN.matcher(request.getSha256()).matches()) {
+      throw Validation.createInvalid("sha256 must be 64 hexadecimal digits");
+    }
+    if (request.getStage() && (request.getRelease() || request.hasExpectedVersion())) {
+      throw Validation.createInvalid(
+          "stage publishes nothing, so it excludes release and expected_version");
+    }
+    Command.WriteState.Builder write =
+        createWrite(request.getToken(), request.getSequence()).setRelease(request.getRelease());
+    if (request.hasExpectedVersion()) {
+      write.setExpectedVersion(request.getExpectedVersion());
+    }
+    return state -> publish(attempt, request, write.build(), state);
+  }
+
+  private void publish(
+      Attempt attempt, PutStateRequest request, Command.WriteState write, NewState state) {
+    String key = request.getKey();
+    String sha256 = Digests.formatHex(state.getValue().getSha256());
+    PutStateResponse.Builder result = PutStateResponse.newBuilder().setSha256(sha256);
+    Consumer<Reply> respond =
+        attempt.respondWith(
+            (response, reply) -> response.setPutState(result.setVersion(reply.getNumber())));
+    Consumer<Reply> onReply = respond.andThen(reply -> deleteIfRefused(key, state, reply));
+    if (!request.getSha256().isEmpty() && !Ascii.equalsIgnoreCase(request.getSha256(), sha256)) {
+      String message =
+          "sha256 is %s, but the data for key \"%s\" has %s; send it again"
+              .formatted(request.getSha256(), key, sha256);
+      onReply.accept(Outcomes.createFailureReply(FailureCode.INVALID_ARGUMENT, message));
+    } else if (request.getStage()) {
+      result.setStagedState(Receipts.encode(getStagingScope(key, request.getToken()), state));
+      Command.Builder check =
+          Command.newBuilder()
+              .setKey(key)
+              .setCheckToken(write.getHolder())
+              .setTimeoutMs(attempt.getRemainingMillis());
+      sender.send(sender.getKeyRoot(key), check, onReply);
+    } else {
+      attempt.sendToKey(key, Command.newBuilder().setWriteState(write).setNewState(state), onReply);
+    }
+  }
+
+  /** The sweep cannot collect a blob whose token has not been issued yet. */
+  private void deleteIfRefused(String key, NewState state, Reply reply) {
+    if (state.getValue().hasBlob()
+        && reply.hasFailure()
+        && !Failures.isRetryable(reply.getFailure().getCode())) {
+      storage.deleter().deleteBlob(sender.getKeyRoot(key), key, state.getValue().getBlob());
+    }
+  }
+
+  private ValueWriter createWriter(
+      Attempt attempt, String key, long token, Consumer<NewState> onStaged) {
+    return new ValueWriter(storage, sender.getKeyRoot(key), key, token, onStaged, attempt::fail);
+  }
+
+  private static Command.WriteState.Builder createWrite(long token, long sequence) {
+    if (sequence < 0) {
+      throw Validation.createInvalid(
+          "sequence is " + Long.toUnsignedString(sequence) + "; it must be below 2^63");
+    }
+    return Command.WriteState.newBuilder()
+        .setHolder(Validation.checkToken(token))
+        .setSequence(sequence);
+  }
+
+  private static Command.Builder createRead() {
+    return Command.newBuilder().setGetState(Empty.getDefaultInstance());
+  }
+
+  private static String getStagingScope(String key, long token) {
+    return token + "/" + key;
+  }
+
+  /** Returns a value in one response. */
+  private static final class CollectingSink implements DownloadSink {
+    private final Attempt attempt;
+    private final State.Builder state = State.newBuilder();
+
+    CollectingSink(Attempt attempt) {
+      this.attempt = attempt;
+    }
+
+    @Override
+    public void onHeader(State header) {
+      state.mergeFrom(header);
+    }
+
+    @Override
+    public void onData(ByteString data, Runnable onReady) {
+      state.setData(state.getData().concat(data));
+      onReady.run();
+    }
+
+    @Override
+    public void onComplete() {
+      attempt.respond(Response.newBuilder().setGetState(state));
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      attempt.fail(failure);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.wayline.core.frontend;
+
+import com.google.common.base.Utf8;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.proto.Command.Holder;
+import java.util.Collection;
+
+/** Checks request fields against {@link Limits}, and supplies their defaults. */
+final class Validation {
+  private Validation() {}
+
+  static String checkKey(String key) {
+    return checkText("key", checkPresent("key", key), Limits.MAX_KEY_BYTES);
+  }
+
+  static String checkQueue(String queue) {
+    return checkName("queue", checkPresent("queue", queue));
+  }
+
+  static String checkName(String field, String text) {
+    return checkText(field, text, Limits.MAX_NAME_BYTES);
+  }
+
+  static Holder.Builder checkToken(long token) {
+    if (token <= 0 || token >= 1L << 59) {
+      throw createInvalid(
+          "token is " + Long.toUnsignedString(token) + "; use the token of the acquisition");
+    }
+    return Holder.newBuilder().setToken(token);
+  }
+
+  static int checkTtl(String field, int millis) {
+    return millis == 0
+        ? Limits.DEFAULT_TTL_MILLIS
+        : checkRange(field, millis, Limits.MIN_TTL_MILLIS, Limits.MAX_TTL_MILLIS);
+  }
+
+  static int checkDelay(int millis) {
+    return checkRange("delay_ms", millis, 0, Limits.MAX_DELAY_MILLIS);
+  }
+
+  static int checkRange(String field, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw createInvalid(
+          "%s is %s; it must be from %d to %d"
+              .formatted(field, Integer.toUnsignedString(value), min, max));
+    }
+    return value;
+  }
+
+  static void checkSize(String description, long size, long limit) {
+    if (size > limit) {
+      throw new InvalidRequestException(
+          FailureCode.TOO_LARGE,
+          "The %s is %d; the limit is %d".formatted(description, size, limit));
+    }
+  }
+
+  static void checkBatchCount(String field, int count) {
+    if (count == 0) {
+      throw createInvalid(field + " is empty; it needs at least one element");
+    }
+    checkSize("number of " + field, count, Limits.MAX_BATCH_COUNT);
+  }
+
+  static void checkMessages(String field, Collection<NewMessage> messages) {
+    checkBatchCount(field, messages.size());
+    long byteCount = 0;
+    for (NewMessage message : messages) {
+      checkSize("byte count of a message body", message.getBody().size(), Limits.MAX_MESSAGE_BYTES);
+      checkDelay(message.getDelayMs());
+      byteCount +=
+          message.getBody().size()
+              + Utf8.encodedLength(checkText("key", message.getKey(), Limits.MAX_KEY_BYTES));
+    }
+    checkSize("byte count of the batch", byteCount, Limits.MAX_BATCH_BYTES);
+  }
+
+  static InvalidRequestException createInvalid(String message) {
+    return new InvalidRequestException(FailureCode.INVALID_ARGUMENT, message);
+  }
+
+  private static String checkPresent(String field, String text) {
+    if (text.isEmpty()) {
+      throw createInvalid(field + " is empty; it is required");
+    }
+    return text;
+  }
+
+  private static String checkText(String field, String text, int maxBytes) {
+    int byteCount;
+    try {
+      byteCount = Utf8.encodedLength(text);
+    } catch (IllegalArgumentException e) {
+      throw createInvalid(field + " is not valid Unicode: " + e.getMessage());
+    }
+    if (byteCount > maxBytes) {
+      checkSize("UTF-8 byte count of " + field, byteCount, maxBytes);
+    }
+    return text;
+  }
+}

@@ -1,0 +1,156 @@
+package dev.wayline.core.frontend;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.port.Service;
+import dev.wayline.core.proto.Blob;
+import dev.wayline.core.proto.NewState;
+import dev.wayline.core.proto.StateValue;
+import dev.wayline.core.storage.Digests;
+import dev.wayline.core.storage.Envelope;
+import dev.wayline.core.storage.ObjectNames;
+import dev.wayline.core.storage.RootId;
+import dev.wayline.core.storage.Storage;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Turns a stream of bytes into a {@link NewState} that a commit can publish. A small value stays in
+ * memory; a larger one is written as chunks, a few at a time.
+ */
+final class ValueWriter implements Service.Upload {
+  private static final int MAX_IN_FLIGHT_COUNT = 4;
+
+  private final Storage storage;
+  private final RootId root;
+  private final String key;
+  private final Consumer<NewState> onStaged;
+  private final Consumer<Failure> onFailure;
+  private final MessageDigest sha256 = Digests.createSha256();
+  private final Blob.Builder blob;
+  private final Queue<Runnable> readyListeners = new ArrayDeque<>(0);
+  private ByteString buffered = ByteString.EMPTY;
+  private long byteCount;
+  private int inFlightCount;
+  private boolean isInputComplete;
+  private boolean isFinished;
+
+  ValueWriter(
+      Storage storage,
+      RootId root,
+      String key,
+      long token,
+      Consumer<NewState> onStaged,
+      Consumer<Failure> onFailure) {
+    this.storage = storage;
+    this.root = root;
+    this.key = key;
+    this.onStaged = onStaged;
+    this.onFailure = onFailure;
+    this.blob = Blob.newBuilder().setToken(token).setNonce(storage.loop().getRandom().nextLong());
+  }
+
+  @Override
+  public void write(ByteString data, Runnable onReady) {
+    byteCount += data.size();
+    if (byteCount > Limits.MAX_STATE_BYTES) {
+      fail(
+          Failures.create(
+              FailureCode.TOO_LARGE,
+              "The state of key \""
+                  + key
+                  + "\" exceeds the limit of "
+                  + Limits.MAX_STATE_BYTES
+                  + " bytes"));
+    }
+    if (isFinished) {
+      onReady.run();
+      return;
+    }
+    Digests.update(sha256, data);
+    buffered = buffered.concat(data);
+    readyListeners.add(onReady);
+    advance();
+  }
+
+  @Override
+  public void finish() {
+    isInputComplete = true;
+    advance();
+  }
+
+  @Override
+  public void abort() {
+    fail(
+        Failures.create(
+            FailureCode.UNAVAILABLE, "The upload for key \"" + key + "\" was abandoned"));
+  }
+
+  /** Returns whether the bytes so far fit in the root. */
+  boolean isInline() {
+    return byteCount <= Math.min(storage.config().chunkBytes() - 1, Limits.MAX_INLINE_STATE_BYTES);
+  }
+
+  private void advance() {
+    if (isFinished) {
+      return;
+    }
+    int chunkBytes = storage.config().chunkBytes();
+
+    int minChunkBytes = isInputComplete && !isInline() ? 1 : chunkBytes;
+    while (buffered.size() >= minChunkBytes && inFlightCount < MAX_IN_FLIGHT_COUNT) {
+      writeChunk(Math.min(chunkBytes, buffered.size()));
+    }
+    if (isInputComplete && inFlightCount == 0) {
+      isFinished = true;
+      StateValue.Builder value =
+          StateValue.newBuilder()
+              .setSize(byteCount)
+              .setSha256(UnsafeByteOperations.unsafeWrap(sha256.digest()));
+      onStaged.accept(
+          NewState.newBuilder()
+              .setValue(isInline() ? value : value.setBlob(blob))
+              .setData(buffered)
+              .build());
+    }
+    while (buffered.size() < chunkBytes && !readyListeners.isEmpty()) {
+      readyListeners.remove().run();
+    }
+  }
+
+  private void writeChunk(int size) {
+    ByteString chunk = buffered.substring(0, size);
+    buffered = buffered.substring(size);
+    String name = ObjectNames.getChunkName(root, key, blob.build(), blob.getChunkCrc32CCount());
+    blob.addChunkCrc32C(Digests.computeCrc32c(chunk));
+    inFlightCount++;
+    Runnable onWritten =
+        () -> {
+          inFlightCount--;
+          advance();
+        };
+    storage
+        .store()
+        .putData(name, Envelope.encode(Envelope.Kind.CHUNK, List.of(chunk)), onWritten, this::fail);
+  }
+
+  private void fail(Failure failure) {
+    if (isFinished) {
+      return;
+    }
+    isFinished = true;
+    buffered = ByteString.EMPTY;
+    storage.deleter().deleteBlob(root, key, blob.build());
+    onFailure.accept(failure);
+    while (!readyListeners.isEmpty()) {
+      readyListeners.remove().run();
+    }
+  }
+}

@@ -1,0 +1,319 @@
+package dev.wayline.core.key;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetLeaseResponse;
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.api.v1.State;
+import dev.wayline.core.proto.Blob;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.root.Call;
+import dev.wayline.core.root.CommandSender;
+import dev.wayline.core.root.EntryId;
+import dev.wayline.core.root.Outcomes;
+import dev.wayline.core.root.Root;
+import dev.wayline.core.root.StateMachine;
+import dev.wayline.core.storage.Digests;
+import dev.wayline.core.storage.Digests.Digest;
+import dev.wayline.core.storage.Join;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@link KeyRules} for the keys of one root, and acts on their changes. */
+public final class KeyMachine implements StateMachine {
+  private final Root root;
+  private final TaskResults taskResults;
+  private final Map<EntryId, WaiterQueue> waiterQueues = new HashMap<>();
+  private final List<Call> endedWaits = new ArrayList<>();
+
+  public KeyMachine(Root root, CommandSender sender) {
+    this.root = root;
+    this.taskResults = new TaskResults(root, sender);
+    taskResults.resendAll();
+  }
+
+  @Override
+  public void apply(Call call) {
+    EntryId id = getId(call);
+    Entry entry = getEntry(id, call);
+    switch (call.getCommand().getOperationCase()) {
+      case ACQUIRE -> acquire(entry, call);
+      case RENEW, RELEASE, REVOKE, WRITE_STATE, COMPLETE -> {
+        runRules(entry, call);
+        serveWaiters(id);
+      }
+      case GET_LEASE ->
+          root.confirm(call, Reply.newBuilder().setLease(describeLease(entry)).build());
+      case CHECK_TOKEN -> checkToken(entry.getKey(), call);
+      case GET_STATE -> getState(entry, call);
+      case ACQUIRE_TASK -> acquireTask(entry, call);
+      case CHECK_TASK -> checkTask(entry, call, call.getCommand().getCheckTask());
+      case ABANDON_TASK -> abandonTask(entry, call);
+      case AWAIT_RELEASE -> awaitRelease(entry, call);
+      default -> call.fail(FailureCode.UNAVAILABLE, "is not supported by the key's owner");
+    }
+  }
+
+  @Override
+  public void expire(Entry entry) {
+    replaceEntry(entry, KeyRules.endLease(entry), null);
+    serveWaiters(EntryId.of(entry));
+    root.requestCommit();
+  }
+
+  // Waiters are refused last, so that none misses its turn in the commit that refuses it.
+  @Override
+  public void prepareCommit() {
+    for (Call call : endedWaits) {
+      EntryId id = getId(call);
+      WaiterQueue waiters = waiterQueues.get(id);
+      if (waiters != null && waiters.suspend(call) && call.isLive()) {
+        runRules(getEntry(id, call), call);
+      }
+    }
+    endedWaits.clear();
+  }
+
+  @Override
+  public boolean isBlobGarbage(Digest keyDigest, long token, long nonce) {
+    Entry entry = root.getTable().get(EntryId.of(Entry.KEY_FIELD_NUMBER, keyDigest));
+    KeyState key = entry == null ? KeyState.getDefaultInstance() : entry.getKey();
+    boolean hasTokenEnded = token < key.getToken() || (token == key.getToken() && !key.hasLease());
+    return hasTokenEnded && key.getValue().getBlob().getNonce() != nonce;
+  }
+
+  @Override
+  public void addStatus(ServerStatus.Builder status) {
+    waiterQueues.forEach(
+        (id, waiters) -> {
+          Entry entry = root.getTable().get(id);
+          if (entry != null && waiters.getWaiterCount() > 0) {
+            status
+                .addContendedLeasesBuilder()
+                .setKey(entry.getKey().getName())
+                .setLease(describeLease(entry));
+          }
+        });
+  }
+
+  private void acquire(Entry entry, Call call) {
+    if (!entry.getKey().hasLease() || call.getRemainingWaitMillis() == 0 || root.hasRecord(call)) {
+      runRules(entry, call);
+    } else if (getWaiterQueue(entry).tryAdd(call)) {
+      root.checkFreshness(call);
+      call.awaitWaitEnd(
+          () -> {
+            endedWaits.add(call);
+            root.requestCommit();
+          });
+    } else {
+      call.fail(
+          FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
+    }
+  }
+
+  private void runRules(Entry entry, Call call) {
+    root.applyOnce(
+        call,
+        () -> {
+          KeyRules.Change change = KeyRules.apply(entry, call.getCommand(), root.getClockMillis());
+          if (!Outcomes.isRefusal(change.outcome())) {
+            replaceEntry(entry, change.entry(), call.getCommand());
+          }
+          return change.outcome();
+        },
+        outcome -> respond(getEntry(EntryId.of(entry), call), call, outcome));
+  }
+
+  private void replaceEntry(Entry previous, Entry next, @Nullable Command command) {
+    root.getTable().put(next);
+    KeyState key = previous.getKey();
+    if (key.getLease().hasTask() && !next.getKey().hasLease()) {
+      taskResults.add(key, command);
+    }
+    Blob blob = key.getValue().getBlob();
+    if (key.getValue().hasBlob()
+        && blob.getNonce() != next.getKey().getValue().getBlob().getNonce()) {
+      root.afterCommit(
+          () -> root.getStorage().deleter().deleteBlob(root.getId(), key.getName(), blob));
+    }
+  }
+
+  private void respond(Entry entry, Call call, Outcome outcome) {
+    Command command = call.getCommand();
+    if (Outcomes.isRefusal(outcome)) {
+      root.confirm(call, KeyReplies.describeRefusal(outcome.getRefusal(), call, entry.getKey()));
+    } else if (command.hasAcquire()) {
+      confirmWithState(entry, call, reportValidity(entry, call, outcome.getValues(0)));
+    } else if (command.hasRenew()) {
+      root.confirm(
+          call, reportValidity(entry, call, KeyRules.getHolder(command).getToken()).build());
+    } else {
+      root.confirm(
+          call,
+          Outcomes.createNumberReply(outcome.getValuesCount() == 0 ? 0 : outcome.getValues(0)));
+    }
+  }
+
+  private Reply.Builder reportValidity(Entry entry, Call call, long token) {
+    boolean isValid =
+        KeyRules.isHolder(entry.getKey(), Holder.newBuilder().setToken(token).build(), false);
+    return Reply.newBuilder()
+        .setToken(token)
+        .setValidForMs(isValid ? root.putAndReportValidity(entry.toBuilder(), call) : 0);
+  }
+
+  private void checkToken(KeyState key, Call call) {
+    boolean isHolder = KeyRules.isHolder(key, call.getCommand().getCheckToken(), false);
+    root.confirm(
+        call,
+        isHolder
+            ? Reply.getDefaultInstance()
+            : KeyReplies.describeRefusal(FailureCode.FENCED, call, key));
+  }
+
+  private void getState(Entry entry, Call call) {
+    if (!entry.getKey().hasValue()) {
+      root.confirm(
+          call,
+          Outcomes.createFailureReply(
+              FailureCode.NOT_FOUND, "The " + call.describeSubject() + " has no state"));
+    } else {
+      confirmWithState(entry, call, Reply.newBuilder());
+    }
+  }
+
+  /** Adds the key's state to {@code reply}. The value is read while the commit is in flight. */
+  private void confirmWithState(Entry entry, Call call, Reply.Builder reply) {
+    KeyState key = entry.getKey();
+    if (!key.hasValue()) {
+      root.confirm(call, reply.build());
+      return;
+    }
+    State.Builder state = KeyReplies.describeState(key);
+    if (key.getValue().hasBlob()) {
+      root.confirm(call, reply.setState(state).setBlob(key.getValue().getBlob()).build());
+      return;
+    }
+    Runnable finish = Join.afterTwoCalls(() -> call.finish(reply.setState(state).build()));
+    root.confirm(call, finish);
+    root.read(
+        entry.getPayload(),
+        data -> {
+          state.setData(data);
+          finish.run();
+        },
+        failure -> {
+          // A grant stands without the value, which its holder then reads separately.
+          if (call.getCommand().hasGetState()) {
+            reply.setFailure(failure);
+          }
+          finish.run();
+        });
+  }
+
+  /** Grants a free key to its first waiter, in the same commit as the release. */
+  private void serveWaiters(EntryId id) {
+    WaiterQueue waiters = waiterQueues.get(id);
+    while (waiters != null && !requireNonNull(root.getTable().get(id)).getKey().hasLease()) {
+      Call call = waiters.poll();
+      if (call == null) {
+        waiters.notifyWatchers();
+        return;
+      }
+      if (call.isLive()) {
+        runRules(getEntry(id, call), call);
+        root.expectRelease(call.getCommand().getKey());
+      }
+    }
+  }
+
+  private void acquireTask(Entry entry, Call call) {
+    Command.AcquireTask request = call.getCommand().getAcquireTask();
+    KeyState key = entry.getKey();
+    Entry result = taskResults.find(key.getName(), request.getLease().getTask());
+    if (result != null && result.getTaskResult().getCompleted()) {
+      confirmWithResult(result, call);
+    } else if (key.getLease().equals(request.getLease())) {
+      confirmWithState(entry, call, reportValidity(entry, call, key.getToken()));
+    } else if (!key.hasLease() || KeyRules.isSuperseded(key, request)) {
+      Entry granted = KeyRules.grant(entry, request.getLease(), root.getClockMillis());
+      confirmWithState(granted, call, reportValidity(granted, call, granted.getKey().getToken()));
+    } else {
+      root.confirm(call, Reply.getDefaultInstance());
+    }
+  }
+
+  private void checkTask(Entry entry, Call call, Holder holder) {
+    Entry result = taskResults.find(entry.getKey().getName(), holder.getTask());
+    if (KeyRules.isHolder(entry.getKey(), holder, true)) {
+      confirmWithState(entry, call, reportValidity(entry, call, holder.getToken()));
+    } else if (result != null
+        && (result.getTaskResult().getCompleted()
+            || result.getTaskResult().getToken() == holder.getToken())) {
+      confirmWithResult(result, call);
+    } else {
+      root.confirm(call, Reply.getDefaultInstance());
+    }
+  }
+
+  private void confirmWithResult(Entry result, Call call) {
+    root.confirm(
+        call,
+        () ->
+            taskResults.read(
+                result,
+                handOver -> call.finish(Reply.newBuilder().setHandOver(handOver).build()),
+                call::fail));
+  }
+
+  private void abandonTask(Entry entry, Call call) {
+    if (KeyRules.isHolder(entry.getKey(), call.getCommand().getAbandonTask(), true)) {
+      root.getTable().put(KeyRules.endLease(entry));
+      serveWaiters(EntryId.of(entry));
+    }
+    root.confirm(call, Reply.getDefaultInstance());
+  }
+
+  private void awaitRelease(Entry entry, Call call) {
+    if (entry.getKey().hasLease()) {
+      root.checkFreshness(call);
+      getWaiterQueue(entry).addWatcher(call);
+    } else {
+      call.finish(Reply.getDefaultInstance());
+    }
+  }
+
+  private GetLeaseResponse describeLease(Entry entry) {
+    WaiterQueue waiters = waiterQueues.get(EntryId.of(entry));
+    return KeyReplies.describeLease(
+        entry, root.getClockMillis(), waiters == null ? 0 : waiters.getWaiterCount());
+  }
+
+  private WaiterQueue getWaiterQueue(Entry entry) {
+    return waiterQueues.computeIfAbsent(
+        EntryId.of(entry),
+        id -> new WaiterQueue(root, waiters -> waiterQueues.remove(id, waiters)));
+  }
+
+  private Entry getEntry(EntryId id, Call call) {
+    Entry entry = root.getTable().get(id);
+    return entry != null
+        ? entry
+        : id.newEntry().setKey(KeyState.newBuilder().setName(call.getCommand().getKey())).build();
+  }
+
+  private static EntryId getId(Call call) {
+    return EntryId.of(Entry.KEY_FIELD_NUMBER, Digests.hashText(call.getCommand().getKey()));
+  }
+}

@@ -1,0 +1,158 @@
+package dev.wayline.core.key;
+
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Lease;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Reservation;
+import dev.wayline.core.root.Outcomes;
+import dev.wayline.core.storage.Payloads;
+
+/**
+ * The rules of leases and state, as pure functions of a key's entry. A lease whose deadline has
+ * passed is ended before any rule sees it.
+ */
+final class KeyRules {
+  private KeyRules() {}
+
+  /** The next entry, and an outcome whose value is the new token or version. */
+  record Change(Entry entry, Outcome outcome) {}
+
+  static Change apply(Entry entry, Command command, long clockMillis) {
+    return switch (command.getOperationCase()) {
+      case ACQUIRE -> acquire(entry, command.getAcquire(), clockMillis);
+      default ->
+          isHolder(entry.getKey(), getHolder(command), command.hasRevoke())
+              ? applyAsHolder(entry, command, clockMillis)
+              : refuse(entry, FailureCode.FENCED);
+    };
+  }
+
+  static Holder getHolder(Command command) {
+    return switch (command.getOperationCase()) {
+      case RENEW -> command.getRenew().getHolder();
+      case RELEASE -> command.getRelease().getHolder();
+      case REVOKE -> command.getRevoke();
+      case CHECK_TOKEN -> command.getCheckToken();
+      case WRITE_STATE -> command.getWriteState().getHolder();
+      case COMPLETE -> command.getComplete().getHolder();
+      default -> throw new IllegalArgumentException("no holder in " + command.getOperationCase());
+    };
+  }
+
+  static Entry grant(Entry entry, Lease lease, long clockMillis) {
+    KeyState key = entry.getKey();
+    return entry.toBuilder()
+        .setKey(key.toBuilder().setToken(key.getToken() + 1).setLease(lease))
+        .setDeadlineMs(clockMillis + lease.getTtlMs())
+        .build();
+  }
+
+  static Entry endLease(Entry entry) {
+    return entry.toBuilder()
+        .setKey(entry.getKey().toBuilder().clearLease())
+        .clearDeadlineMs()
+        .clearRevision()
+        .build();
+  }
+
+  /**
+   * Returns whether the key is held for an earlier attempt to deliver the same task, which was not
+   * claimed and now never can be. No client knows its token, so nobody need wait for its expiry.
+   */
+  static boolean isSuperseded(KeyState key, Command.AcquireTask request) {
+    Reservation held = key.getLease().getReservation();
+    Reservation requested = request.getLease().getReservation();
+    return key.getLease().getTask().equals(request.getLease().getTask())
+        && key.getToken() > request.getDeliveredToken()
+        && (held.getTerm() == requested.getTerm()
+            ? held.getNumber() < requested.getNumber()
+            : held.getTerm() < requested.getTerm());
+  }
+
+  static boolean isHolder(KeyState key, Holder holder, boolean allowsRevoked) {
+    return key.hasLease()
+        && key.getToken() == holder.getToken()
+        && (allowsRevoked || !key.getLease().getRevoked())
+        && (!holder.hasTask() || holder.getTask().equals(key.getLease().getTask()));
+  }
+
+  private static Change acquire(Entry entry, Command.Acquire request, long clockMillis) {
+    if (entry.getKey().hasLease()) {
+      return refuse(entry, FailureCode.LEASE_HELD);
+    }
+    Lease lease =
+        Lease.newBuilder().setOwner(request.getOwner()).setTtlMs(request.getTtlMs()).build();
+    Entry granted = grant(entry, lease, clockMillis);
+    return new Change(granted, Outcomes.accept(granted.getKey().getToken()));
+  }
+
+  private static Change applyAsHolder(Entry entry, Command command, long clockMillis) {
+    return switch (command.getOperationCase()) {
+      case RENEW ->
+          new Change(renew(entry, command.getRenew().getTtlMs(), clockMillis), Outcomes.ACCEPTED);
+      case RELEASE -> new Change(endLease(entry), Outcomes.ACCEPTED);
+      // The key stays held, because the holder relies on the validity that it was told.
+      case REVOKE ->
+          new Change(
+              withLease(entry, entry.getKey().getLease().toBuilder().setRevoked(true)),
+              Outcomes.ACCEPTED);
+      case WRITE_STATE -> writeState(entry, command);
+      default ->
+          acceptVersion(endLease(command.hasNewState() ? withNextVersion(entry, command) : entry));
+    };
+  }
+
+  private static Entry renew(Entry entry, int ttlMillis, long clockMillis) {
+    long deadlineMillis =
+        clockMillis + (ttlMillis != 0 ? ttlMillis : entry.getKey().getLease().getTtlMs());
+    return entry.toBuilder().setDeadlineMs(Math.max(entry.getDeadlineMs(), deadlineMillis)).build();
+  }
+
+  private static Change writeState(Entry entry, Command command) {
+    Command.WriteState write = command.getWriteState();
+    KeyState key = entry.getKey();
+    if (write.getSequence() != 0 && write.getSequence() < key.getLease().getWriteSequence()) {
+      return refuse(entry, FailureCode.SUPERSEDED);
+    }
+    boolean isExpected =
+        write.getExpectedVersion() == 0
+            ? !key.hasValue()
+            : write.getExpectedVersion() == key.getVersion();
+    if (write.hasExpectedVersion() && !isExpected) {
+      return refuse(entry, FailureCode.VERSION_MISMATCH);
+    }
+    Entry written = withNextVersion(entry, command);
+    long writeSequence = Math.max(write.getSequence(), key.getLease().getWriteSequence());
+    return acceptVersion(
+        write.getRelease()
+            ? endLease(written)
+            : withLease(written, key.getLease().toBuilder().setWriteSequence(writeSequence)));
+  }
+
+  private static Entry withNextVersion(Entry entry, Command command) {
+    KeyState.Builder key = entry.getKey().toBuilder().setVersion(entry.getKey().getVersion() + 1);
+    if (!command.hasNewState()) {
+      return entry.toBuilder().setKey(key.clearValue()).clearPayload().build();
+    }
+    return entry.toBuilder()
+        .setKey(key.setValue(command.getNewState().getValue()))
+        .setPayload(Payloads.createInline(command.getNewState().getData()))
+        .build();
+  }
+
+  private static Entry withLease(Entry entry, Lease.Builder lease) {
+    return entry.toBuilder().setKey(entry.getKey().toBuilder().setLease(lease)).build();
+  }
+
+  private static Change acceptVersion(Entry entry) {
+    return new Change(entry, Outcomes.accept(entry.getKey().getVersion()));
+  }
+
+  private static Change refuse(Entry entry, FailureCode code) {
+    return new Change(entry, Outcomes.refuse(code));
+  }
+}

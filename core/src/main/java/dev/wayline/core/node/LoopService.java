@@ -1,0 +1,93 @@
+package dev.wayline.core.node;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.cluster.Router;
+import dev.wayline.core.frontend.Frontend;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Service;
+import dev.wayline.core.port.Service.DownloadSink;
+import dev.wayline.core.proto.Heartbeat;
+import dev.wayline.core.proto.PeerRequest;
+import dev.wayline.core.proto.PeerResponse;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Service} of one loop. It refuses every call until the bucket has been opened. */
+final class LoopService implements Service {
+  private static final Failure STARTING =
+      Failures.create(FailureCode.UNAVAILABLE, "The server has not opened its bucket yet; retry");
+  private static final Response STARTING_RESPONSE =
+      Response.newBuilder().setFailure(STARTING).build();
+
+  private @Nullable Handlers handlers;
+
+  /** What serves the calls. */
+  record Handlers(
+      long bucketId,
+      Frontend frontend,
+      Router router,
+      StatusReporter status,
+      BiConsumer<Heartbeat, Consumer<Heartbeat>> heartbeats) {}
+
+  void open(Handlers openHandlers) {
+    handlers = openHandlers;
+  }
+
+  @Override
+  public Cancellable call(Request request, Consumer<Response> callback) {
+    if (handlers == null) {
+      callback.accept(STARTING_RESPONSE);
+    } else if (request.hasGetClusterStatus()) {
+      handlers.status.getClusterStatus(
+          request.getGetClusterStatus().getLocalOnly(),
+          status -> callback.accept(Response.newBuilder().setGetClusterStatus(status).build()));
+    } else {
+      return handlers.frontend.call(request, callback);
+    }
+    return Cancellable.NONE;
+  }
+
+  @Override
+  public Cancellable callFromPeer(PeerRequest request, Consumer<PeerResponse> callback) {
+    if (handlers == null || handlers.bucketId != request.getBucketId()) {
+      callback.accept(PeerResponse.getDefaultInstance());
+    } else if (request.hasForward()) {
+      return handlers.router.receive(
+          request.getForward(),
+          reply -> callback.accept(PeerResponse.newBuilder().setReply(reply).build()));
+    } else if (request.hasHeartbeat()) {
+      handlers.heartbeats.accept(
+          request.getHeartbeat(),
+          heartbeat -> callback.accept(PeerResponse.newBuilder().setHeartbeat(heartbeat).build()));
+    } else {
+      handlers.status.getServerStatus(
+          status -> callback.accept(PeerResponse.newBuilder().setStatus(status).build()));
+    }
+    return Cancellable.NONE;
+  }
+
+  @Override
+  public Upload openUpload(PutStateRequest header, Consumer<Response> callback) {
+    if (handlers == null) {
+      callback.accept(STARTING_RESPONSE);
+      return Frontend.FAILED_UPLOAD;
+    }
+    return handlers.frontend.openUpload(header, callback);
+  }
+
+  @Override
+  public Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
+    if (handlers == null) {
+      sink.onFailure(STARTING);
+      return Cancellable.NONE;
+    }
+    return handlers.frontend.openDownload(request, sink);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.wayline.core.node;
+
+import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.cluster.Router;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.PeerTransport;
+import dev.wayline.core.proto.Command.Empty;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.PeerRequest;
+import dev.wayline.core.proto.PeerResponse;
+import dev.wayline.core.queue.QueueCounts;
+import dev.wayline.core.storage.Join;
+import dev.wayline.core.storage.Storage;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Gathers the cluster status for one loop, from the server's other loops and from its peers. */
+final class StatusReporter {
+  private static final long PEER_TIMEOUT_MILLIS = 2000;
+
+  private final Storage storage;
+  private final Router router;
+  private final List<Router> allRouters;
+  private final PeerTransport transport;
+  private final PeerRequest statusRequest;
+  private final long startMillis;
+
+  StatusReporter(
+      Storage storage,
+      Format format,
+      Router router,
+      List<Router> allRouters,
+      PeerTransport transport) {
+    this.storage = storage;
+    this.router = router;
+    this.allRouters = allRouters;
+    this.transport = transport;
+    this.statusRequest =
+        PeerRequest.newBuilder()
+            .setBucketId(format.getBucketId())
+            .setGetStatus(Empty.getDefaultInstance())
+            .build();
+    this.startMillis = storage.loop().getMonotonicMillis();
+  }
+
+  void getClusterStatus(boolean isLocalOnly, Consumer<ClusterStatus> callback) {
+    String ownAddress = storage.config().address();
+    Set<String> addresses = new TreeSet<>(Set.of(ownAddress));
+    if (!isLocalOnly) {
+      addresses.addAll(router.getView().reachableAddresses());
+      router.getView().owners().forEach(owner -> addresses.add(owner.address()));
+    }
+    Join.<String, ServerStatus>runAll(
+        List.copyOf(addresses),
+        (address, onStatus, _) -> {
+          if (address.equals(ownAddress)) {
+            getServerStatus(onStatus);
+          } else {
+            new PeerQuery(address, onStatus).start();
+          }
+        },
+        servers ->
+            callback.accept(
+                ClusterStatus.newBuilder()
+                    .setLayout(storage.config().layout().toString())
+                    .addAllServers(servers)
+                    .build()),
+        _ -> {});
+  }
+
+  void getServerStatus(Consumer<ServerStatus> callback) {
+    Join.<Router, ServerStatus>runAll(
+        allRouters,
+        (other, onStatus, _) ->
+            other
+                .getLoop()
+                .execute(
+                    () -> {
+                      ServerStatus status = other.getHost().getStatus();
+                      storage.loop().execute(() -> onStatus.accept(status));
+                    }),
+        loops -> callback.accept(mergeLoops(loops)),
+        _ -> {});
+  }
+
+  private ServerStatus mergeLoops(List<ServerStatus> loops) {
+    String address = storage.config().address();
+    ServerStatus.Builder status =
+        ServerStatus.newBuilder()
+            .setAddress(address)
+            .setReachable(true)
+            .setOwning(router.getView().isServing(address))
+            .setUptimeMs(storage.loop().getMonotonicMillis() - startMillis)
+            .putAllCounters(storage.counters().toMap());
+    Map<String, GetQueueResponse> queues = new TreeMap<>();
+    for (ServerStatus loop : loops) {
+      status.setCachedRootCount(status.getCachedRootCount() + loop.getCachedRootCount());
+      status.addAllContendedLeases(loop.getContendedLeasesList());
+      loop.getQueuesList()
+          .forEach(counts -> queues.merge(counts.getQueue(), counts, QueueCounts::merge));
+    }
+    return status.addAllQueues(queues.values()).build();
+  }
+
+  private final class PeerQuery implements PeerTransport.Callback {
+    private final String address;
+    private final Consumer<ServerStatus> callback;
+    private Cancellable timer = Cancellable.NONE;
+
+    PeerQuery(String address, Consumer<ServerStatus> callback) {
+      this.address = address;
+      this.callback = callback;
+    }
+
+    void start() {
+      Cancellable call = transport.call(address, statusRequest, this);
+      timer =
+          storage
+              .loop()
+              .schedule(
+                  PEER_TIMEOUT_MILLIS,
+                  () -> {
+                    call.cancel();
+                    onConnectionFailure(true);
+                  });
+    }
+
+    @Override
+    public void onResponse(PeerResponse response) {
+      timer.cancel();
+      callback.accept(response.getStatus().toBuilder().setAddress(address).build());
+    }
+
+    @Override
+    public void onConnectionFailure(boolean mayBeDelivered) {
+      onResponse(PeerResponse.getDefaultInstance());
+    }
+  }
+}

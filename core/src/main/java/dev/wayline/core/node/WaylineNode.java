@@ -1,0 +1,152 @@
+package dev.wayline.core.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.core.cluster.LoopSelector;
+import dev.wayline.core.cluster.Membership;
+import dev.wayline.core.cluster.Router;
+import dev.wayline.core.cluster.View;
+import dev.wayline.core.frontend.Frontend;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.Node;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.port.Service;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.Heartbeat;
+import dev.wayline.core.storage.Counters;
+import dev.wayline.core.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's logic, assembled on the host's loops. Each root lives on one loop, and loops share
+ * nothing but tasks and counters. Membership and the background scans run on loop 0.
+ */
+public final class WaylineNode implements Node {
+  /** Lets the last writes finish, and their waiting calls reach the new owners. */
+  private static final long HAND_OVER_MILLIS = 600;
+
+  private final NodeConfig config;
+  private final List<LoopResources> resources;
+  private final Loop mainLoop;
+  private final List<Storage> storages = new ArrayList<>();
+  private final List<LoopService> services = new ArrayList<>();
+  private final List<Router> routers = new ArrayList<>();
+  private @Nullable Membership membership;
+  private @Nullable Runnable onFirstReady;
+  private volatile boolean isServing;
+  private volatile boolean isLeaving;
+
+  public WaylineNode(NodeConfig config, List<LoopResources> resources) {
+    this.config = config;
+    this.resources = List.copyOf(resources);
+    this.mainLoop = resources.getFirst().loop();
+    Counters counters = new Counters();
+    // The other half is for the roots themselves.
+    long payloadCacheBytes = config.cacheBytes() / 2 / resources.size();
+    for (LoopResources loop : resources) {
+      storages.add(Storage.create(loop.loop(), loop.store(), config, counters, payloadCacheBytes));
+      services.add(new LoopService());
+    }
+  }
+
+  @Override
+  public void start(Runnable onReady, Consumer<String> onRefused) {
+    mainLoop.execute(
+        () -> {
+          onFirstReady = onReady;
+          BucketFormat.open(storages.getFirst(), this::join, onRefused);
+        });
+  }
+
+  @Override
+  public Service getService(int loopIndex) {
+    return services.get(loopIndex);
+  }
+
+  @Override
+  public boolean isReady() {
+    return isServing && !isLeaving;
+  }
+
+  @Override
+  public void handOver(Runnable onDone) {
+    isLeaving = true;
+    mainLoop.execute(
+        () -> {
+          if (membership == null) {
+            onDone.run();
+          } else {
+            membership.leave(() -> mainLoop.schedule(HAND_OVER_MILLIS, onDone));
+          }
+        });
+  }
+
+  private void join(Format format) {
+    if (isLeaving) {
+      return;
+    }
+    LoopSelector<Router> selector = new LoopSelector<>(routers);
+    for (int index = 0; index < resources.size(); index++) {
+      routers.add(
+          new Router(
+              storages.get(index),
+              format,
+              resources.get(index).peers(),
+              selector,
+              this::markUnreachable));
+    }
+    for (int index = 0; index < resources.size(); index++) {
+      int loopIndex = index;
+      resources.get(index).loop().execute(() -> openService(loopIndex, format));
+    }
+    PartitionScanner scanner = new PartitionScanner(storages.getFirst(), routers.getFirst());
+    membership =
+        new Membership(
+            storages.getFirst(),
+            format,
+            resources.getFirst().peers(),
+            view -> {
+              publishView(view);
+              scanner.onViewChange();
+            });
+    membership.start();
+    new Sweeper(storages.getFirst(), routers.getFirst()).scheduleSweep();
+  }
+
+  private void openService(int loopIndex, Format format) {
+    Storage storage = storages.get(loopIndex);
+    Router router = routers.get(loopIndex);
+    services
+        .get(loopIndex)
+        .open(
+            new LoopService.Handlers(
+                format.getBucketId(),
+                new Frontend(storage, router, router.getDirectory()),
+                router,
+                new StatusReporter(
+                    storage, format, router, routers, resources.get(loopIndex).peers()),
+                (heartbeat, callback) ->
+                    mainLoop.execute(
+                        () -> {
+                          Heartbeat response =
+                              requireNonNull(membership).exchangeHeartbeat(heartbeat);
+                          storage.loop().execute(() -> callback.accept(response));
+                        })));
+  }
+
+  private void markUnreachable(String address) {
+    mainLoop.execute(() -> requireNonNull(membership).markUnreachable(address));
+  }
+
+  private void publishView(View view) {
+    routers.forEach(router -> router.getLoop().execute(() -> router.setView(view)));
+    isServing = view.isServing(config.address());
+    if (isServing && onFirstReady != null) {
+      mainLoop.execute(onFirstReady);
+      onFirstReady = null;
+    }
+  }
+}

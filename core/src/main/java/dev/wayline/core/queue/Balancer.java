@@ -1,0 +1,92 @@
+package dev.wayline.core.queue;
+
+import dev.wayline.api.Limits;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Empty;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.root.Call;
+import dev.wayline.core.root.Outcomes;
+import dev.wayline.core.root.Root;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Moves consumers between the partitions of a queue. A partition with idle consumers long-polls the
+ * others, and one with unclaimed messages answers. All of it is a hint, and needs no store request.
+ */
+final class Balancer {
+  private static final long ROUND_MILLIS = 20;
+  private static final int MIN_ANSWER_COUNT = 4;
+
+  private final Partition partition;
+  private final Dispatcher dispatcher;
+  private final BitSet watchedPartitions = new BitSet();
+  private final SequencedSet<Call> watchers = new LinkedHashSet<>();
+  private boolean isRoundScheduled;
+
+  Balancer(Partition partition, Dispatcher dispatcher) {
+    this.partition = partition;
+    this.dispatcher = dispatcher;
+  }
+
+  void addWatcher(Call call) {
+    watchers.add(call);
+    call.awaitWaitEnd(
+        () -> {
+          watchers.remove(call);
+          call.finish(Reply.getDefaultInstance());
+        });
+    dispatcher.onMessagesReady();
+  }
+
+  void update() {
+    int partitionCount = partition.getQueue().getSettings().getPartitions();
+    if (dispatcher.hasIdleWaiters()) {
+      watchedPartitions.set(partition.root.getId().index());
+      for (int index = watchedPartitions.nextClearBit(0);
+          index < partitionCount;
+          index = watchedPartitions.nextClearBit(index)) {
+        watch(index);
+      }
+    } else if (!isRoundScheduled && !watchers.isEmpty() && dispatcher.getSurplus() > 0) {
+      // The delay lets this partition's own consumers return first.
+      isRoundScheduled = true;
+      partition.root.schedule(ROUND_MILLIS, this::answerWatchers);
+    }
+  }
+
+  private void answerWatchers() {
+    isRoundScheduled = false;
+    int surplus = dispatcher.getSurplus();
+    int answerCount =
+        surplus == 0 ? 0 : Math.min(watchers.size(), Math.max(MIN_ANSWER_COUNT, surplus));
+    for (int count = 0; count < answerCount; count++) {
+      // The newest watchers are the most likely to have consumers still.
+      watchers.removeLast().finish(Outcomes.createNumberReply(Math.ceilDiv(surplus, answerCount)));
+    }
+    update();
+  }
+
+  private void watch(int index) {
+    watchedPartitions.set(index);
+    Root root = partition.root;
+    Command.Builder command =
+        Command.newBuilder()
+            .setAwaitSurplus(Empty.getDefaultInstance())
+            .setWaitMs(Limits.MAX_WAIT_MILLIS);
+    partition.sender.send(
+        root.getId().withIndex(index),
+        command,
+        root.guard(
+            reply -> {
+              dispatcher.redirectWaiters(index, reply.getNumber());
+              root.schedule(
+                  reply.hasFailure() ? 25 * ROUND_MILLIS : 0,
+                  () -> {
+                    watchedPartitions.clear(index);
+                    update();
+                  });
+            }));
+  }
+}

@@ -1,0 +1,143 @@
+package dev.wayline.core.queue;
+
+import com.google.common.collect.Lists;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.OpenMode;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.proto.NewRuns;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.queue.RunAppender.LocatedRun;
+import dev.wayline.core.root.Call;
+import dev.wayline.core.root.EntryId;
+import dev.wayline.core.root.Outcomes;
+import dev.wayline.core.root.Root;
+import dev.wayline.core.storage.Envelope;
+import dev.wayline.core.storage.RootId;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Adds messages to a partition exactly once: a client's by its request record, and another
+ * partition's follow-ups by a high-water mark that never expires.
+ */
+final class Intake {
+  private final Partition partition;
+  private final Root root;
+  private final RunAppender appender;
+  private final ItemStager stager;
+  private final Runnable onTasksAdded;
+
+  /** The new messages of one call. {@code relayMark} is the mark that they were selected under. */
+  record Arrival(Call call, List<NewRun> runs, long relayMark, List<LocatedRun> stagedRuns) {}
+
+  Intake(Partition partition, RunAppender appender, Runnable onTasksAdded) {
+    this.partition = partition;
+    this.root = partition.root;
+    this.appender = appender;
+    this.stager = new ItemStager(partition, this::onStaged);
+    this.onTasksAdded = onTasksAdded;
+  }
+
+  void accept(Call call) {
+    long relayMark = getRelayMark(call);
+    List<NewRun> runs = selectNewRuns(call, relayMark);
+    if (!runs.isEmpty() && partition.getQueue().getDeleted()) {
+      recreateQueue(call);
+    } else if (!runs.isEmpty() && root.getStorage().config().layout() == Layout.OBJECTS) {
+      stager.add(new Arrival(call, runs, relayMark, new ArrayList<>(runs.size())));
+    } else {
+      publish(call, Lists.transform(runs, run -> new LocatedRun(run, null, 0)));
+    }
+  }
+
+  private List<NewRun> selectNewRuns(Call call, long relayMark) {
+    if (call.getCommand().hasEnqueue()) {
+      return root.hasRecord(call) ? List.of() : call.getCommand().getEnqueue().getRunsList();
+    }
+    List<NewRun> runs = new ArrayList<>();
+    for (Command.Relay.Part part : call.getCommand().getRelay().getPartsList()) {
+      if (part.getNumber() > relayMark) {
+        runs.addAll(Envelope.parseVerified(part.getRuns(), NewRuns.parser()).getRunsList());
+      }
+    }
+    return runs;
+  }
+
+  private void recreateQueue(Call call) {
+    Command.Builder command =
+        QueueDirectory.newCommand(partition.getQueue().getName()).setOpenQueue(OpenMode.RECREATE);
+    partition.sender.send(
+        RootId.CATALOG,
+        command,
+        root.guard(
+            reply -> {
+              if (reply.hasFailure()) {
+                call.fail(reply.getFailure());
+              } else if (call.isLive()) {
+                partition.updateQueue(reply.getQueues(0));
+                accept(call);
+              }
+            }));
+  }
+
+  private void onStaged(Arrival arrival) {
+    Call call = arrival.call;
+    if (!call.isLive()) {
+      return;
+    }
+    if (arrival.stagedRuns.isEmpty()
+        || arrival.relayMark != getRelayMark(call)
+        || partition.getQueue().getDeleted()) {
+      accept(call);
+    } else {
+      publish(call, arrival.stagedRuns);
+    }
+  }
+
+  private void publish(Call call, List<LocatedRun> runs) {
+    if (call.getCommand().hasEnqueue()) {
+      root.applyOnce(
+          call,
+          () -> Outcomes.accept(append(runs)),
+          outcome -> root.confirm(call, Outcomes.createNumberReply(outcome.getValues(0))));
+      return;
+    }
+    if (!runs.isEmpty()) {
+      Command.Relay relay = call.getCommand().getRelay();
+      partition.table.put(
+          getMarkId(relay)
+              .newEntry()
+              .setRelayMark(relay.getPartsList().getLast().getNumber())
+              .build());
+      append(runs);
+    }
+    root.confirm(call, Reply.getDefaultInstance());
+  }
+
+  /** Returns the sequence number of the first message. */
+  private long append(List<LocatedRun> runs) {
+    long firstSequence = appender.getNextSequence();
+    for (LocatedRun located : runs) {
+      appender.append(located);
+      if (located.run().getHasTasks()) {
+        onTasksAdded.run();
+      }
+    }
+    return firstSequence;
+  }
+
+  private long getRelayMark(Call call) {
+    Command command = call.getCommand();
+    Entry mark = command.hasRelay() ? partition.table.get(getMarkId(command.getRelay())) : null;
+    return mark == null ? 0 : mark.getRelayMark();
+  }
+
+  private static EntryId getMarkId(Command.Relay relay) {
+    RootRef source = relay.getSource();
+    return new EntryId(
+        Entry.RELAY_MARK_FIELD_NUMBER, source.getHigh(), source.getLow() + source.getIndex());
+  }
+}

@@ -1,0 +1,114 @@
+package dev.wayline.core.queue;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.proto.DataObject;
+import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.queue.Intake.Arrival;
+import dev.wayline.core.queue.RunAppender.LocatedRun;
+import dev.wayline.core.storage.Envelope;
+import dev.wayline.core.storage.Join;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Writes the messages that arrive together as item objects, before they are published. */
+final class ItemStager {
+  private static final int MAX_ITEM_BYTES = 2 << 20;
+
+  /** How long a client's messages wait for others while an earlier item is being written. */
+  private static final long GROUPING_MILLIS = 20;
+
+  private final Partition partition;
+  private final Consumer<Arrival> onStaged;
+  private List<Arrival> waiting = new ArrayList<>();
+  private int inFlightCount;
+  private boolean isScheduled;
+
+  private static final class Item {
+    final List<ByteString> payloads = new ArrayList<>();
+    final List<Consumer<DataObject>> locationSetters = new ArrayList<>();
+    int byteCount;
+    int messageCount;
+  }
+
+  /** Creates a stager that reports each arrival with its locations, or with none to be repeated. */
+  ItemStager(Partition partition, Consumer<Arrival> onStaged) {
+    this.partition = partition;
+    this.onStaged = onStaged;
+  }
+
+  void add(Arrival arrival) {
+    waiting.add(arrival);
+    if (!isScheduled && (inFlightCount == 0 || arrival.call().getCommand().hasEnqueue())) {
+      isScheduled = true;
+      partition.root.schedule(
+          inFlightCount == 0 ? 0 : GROUPING_MILLIS,
+          () -> {
+            isScheduled = false;
+            stageWaiting();
+          });
+    }
+  }
+
+  private void stageWaiting() {
+    waiting.removeIf(arrival -> !arrival.call().isLive());
+    if (waiting.isEmpty()) {
+      return;
+    }
+    List<Arrival> arrivals = waiting;
+    waiting = new ArrayList<>();
+    inFlightCount++;
+    Join.<Item, DataObject>runAll(
+        packItems(arrivals),
+        this::writeItem,
+        objects -> {
+          if (objects.stream().filter(partition.root::tryAdopt).count() < objects.size()) {
+            arrivals.forEach(arrival -> arrival.stagedRuns().clear());
+          }
+          arrivals.forEach(onStaged);
+          finishGroup();
+        },
+        failure -> {
+          arrivals.forEach(arrival -> arrival.call().fail(failure));
+          finishGroup();
+        });
+  }
+
+  private void finishGroup() {
+    if (--inFlightCount == 0) {
+      stageWaiting();
+    }
+  }
+
+  private List<Item> packItems(List<Arrival> arrivals) {
+    int limit = partition.getQueue().getSettings().getMaxMessagesPerItem();
+    int maxCount = limit == 0 ? Integer.MAX_VALUE : limit;
+    List<Item> items = new ArrayList<>(List.of(new Item()));
+    for (Arrival arrival : arrivals) {
+      for (NewRun wholeRun : arrival.runs()) {
+        for (NewRun run : Runs.split(wholeRun, maxCount)) {
+          if (items.getLast().byteCount >= MAX_ITEM_BYTES
+              || run.getMessageCount() > maxCount - items.getLast().messageCount) {
+            items.add(new Item());
+          }
+          Item item = items.getLast();
+          int offset = Envelope.HEADER_BYTES + item.byteCount;
+          item.locationSetters.add(
+              object -> arrival.stagedRuns().add(new LocatedRun(run, object, offset)));
+          item.payloads.add(run.getData());
+          item.byteCount += run.getData().size();
+          item.messageCount += run.getMessageCount();
+        }
+      }
+    }
+    return items;
+  }
+
+  private void writeItem(Item item, Consumer<DataObject> onWritten, Consumer<Failure> onFailure) {
+    DataObject object = partition.root.createDataObject(item.byteCount);
+    item.locationSetters.forEach(setter -> setter.accept(object));
+    ByteString body = Envelope.encode(Envelope.Kind.ITEM, item.payloads);
+    partition.root.stage(object, body, () -> onWritten.accept(object), onFailure);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.wayline.core.queue;
+
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.proto.QueuedMessage.Status;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.root.Call;
+import dev.wayline.core.root.CommandSender;
+import dev.wayline.core.root.EntryId;
+import dev.wayline.core.root.Outcomes;
+import dev.wayline.core.root.Root;
+import dev.wayline.core.root.StateMachine;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * One partition of a queue. Messages enter through {@link Intake}, wait in the {@link Backlog}, are
+ * delivered by the {@link Dispatcher}, and leave through {@link Settlement}.
+ */
+public final class PartitionMachine implements StateMachine {
+  private final Root root;
+  private final Partition partition;
+  private final Dispatcher dispatcher;
+  private final Backlog backlog;
+  private final RunAppender appender;
+  private final Intake intake;
+  private final Outbox outbox;
+  private final Settlement settlement;
+
+  public PartitionMachine(Root root, CommandSender sender, QueueDirectory directory) {
+    this.root = root;
+    partition = new Partition(root, sender);
+    dispatcher = new Dispatcher(partition);
+    backlog = dispatcher.getBacklog();
+    appender = new RunAppender(partition, backlog);
+    intake = new Intake(partition, appender, this::onTasksAdded);
+    outbox = new Outbox(partition, directory);
+    settlement = new Settlement(partition, backlog, outbox);
+    backlog.buildIndex();
+    outbox.resendAll();
+    root.afterCommit(dispatcher::onMessagesReady);
+  }
+
+  @Override
+  public void apply(Call call) {
+    partition.updateQueue(call.getCommand().getQueue());
+    switch (call.getCommand().getOperationCase()) {
+      case ENQUEUE, RELAY -> intake.accept(call);
+      case DEQUEUE -> dispatcher.dequeue(call);
+      case ACK -> settlement.ack(call);
+      case NACK -> settlement.nack(call);
+      case EXTEND -> settlement.extend(call);
+      case HAND_OVER -> {
+        settlement.applyResult(call.getCommand().getHandOver());
+        root.confirm(call, Reply.getDefaultInstance());
+      }
+      case GET_COUNTS -> {
+        closeOpenEntries();
+        root.confirm(call, Reply.newBuilder().setCounts(QueueCounts.count(partition)).build());
+      }
+      case PURGE -> applyCounted(call, this::purge);
+      case REDRIVE -> applyCounted(call, this::redrive);
+      case AWAIT_SURPLUS -> dispatcher.getBalancer().addWatcher(call);
+      case CONFIRM -> root.confirm(call, Reply.getDefaultInstance());
+      default -> call.fail(FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
+    }
+  }
+
+  @Override
+  public void expire(Entry entry) {
+    settlement.expire(entry);
+  }
+
+  // A waiting consumer's claim shares the commit that adds the message.
+  @Override
+  public void prepareCommit() {
+    closeOpenEntries();
+    dispatcher.dispatch();
+  }
+
+  @Override
+  public boolean hasBackgroundWork() {
+    return outbox.isRelaying();
+  }
+
+  @Override
+  public void addStatus(ServerStatus.Builder status) {
+    GetQueueResponse counts = QueueCounts.count(partition);
+    if (!QueueCounts.isEmpty(counts)) {
+      status.addQueues(counts);
+    }
+  }
+
+  private void closeOpenEntries() {
+    appender.closeRun();
+    outbox.closeEntries();
+  }
+
+  /** Lets the acquisition of a task's key overlap the commit of its enqueue. */
+  private void onTasksAdded() {
+    if (dispatcher.hasIdleWaiters()) {
+      appender.closeRun();
+    }
+  }
+
+  private void applyCounted(Call call, LongSupplier rule) {
+    closeOpenEntries();
+    root.applyOnce(
+        call,
+        () -> Outcomes.accept(rule.getAsLong()),
+        outcome -> root.confirm(call, Outcomes.createNumberReply(outcome.getValues(0))));
+  }
+
+  private long purge() {
+    long count = 0;
+    for (Entry run : partition.table.list(Entry.RUN_FIELD_NUMBER)) {
+      count += run.getRun().getRemainingCount();
+      partition.table.remove(EntryId.of(run));
+    }
+    // Only an in-flight task can have been completed, and its follow-ups must not be lost.
+    List<Entry> messages = partition.table.list(Entry.MESSAGE_FIELD_NUMBER);
+    messages.removeIf(
+        entry -> Partition.isTask(entry) && entry.getMessage().getStatus() == Status.IN_FLIGHT);
+    messages.forEach(message -> partition.table.remove(EntryId.of(message)));
+    messages.forEach(backlog::unlockKey);
+    backlog.clear();
+    return count + messages.size();
+  }
+
+  private long redrive() {
+    List<Entry> deadLetters = partition.table.list(Entry.MESSAGE_FIELD_NUMBER);
+    deadLetters.removeIf(entry -> entry.getMessage().getStatus() != Status.DEAD);
+    for (Entry entry : deadLetters) {
+      QueuedMessage.Builder message = entry.getMessage().toBuilder();
+      message.setStatus(Status.QUEUED).setRedrivenAttempt(message.getAttempt());
+      backlog.put(entry.toBuilder().setMessage(message).build());
+    }
+    return deadLetters.size();
+  }
+}
