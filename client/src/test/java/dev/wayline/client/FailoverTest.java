@@ -5,6 +5,7 @@ import static dev.wayline.client.FakeServer.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.client.FakeServer.OpenCall;
 import java.time.Duration;
@@ -101,12 +102,26 @@ final class FailoverTest extends ClientTestBase {
 
   @Test
   void serverFrozenBeforeHandshakeReceivesNoCall() throws Exception {
+    server.answersHandshakes = false;
     server.answersPings = false;
 
     Reply reply = createFailoverClient().getExchangeClient().send(createAcquireRequest(0)).get();
 
     assertThat(reply.attemptCount()).isEqualTo(1);
     assertThat(server.requests).isEmpty();
+  }
+
+  @Test
+  void callWhoseResponseDelaysPingsSucceedsOnLaterAttempt() throws Exception {
+    server.answersPings = false;
+    server.setHandler(
+        ACQUIRE,
+        request -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2_600));
+          return createGrant(60_000);
+        });
+
+    assertThat(createClient().call(createAcquireRequest(0))).isInstanceOf(Outcome.Applied.class);
   }
 
   private void sendUntilPreferredServerAnswers(ExchangeClient client) throws InterruptedException {

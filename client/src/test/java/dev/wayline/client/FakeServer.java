@@ -30,10 +30,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,9 +56,10 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
 
   final Queue<Request> requests = new ConcurrentLinkedQueue<>();
   final Queue<Long> cancelledCallIds = new ConcurrentLinkedQueue<>();
-  final List<StreamObserver<ResponseBatch>> streams = new CopyOnWriteArrayList<>();
+  private final Set<StreamObserver<ResponseBatch>> streams = ConcurrentHashMap.newKeySet();
   final AtomicInteger pingCount = new AtomicInteger();
   final AtomicInteger batchCount = new AtomicInteger();
+  volatile boolean answersHandshakes = true;
   volatile boolean answersPings = true;
   volatile String expectedAuthorization;
   volatile Function<StreamObserver<PutStateResponse>, StreamObserver<PutStateRequest>> putHandler;
@@ -123,7 +124,6 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   @Override
   public StreamObserver<RequestBatch> exchange(StreamObserver<ResponseBatch> stream) {
     ((ServerCallStreamObserver<ResponseBatch>) stream).setOnCancelHandler(() -> {});
-    streams.add(stream);
     return new StreamObserver<>() {
       @Override
       public void onNext(RequestBatch batch) {
@@ -167,7 +167,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   private void receiveBatch(RequestBatch batch, StreamObserver<ResponseBatch> stream) {
     if (batch.getSerializedSize() == 0) {
       pingCount.incrementAndGet();
-      if (answersPings) {
+      if (streams.add(stream) ? answersHandshakes : answersPings) {
         sendBatch(stream, ResponseBatch.newBuilder());
       }
       return;

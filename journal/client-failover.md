@@ -1,0 +1,55 @@
+# How the Java client detects a failed server
+
+## Problem
+
+Calls must succeed again within 2 s of a kill and 3 s of a freeze. A long poll is silent for up to 60 s when all is well, so a
+call's own timeout cannot tell a frozen server from an idle one.
+
+## Options
+
+| Option | Result |
+|---|---|
+| gRPC keepalive | Not built: grpc-java raises the interval to at least 10 s |
+| Short polls | Not built: each waiter would cost a request a second, instead of each connection |
+| A call such as `get_cluster_status` as the ping | Not built: it runs through the core, and its reply lists queues |
+| An empty batch on the Exchange stream | Chosen |
+
+A connection with open calls is pinged after three silent ticks of 250 ms, and closed after seven. Ticks are counted, not
+time, so a client that was itself suspended does not blame the server. The same ping is the handshake. No call is sent before
+its answer, so a server that is down gives a refusal, never an unknown outcome.
+
+Measured once each, with 1,000 clients and 10,000 long polls on one of three stub servers in separate processes, on a shared
+32-core machine. The time runs until the retry has been answered by another server.
+
+| Fault | p50 | p99 |
+|---|---|---|
+| SIGKILL | 832 ms | 868 ms |
+| SIGSTOP | 1,596 ms | 2,038 ms |
+
+The figures include opening 1,000 connections from four threads.
+
+## A wrong first version
+
+On a slow link a ping waits behind a large frame, so a fixed timeout would close the connection on every attempt. The first
+version doubled an endpoint's timeout after each expiry, for a minute. Reading it again showed the flaw: background
+reconnections to a frozen server also expire, so a second freeze of that server could have taken 32 s to detect. Now the
+doubling belongs to the call that suffered the timeout, and a streamed transfer's progress counts as a sign of life.
+
+## Isolated servers
+
+An isolated server answers pings and fails calls. But a healthy server also fails calls when a key's owner dies, and moving on
+the first failure would make every client open a second connection at the worst moment. So a call changes its endpoint after
+two failures, and an endpoint is ejected for 1 to 2 s after three consecutive ones.
+
+## Cost of a call
+
+30,000 logical workers, four event loops, the same stub servers; three windows of 2 s after 8 s of warm-up.
+
+| Connections | JDK | Calls/s | Client CPU for each call |
+|---|---|---|---|
+| 3,000 | 25 | 141,000 to 142,000 (loops saturated) | 27.9 to 28.6 us |
+| 12 | 17 | 166,000 (all that was offered) | 17.2 to 17.7 us |
+
+In a profile of the first row, start-up included, the client's own methods with their callees took about 13% of the samples,
+the kernel 26% and the JIT compiler 28%. At 50 calls/s on a connection, almost every call needs its own write and read, so more
+load needs more loops. The NIO transport was kept, because it needs no native library on the user's JVM; epoll was not measured.
