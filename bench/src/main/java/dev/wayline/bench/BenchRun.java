@@ -1,0 +1,313 @@
+package dev.wayline.bench;
+
+import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.wayline.bench.group.GeneratorGroup;
+import dev.wayline.bench.group.RunClock;
+import dev.wayline.bench.group.SharedHistory;
+import dev.wayline.bench.group.Supervisor;
+import dev.wayline.bench.load.BulkPhases;
+import dev.wayline.bench.load.ConnectionPool;
+import dev.wayline.bench.load.Generator;
+import dev.wayline.bench.load.Topology;
+import dev.wayline.bench.load.Trial;
+import dev.wayline.bench.measure.Figures;
+import dev.wayline.bench.measure.IntervalCounters;
+import dev.wayline.bench.measure.Measurements;
+import dev.wayline.bench.measure.Snapshot;
+import dev.wayline.bench.measure.Timeline;
+import dev.wayline.bench.measure.TimelineSampler;
+import dev.wayline.bench.measure.TrialReport;
+import dev.wayline.bench.measure.Window;
+import dev.wayline.bench.target.LocalTarget;
+import dev.wayline.bench.target.Target;
+import dev.wayline.bench.workload.Fault;
+import dev.wayline.bench.workload.Workload;
+import dev.wayline.checker.proto.Report;
+import dev.wayline.checker.proto.Violation;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The phases of a run: preload, cold start, trials, restart and audit. Every generator runs them in
+ * step; only the coordinator controls the target and reports.
+ */
+final class BenchRun {
+  /** Partition counts are fixed when a queue is created, so a search plans for this much load. */
+  private static final double SEARCH_HEADROOM = 3;
+
+  /** The time in which the logical clients start, before the warm-up. */
+  private static final int START_DELAY_SECONDS = 2;
+
+  private final RunOptions options;
+  private final Workload workload;
+  private final Target target;
+  private final List<String> endpoints;
+  private final GeneratorGroup group;
+  private final Supervisor supervisor;
+  private final PrintWriter output;
+  private final RunClock clock;
+  private final SharedHistory history;
+  private final Topology topology;
+  private final Generator generator;
+  private final IntervalCounters counters = new IntervalCounters();
+  private final ObjectNode report = JsonNodeFactory.instance.objectNode();
+
+  /** Null except in the coordinator. */
+  private @Nullable Timeline timeline;
+
+  private @Nullable TrialReport reportedTrial;
+  private long coldStartMicros;
+
+  BenchRun(
+      RunOptions options,
+      Workload workload,
+      Target target,
+      GeneratorGroup group,
+      Supervisor supervisor,
+      PrintWriter output) {
+    this.options = options;
+    this.workload = workload;
+    this.target = target;
+    this.group = group;
+    this.supervisor = supervisor;
+    this.output = output;
+    endpoints = target.getEndpoints();
+    clock = RunClock.synchronizeClock(group);
+    history = new SharedHistory(group, clock, options.maxClockDriftMillis * 1000L, supervisor);
+    // A new cluster always gets the same names, so that they hash to the same shards.
+    long runId =
+        group.broadcastValue(target instanceof LocalTarget ? 0 : Instant.now().toEpochMilli());
+    topology =
+        Topology.planTopology(
+            "bench-" + Long.toString(runId, Character.MAX_RADIX) + "-",
+            workload.withScale(options.findsMaximum ? SEARCH_HEADROOM : 1, 1, 1),
+            endpoints.size(),
+            group.getSize(),
+            new Topology.Overrides(
+                options.taskQueueCount,
+                options.taskPartitionCount,
+                options.followUpPartitionCount));
+    generator =
+        new Generator(
+            workload,
+            options.api,
+            topology,
+            new Generator.Environment(group, clock, supervisor, history, output));
+  }
+
+  /** Returns the exit status, which is 0 in every generator but the coordinator. */
+  int runPhases(Path outputDirectory) throws IOException, InterruptedException {
+    Path timelineFile = outputDirectory.resolve("timeline.csv");
+    if (group.isCoordinator()) {
+      output.printf(
+          "Running %s on %s; the timeline and logs are in %s%n",
+          workload.name(), String.join(",", endpoints), outputDirectory);
+      workload
+          .groupHotLeasesByKey()
+          .keySet()
+          .forEach(name -> target.watchKey(name, topology.formatHotKey(name)));
+      timeline = new Timeline(timelineFile, output);
+    }
+    TimelineSampler sampler =
+        new TimelineSampler(group, clock, counters, history::getViolationCount);
+    var destination =
+        timeline == null ? null : new TimelineSampler.Destination(timeline, target::sampleUsage);
+    Thread samplerThread =
+        supervisor.startPlatformThread("timeline", () -> sampler.runSampling(destination));
+    BulkPhases.AuditResult audit;
+    try (generator) {
+      try (BulkPhases preload = new BulkPhases(generator, endpoints, counters)) {
+        preload.runPreload();
+      }
+      restartServers(target::restartForTrials);
+      runTrials();
+      audit = runAudit();
+    }
+    if (timeline != null) {
+      sampler.stopSampling();
+      samplerThread.join();
+      timeline.close();
+    }
+    group.awaitBarrier();
+    sampler.stopSampling();
+    samplerThread.join();
+    Report checks = history.finishChecks(audit.undrainedQueueCount() == 0);
+    if (reportedTrial == null) {
+      return 0;
+    }
+    report.put("timeline_file", timelineFile.toString());
+    return printReport(reportedTrial, audit, checks, outputDirectory);
+  }
+
+  private void restartServers(Runnable restart) {
+    group.awaitBarrier();
+    setPhaseFromNow("restart");
+    coldStartMicros = clock.getMicros();
+    restart.run();
+    group.awaitBarrier();
+  }
+
+  /** Runs the one trial, or the search; reports the fastest trial that passed, or else the last. */
+  private void runTrials() throws InterruptedException {
+    int connectionCount = Math.max(1, group.countOwned(options.getConnectionCount(workload)));
+    RateSearch search = new RateSearch();
+    boolean hasAnyPassed = false;
+    try (ConnectionPool connections = new ConnectionPool(generator, endpoints, connectionCount)) {
+      long seed = workload.seed();
+      for (double factor = 1; factor > 0; seed++) {
+        TrialReport trial = runTrial(scaleWorkload(factor), connections, seed);
+        double nextFactor = 0;
+        if (trial != null) {
+          boolean hasPassed = trial.meetsLimits() && trial.isOnSchedule();
+          hasAnyPassed |= hasPassed;
+          if (hasPassed || !hasAnyPassed) {
+            reportedTrial = trial;
+          }
+          if (options.findsMaximum) {
+            recordSearchStep(factor, trial);
+            nextFactor = search.chooseNextFactor(factor, hasPassed);
+          }
+        }
+        factor = Double.longBitsToDouble(group.broadcastValue(Double.doubleToLongBits(nextFactor)));
+      }
+    }
+  }
+
+  /** A search has enough workers for every cycle to use the whole wait limit. */
+  private Workload scaleWorkload(double factor) {
+    if (!options.findsMaximum) {
+      return workload;
+    }
+    double cycleSeconds =
+        workload.job().workMillis().getMean() / 1000 + Measurements.WAIT_LIMIT_MICROS / 1e6;
+    double requiredCount = workload.getPeakCyclesPerSecond() * factor * cycleSeconds;
+    double workerFactor = requiredCount / Math.max(1, workload.workers());
+    return workload.withScale(factor, Math.max(1, Math.max(factor, workerFactor)), 1);
+  }
+
+  private void recordSearchStep(double factor, TrialReport trial) {
+    ObjectNode step = report.withArrayProperty("search").addObject();
+    Figures.putFigure(step, "rate_factor", factor);
+    step.setAll(
+        trial
+            .toJson()
+            .retain(
+                "cycles_per_second",
+                "messages_per_second",
+                "wait_p50_ms",
+                "wait_p99_ms",
+                "delivery_p99_ms",
+                "server_cpu_ms_per_cycle",
+                "meets_limits",
+                "backlog_flat",
+                "generator_lag_max_ms"));
+    output.println("Trial: " + step);
+  }
+
+  private @Nullable TrialReport runTrial(Workload scaled, ConnectionPool connections, long seed)
+      throws InterruptedException {
+    group.awaitBarrier();
+    int warmupSecond = (int) group.broadcastValue(getCurrentSecond() + (long) START_DELAY_SECONDS);
+    Window window =
+        new Window(
+            warmupSecond + scaled.warmupSeconds(), scaled.durationSeconds(), scaled.faults());
+    List<Thread> faults = new ArrayList<>();
+    if (timeline != null) {
+      timeline.setPhase(warmupSecond, "warm-up");
+      timeline.setPhase(window.startSecond(), "measure");
+      timeline.setPhase(window.startSecond() + window.durationSeconds(), "drain");
+      for (Fault fault : scaled.faults()) {
+        faults.add(scheduleFault(window, fault, faults.size()));
+      }
+    }
+    Measurements measurements = new Measurements(window, counters);
+    new Trial(generator, scaled, connections, measurements, coldStartMicros).runTrial(seed);
+    Supervisor.joinThreads(faults);
+    List<byte[]> frames = group.gatherFrames(measurements.takeSnapshot().encodeFrame());
+    return timeline == null
+        ? null
+        : new TrialReport(
+            scaled,
+            window,
+            Snapshot.mergeFrames(frames),
+            timeline.awaitRows(window.startSecond(), getCurrentSecond() + 1));
+  }
+
+  private Thread scheduleFault(Window window, Fault fault, int faultIndex) {
+    return supervisor.startPlatformThread(
+        "fault",
+        () -> {
+          clock.sleepUntil(window.getStartMicros() + fault.atSecond() * MICROS_PER_SECOND);
+          output.printf("%4d s %s is due%n", getCurrentSecond(), fault.kind());
+          target.runFault(fault, faultIndex);
+        });
+  }
+
+  private BulkPhases.AuditResult runAudit() {
+    try (BulkPhases phases = new BulkPhases(generator, endpoints, counters)) {
+      phases.enqueueAuditMessages();
+    }
+    restartServers(target::restartForAudit);
+    setPhaseFromNow("audit");
+    try (BulkPhases phases = new BulkPhases(generator, endpoints, counters)) {
+      return phases.runAudit(options.auditFraction);
+    }
+  }
+
+  private int printReport(
+      TrialReport trial, BulkPhases.AuditResult audit, Report checks, Path outputDirectory)
+      throws IOException {
+    trial.printLatencies(output);
+    for (Violation violation : checks.getViolationsList()) {
+      output.printf("VIOLATION %s: %s%n", violation.getCheck(), violation.getDescription());
+    }
+    ObjectNode json = describeRun();
+    json.put("violations", checks.getViolationCount());
+    json.setAll(trial.toJson());
+    json.put("checked_events", checks.getEventCount());
+    json.put("audited_keys", audit.keyCount());
+    json.put("unreadable_keys", audit.unreadableKeyCount());
+    json.put("undrained_queues", audit.undrainedQueueCount());
+    json.setAll(report);
+    Files.writeString(outputDirectory.resolve("report.json"), json.toPrettyString() + "\n");
+    output.println(json);
+    if (checks.getViolationCount() + audit.unreadableKeyCount() + audit.undrainedQueueCount() > 0) {
+      return BenchCommand.EXIT_VIOLATION;
+    }
+    return trial.isOnSchedule() ? 0 : BenchCommand.EXIT_BEHIND_SCHEDULE;
+  }
+
+  private ObjectNode describeRun() {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("workload", workload.name());
+    json.put("api", options.api.toString());
+    json.put("scale", options.scale);
+    json.put("seed", workload.seed());
+    target.describeCluster(json);
+    json.put("generators", group.getSize());
+    json.put("connections", options.getConnectionCount(workload));
+    json.put("task_queues", topology.taskQueues().size());
+    json.put("task_partitions", Topology.countPartitions(topology.taskQueues()));
+    json.put("follow_up_partitions", Topology.countPartitions(topology.followUpQueues()));
+    return json;
+  }
+
+  private void setPhaseFromNow(String phase) {
+    if (timeline != null) {
+      timeline.setPhase(getCurrentSecond(), phase);
+    }
+  }
+
+  private int getCurrentSecond() {
+    return (int) (clock.getMicros() / MICROS_PER_SECOND);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.wayline.bench;
+
+import com.google.common.base.Joiner;
+import com.google.common.net.HostAndPort;
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.wayline.bench.group.Supervisor;
+import dev.wayline.cluster.Ports;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The generator processes that the coordinator starts on its own machine. */
+final class LocalGenerators implements AutoCloseable {
+  /** A client holds a second connection while it fails over. */
+  private static final int FILES_PER_CONNECTION = 2;
+
+  private final List<Process> processes = new ArrayList<>();
+
+  /** Returns how many processes the open-file limit requires. */
+  static int computeProcessCount(int connectionCount) {
+    long fileLimit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    return (int) Math.ceilDiv((long) connectionCount * FILES_PER_CONNECTION, fileLimit);
+  }
+
+  /** Starts generators 1 and up, and returns the addresses of all, including this process's. */
+  List<HostAndPort> startProcesses(
+      int generatorCount, List<String> flags, Path outputDirectory, Supervisor supervisor)
+      throws IOException {
+    List<HostAndPort> addresses =
+        Stream.generate(() -> HostAndPort.fromParts("127.0.0.1", Ports.reservePort()))
+            .limit(generatorCount)
+            .toList();
+    for (int index = 1; index < generatorCount; index++) {
+      ProcessBuilder builder =
+          new ProcessBuilder(
+              Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+              "--enable-native-access=ALL-UNNAMED",
+              "--sun-misc-unsafe-memory-access=allow",
+              "-XX:+UseCompactObjectHeaders",
+              "-XX:+ExitOnOutOfMemoryError",
+              BenchCommand.class.getName(),
+              "--generator-index=" + index,
+              "--generator-addresses=" + Joiner.on(',').join(addresses));
+      builder.command().addAll(flags);
+      builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+      Path log = outputDirectory.resolve("generator-" + index + ".log");
+      Process process = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+      processes.add(process);
+      supervisor.startVirtualThread(
+          () -> {
+            if (process.onExit().join().exitValue() != 0) {
+              supervisor.failRun(new IllegalStateException("A generator failed; see " + log));
+            }
+          });
+    }
+    return addresses;
+  }
+
+  @Override
+  public void close() {
+    processes.forEach(Process::destroyForcibly);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.wayline.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.wayline.bench.load.Api;
+import dev.wayline.bench.workload.Workload;
+import dev.wayline.bench.workload.WorkloadReader;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that say what load to generate. All generators of a run must have the same ones. */
+final class RunOptions {
+  @Option(
+      names = "--workload",
+      required = true,
+      paramLabel = "FILE",
+      description = "A file of the schema in workloads/README.md.")
+  Path workloadFile = Path.of("");
+
+  @Option(names = "--api", description = "tasks (default) or steps.")
+  Api api = Api.TASKS;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "Multiplies rates, workers, connections, consumers, keys and backlog.")
+  double scale = 1;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Overrides the file's seed.")
+  @Nullable Long seed;
+
+  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Overrides warmup_seconds.")
+  @Nullable Integer warmupSeconds;
+
+  @Option(names = "--duration", paramLabel = "SECONDS", description = "Overrides duration_seconds.")
+  @Nullable Integer durationSeconds;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Overrides the scaled number of connections.")
+  int connectionCount;
+
+  @Option(
+      names = "--find-max",
+      description = "Searches for the highest rate that meets the limits.")
+  boolean findsMaximum;
+
+  @Option(
+      names = "--task-queues",
+      paramLabel = "N",
+      description = "Default: one for each generator.")
+  int taskQueueCount;
+
+  @Option(
+      names = "--task-partitions",
+      paramLabel = "N",
+      description = "Over all task queues. Default: 4 for each server.")
+  int taskPartitionCount;
+
+  @Option(
+      names = "--queue-partitions",
+      paramLabel = "N",
+      description = "Of each follow-up queue. Default: one for each 8,000 messages/s.")
+  int followUpPartitionCount;
+
+  @Option(
+      names = "--audit-fraction",
+      paramLabel = "X",
+      description = "The fraction of the used keys that the audit reads. Default: all.")
+  double auditFraction = 1;
+
+  @Option(
+      names = "--max-clock-drift-ms",
+      paramLabel = "N",
+      description =
+          "How far the generators' monotonic clocks may drift apart during the run. Default: ${DEFAULT-VALUE}.")
+  int maxClockDriftMillis = 20;
+
+  Workload readWorkload() {
+    checkArgument(scale > 0 && Double.isFinite(scale), "--scale is %s; it must be positive", scale);
+    checkArgument(
+        auditFraction <= 1, "--audit-fraction is %s; it must be at most 1", auditFraction);
+    Workload file = WorkloadReader.readWorkload(workloadFile);
+    checkArgument(
+        !findsMaximum || file.getPeakCyclesPerSecond() + file.queues().enqueuesPerSecond() > 0,
+        "--find-max needs a positive rate in %s",
+        workloadFile);
+    return file.withSchedule(
+            Objects.requireNonNullElse(seed, file.seed()),
+            Objects.requireNonNullElse(warmupSeconds, file.warmupSeconds()),
+            Objects.requireNonNullElse(durationSeconds, file.durationSeconds()))
+        .withScale(scale, scale, scale);
+  }
+
+  int getConnectionCount(Workload workload) {
+    return connectionCount > 0 ? connectionCount : workload.connections();
+  }
+}

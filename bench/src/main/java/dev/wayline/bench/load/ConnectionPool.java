@@ -1,0 +1,50 @@
+package dev.wayline.bench.load;
+
+import dev.wayline.api.v1.GetClusterStatusRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.bench.measure.Measurements;
+import dev.wayline.client.ClientOptions;
+import dev.wayline.client.ExchangeClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Open connections, spread evenly over the servers. */
+public final class ConnectionPool implements AutoCloseable {
+  private static final int CONNECT_CONCURRENCY = 64;
+
+  private final Generator generator;
+  private final List<ExchangeClient> clients = new ArrayList<>();
+
+  public ConnectionPool(Generator generator, List<String> endpoints, int connectionCount) {
+    this.generator = generator;
+    ClientOptions.Builder options =
+        ClientOptions.newBuilder(endpoints).setEventLoops(generator.eventLoops);
+    for (int index = 0; index < connectionCount; index++) {
+      String endpoint =
+          endpoints.get((generator.group.getIndex() * connectionCount + index) % endpoints.size());
+      clients.add(new ExchangeClient(options.setPreferredEndpoint(endpoint).build()));
+    }
+    // A client connects on its first call. This one needs no store request and warms no cache.
+    Request status =
+        Request.newBuilder()
+            .setGetClusterStatus(GetClusterStatusRequest.newBuilder().setLocalOnly(true))
+            .build();
+    generator.supervisor.runInParallel(
+        connectionCount,
+        CONNECT_CONCURRENCY,
+        index -> clients.get(index).send(status).join().toOutcome().getOrThrow());
+  }
+
+  /** Returns a function from any client index to the session of that client's connection. */
+  IntFunction<Session> createSessions(Measurements measurements) {
+    List<Session> sessions =
+        clients.stream().map(client -> new Session(generator, measurements, client)).toList();
+    return index -> sessions.get(Math.floorMod(index, sessions.size()));
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(ExchangeClient::close);
+  }
+}

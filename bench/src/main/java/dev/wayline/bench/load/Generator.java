@@ -1,0 +1,111 @@
+package dev.wayline.bench.load;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.bench.group.GeneratorGroup;
+import dev.wayline.bench.group.RunClock;
+import dev.wayline.bench.group.SharedHistory;
+import dev.wayline.bench.group.Supervisor;
+import dev.wayline.bench.workload.Workload;
+import dev.wayline.bench.workload.ZipfDistribution;
+import dev.wayline.client.EventLoops;
+import dev.wayline.client.Reply;
+import io.netty.util.HashedWheelTimer;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** What all logical clients of one process share, from the preload to the audit. */
+public final class Generator implements AutoCloseable {
+  private static final int MIN_BACKOFF_MILLIS = 100;
+
+  final Workload workload;
+  final Api api;
+  final Topology topology;
+  final GeneratorGroup group;
+  final RunClock clock;
+  final Supervisor supervisor;
+  final SharedHistory history;
+  final Payloads payloads;
+  final KeyTable keys;
+  final ZipfDistribution keyDistribution;
+  final ZipfDistribution queueDistribution;
+
+  /** A renewal is scheduled for every lease and nearly always cancelled, which is O(1) here. */
+  final HashedWheelTimer timer =
+      new HashedWheelTimer(
+          Thread.ofPlatform().daemon().name("renewal-timer").factory(), 10, TimeUnit.MILLISECONDS);
+
+  final EventLoops eventLoops =
+      new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+
+  final PrintWriter log;
+  private final Set<String> loggedFailures = ConcurrentHashMap.newKeySet();
+
+  /** The services of the process that a generator runs in. */
+  public record Environment(
+      GeneratorGroup group,
+      RunClock clock,
+      Supervisor supervisor,
+      SharedHistory history,
+      PrintWriter log) {}
+
+  public Generator(Workload workload, Api api, Topology topology, Environment environment) {
+    this.workload = workload;
+    this.api = api;
+    this.topology = topology;
+    group = environment.group;
+    clock = environment.clock;
+    supervisor = environment.supervisor;
+    history = environment.history;
+    log = environment.log;
+    payloads = new Payloads(workload.seed(), group.getIndex());
+    keys = new KeyTable(workload.keys().count(), group.getSize());
+    keyDistribution = workload.keys().createDistribution();
+    queueDistribution = workload.queues().createDistribution();
+  }
+
+  /** Returns this generator's share of {@code queues}. */
+  List<Topology.QueueSpec> selectOwned(List<Topology.QueueSpec> queues) {
+    return IntStream.range(0, queues.size())
+        .filter(group::ownsIndex)
+        .mapToObj(queues::get)
+        .toList();
+  }
+
+  String drawFollowUpQueue(RandomGenerator random) {
+    return topology.followUpQueues().get(queueDistribution.drawIndex(random)).name();
+  }
+
+  /** Creates the body of a message that is not a task. */
+  ByteString createMessage(long scheduledMicros, RandomGenerator random) {
+    return payloads.createMessage(
+        new Payloads.Header(payloads.createId(), scheduledMicros, 0),
+        workload.queues().messageBytes().drawValue(random));
+  }
+
+  /** Keeps a loop from spinning on a failure that the client library does not retry. */
+  void backOffIfFailed(Reply reply) {
+    if (Session.hasFailed(reply.response())) {
+      clock.sleepMillis(
+          Math.max(MIN_BACKOFF_MILLIS, reply.response().getFailure().getRetryAfterMs()));
+    }
+  }
+
+  /** Prints the first failure of each operation with each code. */
+  void logFailure(String operation, Failure failure) {
+    if (loggedFailures.add(operation + failure.getCode())) {
+      log.printf("First %s of %s: %s%n", failure.getCode(), operation, failure.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.stop();
+    eventLoops.close();
+  }
+}

@@ -1,0 +1,277 @@
+package dev.wayline.bench.load;
+
+import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.FollowUp;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
+import dev.wayline.bench.measure.Counter;
+import dev.wayline.bench.measure.Measurements;
+import dev.wayline.bench.workload.Workload;
+import dev.wayline.client.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * One worker's attempt at one job cycle: its steps, its deliberate crash or pause, and its wait.
+ */
+abstract class JobAttempt {
+  /** After this time past the window, work and pauses are accelerated to shorten the drain. */
+  private static final long ACCELERATION_DELAY_MICROS = 2 * MICROS_PER_SECOND;
+
+  private static final int ACCELERATION_FACTOR = 10;
+
+  final Generator generator;
+  final Worker worker;
+  final Session session;
+  final Delivery task;
+  final TaskTable.Entry taskEntry;
+  final int keyIndex;
+  final String key;
+  final RandomGenerator random;
+
+  /** Each returns whether it succeeded. */
+  final List<BooleanSupplier> steps = new ArrayList<>();
+
+  long token;
+  long waitMicros;
+
+  private final Measurements measurements;
+  private final Workload.Job job;
+  private final Payloads.Header header;
+  private final List<Renewer> renewers = new ArrayList<>(2);
+  private long writeSequence;
+  private boolean isDisrupted;
+  private boolean isAccelerated;
+  private boolean hasLostLease;
+
+  /** What all attempts of one logical worker share. */
+  record Worker(
+      Generator generator,
+      Measurements measurements,
+      TaskTable tasks,
+      Session session,
+      String queue) {}
+
+  JobAttempt(Worker worker, Delivery task) {
+    this.worker = worker;
+    this.task = task;
+    generator = worker.generator;
+    session = worker.session;
+    measurements = worker.measurements;
+    job = generator.workload.job();
+    header = Payloads.parseHeader(task.getBody());
+    taskEntry = worker.tasks.getTask(header);
+    keyIndex = header.keyIndex();
+    key = generator.topology.formatJobKey(keyIndex);
+    random = new SplittableRandom(taskEntry.seed + task.getAttempt());
+  }
+
+  /** Starts renewing the task's delivery lease, and adds the steps that follow the dequeue. */
+  abstract void planSteps(Reply dequeueReply);
+
+  /** Runs the attempt of a worker that has been dequeuing since {@code idleSinceMicros}. */
+  final void runAttempt(Reply dequeueReply, long idleSinceMicros) {
+    long startMicros = generator.clock.getMicros();
+    waitMicros =
+        computeDequeueMicros(Math.max(idleSinceMicros, taskEntry.getReadyMicros()), startMicros);
+    if (taskEntry.recordDelivery()) {
+      long scheduledMicros = header.scheduledMicros();
+      measurements.recordDelivery(
+          scheduledMicros, startMicros, computeDequeueMicros(scheduledMicros, startMicros));
+    }
+    measurements.addCount(Counter.ATTEMPTS_STARTED, 1);
+    planSteps(dequeueReply);
+    boolean isFinished = runSteps(startMicros < measurements.getWindow().getEndMicros());
+    recordResult(startMicros, isFinished);
+    renewers.forEach(Renewer::awaitTermination);
+  }
+
+  /** Only the dequeue of a message with a key can be behind the key's holder. */
+  private long computeDequeueMicros(long fromMicros, long toMicros) {
+    return task.getKey().isEmpty()
+        ? Math.max(0, toMicros - fromMicros)
+        : generator.keys.computeUnblockedMicros(keyIndex, fromMicros, toMicros);
+  }
+
+  /** Returns whether the last step, which acknowledges the task, succeeded. */
+  private boolean runSteps(boolean allowsDisruption) {
+    double draw = allowsDisruption ? random.nextDouble() : Double.POSITIVE_INFINITY;
+    boolean crashes = draw < job.crashFraction();
+    boolean pauses = !crashes && draw < job.crashFraction() + job.pauseFraction();
+    // A pause tests an old token, so it follows the step that acquires one.
+    int disruptedIndex =
+        crashes || pauses ? random.nextInt(pauses && token == 0 ? 1 : 0, steps.size()) : -1;
+    boolean hasSucceeded = false;
+    for (int index = 0; index < steps.size(); index++) {
+      if (index == disruptedIndex) {
+        isDisrupted = true;
+        renewers.forEach(Renewer::stopRenewing);
+        if (crashes) {
+          return false;
+        }
+        sleepMicros(job.pauseMillis() * 1000L);
+      }
+      for (Renewer renewer : renewers) {
+        if (renewer.hasLapsed()) {
+          recordLostLease();
+        }
+      }
+      hasSucceeded = steps.get(index).getAsBoolean();
+      if (!hasSucceeded && !isDisrupted) {
+        return false;
+      }
+    }
+    return hasSucceeded;
+  }
+
+  private void recordResult(long startMicros, boolean isFinished) {
+    measurements.addCount(Counter.ATTEMPTS_ENDED, 1);
+    if (isFinished) {
+      measurements.addCount(Counter.CYCLES, 1);
+      worker.tasks.removeTask(header.id());
+    }
+    if (isDisrupted) {
+      return;
+    }
+    long endMicros = generator.clock.getMicros();
+    if (!isFinished) {
+      measurements.recordMiss(startMicros, endMicros);
+    } else if (!isAccelerated || waitMicros > Measurements.WAIT_LIMIT_MICROS) {
+      // An accelerated attempt ends on an idle cluster, so it may only make the result worse.
+      measurements.recordWait(startMicros, endMicros, waitMicros);
+    }
+  }
+
+  final Renewer addRenewer(int periodMillis, Supplier<Reply> renewal, LongConsumer expiryListener) {
+    renewers.add(new Renewer(generator, periodMillis, renewal, expiryListener));
+    return renewers.getLast();
+  }
+
+  @CanIgnoreReturnValue
+  final Renewer startExtending(Reply dequeueReply, LongConsumer expiryListener) {
+    int visibilityMillis = generator.workload.queues().visibilityMillis();
+    Renewer renewer =
+        addRenewer(
+            visibilityMillis,
+            () ->
+                session.runCall(
+                    Requests.createExtend(worker.queue, task, visibilityMillis), List.of(task)),
+            expiryListener);
+    renewer.startRenewing(dequeueReply, task.getValidForMs());
+    return renewer;
+  }
+
+  final void setKeyHeldUntil(long micros) {
+    generator.keys.setHeldUntil(keyIndex, micros);
+  }
+
+  /** Call this before the request that releases the key is sent. */
+  final void recordRelease(Renewer keyRenewer) {
+    keyRenewer.stopRenewing();
+    if (!isDisrupted && !hasLostLease) {
+      setKeyHeldUntil(generator.clock.getMicros());
+    }
+  }
+
+  /** Adds the work and every checkpoint but the last, and returns whether there is a last one. */
+  final boolean addWorkSteps() {
+    int checkpointCount = job.checkpointsPerCycle().drawValue(random);
+    long sliceMicros = job.workMillis().drawValue(random) * 1000L / Math.max(1, checkpointCount);
+    BooleanSupplier work =
+        () -> {
+          sleepMicros(sliceMicros);
+          return true;
+        };
+    steps.add(work);
+    for (int count = 1; count < checkpointCount; count++) {
+      steps.add(this::writeCheckpoint);
+      steps.add(work);
+    }
+    return checkpointCount > 0;
+  }
+
+  final boolean readCheckpoint(State state) {
+    return !Session.needsDownload(state)
+        || checkSuccess(timeCall(() -> session.downloadState(key)));
+  }
+
+  final boolean writeCheckpoint() {
+    ByteString data = createCheckpoint();
+    return checkSuccess(
+        timeCall(() -> session.writeState(createPut().setSequence(++writeSequence), data)));
+  }
+
+  final ByteString createCheckpoint() {
+    return generator.payloads.createCheckpoint(job.checkpointBytes().drawValue(random));
+  }
+
+  final PutStateRequest.Builder createPut() {
+    return PutStateRequest.newBuilder().setKey(key).setToken(token);
+  }
+
+  final List<FollowUp> createFollowUps() {
+    long nowMicros = generator.clock.getMicros();
+    List<FollowUp> followUps = new ArrayList<>();
+    for (int count = job.messagesPerCycle().drawValue(random); count > 0; count--) {
+      followUps.add(
+          FollowUp.newBuilder()
+              .setQueue(generator.drawFollowUpQueue(random))
+              .setBody(generator.createMessage(nowMicros, random))
+              .build());
+    }
+    return followUps;
+  }
+
+  /** Adds the duration of {@code call} to the wait. */
+  final <T> T timeCall(Supplier<T> call) {
+    long startMicros = generator.clock.getMicros();
+    T result = call.get();
+    waitMicros += generator.clock.getMicros() - startMicros;
+    return result;
+  }
+
+  /** Returns whether the call succeeded, and counts it if it was fenced. */
+  final boolean checkSuccess(Reply reply) {
+    Response response = reply.response();
+    Failure failure =
+        response.getAck().getResultsCount() > 0
+            ? response.getAck().getResults(0).getError()
+            : response.getFailure();
+    if (failure.getCode() == FailureCode.FENCED) {
+      measurements.addCount(Counter.FENCED_PAUSED_CALLS, isDisrupted ? 1 : 0);
+      recordLostLease();
+    }
+    return failure.getCode() == FailureCode.FAILURE_CODE_UNSPECIFIED;
+  }
+
+  private void sleepMicros(long durationMicros) {
+    long nowMicros = generator.clock.getMicros();
+    long wakeMicros = nowMicros + durationMicros;
+    long accelerationMicros =
+        Math.max(nowMicros, measurements.getWindow().getEndMicros() + ACCELERATION_DELAY_MICROS);
+    if (wakeMicros > accelerationMicros) {
+      isAccelerated = true;
+      wakeMicros = accelerationMicros + (wakeMicros - accelerationMicros) / ACCELERATION_FACTOR;
+    }
+    generator.clock.sleepUntil(wakeMicros);
+  }
+
+  private void recordLostLease() {
+    if (!isDisrupted && !hasLostLease) {
+      hasLostLease = true;
+      measurements.addCount(Counter.LOST_LEASES, 1);
+    }
+  }
+}

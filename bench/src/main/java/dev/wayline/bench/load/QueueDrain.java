@@ -1,0 +1,104 @@
+package dev.wayline.bench.load;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.TextFormat;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.Response;
+import dev.wayline.bench.workload.Workload;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+
+/** Polls this generator's share of some queues until they are empty or stop shrinking. */
+record QueueDrain(Generator generator, IntFunction<Session> sessions) {
+  private static final int CONCURRENCY = 1024;
+  private static final int POLL_MILLIS = 300;
+  private static final int AUDIT_BATCH_SIZE = 100;
+  private static final long MIN_STALL_TIMEOUT_MILLIS = 60_000;
+
+  /** Waits for the running workers or consumers. */
+  void awaitEmptyQueues(List<Topology.QueueSpec> queues) {
+    drainQueues(queues, (_, _) -> () -> generator.clock.sleepMillis(POLL_MILLIS));
+  }
+
+  /** Dequeues and acknowledges every message, and returns the number of queues that keep some. */
+  int consumeQueues(List<Topology.QueueSpec> queues) {
+    return drainQueues(queues, this::createConsumer);
+  }
+
+  private Runnable createConsumer(Session session, Topology.QueueSpec queue) {
+    AtomicInteger nextPartition = new AtomicInteger();
+    return () -> {
+      var reader =
+          new QueueReader(
+              generator,
+              session,
+              queue,
+              nextPartition.getAndIncrement(),
+              AUDIT_BATCH_SIZE,
+              new StopSignal());
+      List<Delivery> messages =
+          reader.dequeueMessages(POLL_MILLIS).response().getDequeue().getMessagesList();
+      if (!messages.isEmpty()) {
+        session.runCall(Requests.createAck(queue.name(), messages), messages);
+      }
+    };
+  }
+
+  @CanIgnoreReturnValue
+  private int drainQueues(
+      List<Topology.QueueSpec> queues,
+      BiFunction<Session, Topology.QueueSpec, Runnable> stepFactory) {
+    List<Topology.QueueSpec> owned = generator.selectOwned(queues);
+    AtomicInteger stalledCount = new AtomicInteger();
+    generator.supervisor.runInParallel(
+        owned.size(),
+        CONCURRENCY,
+        index -> {
+          Session session = sessions.apply(index);
+          Topology.QueueSpec queue = owned.get(index);
+          if (!drainQueue(session, queue.name(), stepFactory.apply(session, queue))) {
+            stalledCount.incrementAndGet();
+          }
+        });
+    return stalledCount.get();
+  }
+
+  private boolean drainQueue(Session session, String queue, Runnable step) {
+    Workload workload = generator.workload;
+    // A crashed worker's task returns only when its leases have expired.
+    long stallTimeoutMillis =
+        MIN_STALL_TIMEOUT_MILLIS
+            + workload.queues().visibilityMillis()
+            + workload.job().leaseTtlMillis();
+    long deadlineMicros = generator.clock.getMicros() + stallTimeoutMillis * 1000;
+    long lowestCount = Long.MAX_VALUE;
+    while (true) {
+      Response response = session.runCall(Requests.createGetQueue(queue)).response();
+      long count = response.hasGetQueue() ? countMessages(response.getGetQueue()) : Long.MAX_VALUE;
+      if (count == 0) {
+        return true;
+      } else if (count < lowestCount) {
+        lowestCount = count;
+        deadlineMicros = generator.clock.getMicros() + stallTimeoutMillis * 1000;
+      } else if (generator.clock.getMicros() > deadlineMicros) {
+        generator.log.printf(
+            "Queue %s has not shrunk for %d ms: %s%n",
+            queue,
+            stallTimeoutMillis,
+            TextFormat.printer().emittingSingleLine(true).printToString(response));
+        return false;
+      }
+      step.run();
+    }
+  }
+
+  private static long countMessages(GetQueueResponse queue) {
+    return queue.getReadyCount()
+        + queue.getInFlightCount()
+        + queue.getDelayedCount()
+        + queue.getOutgoingCount();
+  }
+}

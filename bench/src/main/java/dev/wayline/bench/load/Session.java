@@ -1,0 +1,208 @@
+package dev.wayline.bench.load;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
+import dev.wayline.bench.measure.Counter;
+import dev.wayline.bench.measure.Measurements;
+import dev.wayline.checker.HistoryRecorder;
+import dev.wayline.checker.proto.Violation;
+import dev.wayline.client.Call;
+import dev.wayline.client.ExchangeClient;
+import dev.wayline.client.Reply;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One connection. Every call blocks its virtual thread, and is recorded and measured. */
+final class Session {
+  /** A larger checkpoint is streamed, so that it does not delay the connection's other calls. */
+  static final int MAX_UNSTREAMED_BYTES = 1 << 20;
+
+  private static final Map<Request.OperationCase, String> OPERATION_NAMES =
+      Maps.toMap(
+          List.of(Request.OperationCase.values()),
+          operation -> operation.name().toLowerCase(Locale.ROOT));
+
+  private final Generator generator;
+  private final Measurements measurements;
+  private final ExchangeClient client;
+  private final HistoryRecorder recorder;
+
+  private interface Transfer {
+    Reply runTransfer() throws IOException, InterruptedException;
+  }
+
+  Session(Generator generator, Measurements measurements, ExchangeClient client) {
+    this.generator = generator;
+    this.measurements = measurements;
+    this.client = client;
+    this.recorder = generator.history.getRecorder();
+  }
+
+  /** A call that has been sent. {@link #awaitReply} must be called exactly once. */
+  final class PendingCall {
+    private final Request request;
+    private final HistoryRecorder.Attempt attempt;
+    private final long startMicros = generator.clock.getMicros();
+    private final CompletableFuture<Reply> future = new CompletableFuture<>();
+    private final Call call;
+
+    private PendingCall(Request request, HistoryRecorder.Attempt attempt) {
+      this.request = request;
+      this.attempt = attempt;
+      call = client.send(request, future::complete);
+    }
+
+    Reply awaitReply() {
+      Reply reply = future.join();
+      boolean mayBlock = request.hasDequeue() || request.getAcquire().getWaitMs() > 0;
+      String operation = requireNonNull(OPERATION_NAMES.get(request.getOperationCase()));
+      measureCall(operation, startMicros, mayBlock, reply);
+      countMessages(request, reply.response());
+      attempt.end(reply.response());
+      return reply;
+    }
+  }
+
+  PendingCall startCall(Request request) {
+    return new PendingCall(request, recorder.begin(request));
+  }
+
+  @CanIgnoreReturnValue
+  Reply runCall(Request request) {
+    return startCall(request).awaitReply();
+  }
+
+  /** Runs a call that carries the receipts of {@code deliveries}. */
+  @CanIgnoreReturnValue
+  Reply runCall(Request request, List<Delivery> deliveries) {
+    return new PendingCall(request, recorder.begin(request, deliveries)).awaitReply();
+  }
+
+  Reply runStagedComplete(Request request, Delivery task, String sha256) {
+    return new PendingCall(request, recorder.beginStagedComplete(request, task, sha256))
+        .awaitReply();
+  }
+
+  Reply runLongPoll(Request request, StopSignal stop) {
+    PendingCall pending = startCall(request);
+    stop.addCall(pending.call);
+    Reply reply = pending.awaitReply();
+    stop.removeCall(pending.call);
+    return reply;
+  }
+
+  Reply writeState(PutStateRequest.Builder put, ByteString data) {
+    if (data.size() <= MAX_UNSTREAMED_BYTES) {
+      return runCall(Request.newBuilder().setPutState(put.setData(data)).build());
+    }
+    long startMicros = generator.clock.getMicros();
+    Hasher hasher = Hashing.sha256().newHasher();
+    data.asReadOnlyByteBufferList().forEach(hasher::putBytes);
+    PutStateRequest header = put.setSha256(hasher.hash().toString()).build();
+    Reply reply =
+        runTransfer(
+            "put_state (streamed)",
+            Request.newBuilder().setPutState(header).build(),
+            () -> client.putState(header, data::newInput));
+    measurements.recordTransfer(true, data.size(), startMicros, generator.clock.getMicros());
+    return reply;
+  }
+
+  /** Reads the whole value, with a second call if it is too large for the first. */
+  @CanIgnoreReturnValue
+  Reply readState(String key) {
+    Reply reply = runCall(Requests.createGetState(key));
+    return needsDownload(reply.response().getGetState()) ? downloadState(key) : reply;
+  }
+
+  static boolean needsDownload(State state) {
+    return state.getSize() > 0 && !state.hasData();
+  }
+
+  Reply downloadState(String key) {
+    long startMicros = generator.clock.getMicros();
+    Reply reply =
+        runTransfer(
+            "get_state (streamed)",
+            Requests.createGetState(key),
+            () -> client.getState(key, OutputStream::nullOutputStream));
+    long size = reply.response().getGetState().getSize();
+    measurements.recordTransfer(false, size, startMicros, generator.clock.getMicros());
+    return reply;
+  }
+
+  String createWaiterId() {
+    return client.createUniqueId();
+  }
+
+  /** Returns whether the call has neither succeeded nor got a refusal that the workload expects. */
+  static boolean hasFailed(Response response) {
+    return switch (response.getFailure().getCode()) {
+      case LEASE_HELD, FENCED, NOT_FOUND -> false;
+      default -> response.hasFailure();
+    };
+  }
+
+  private Reply runTransfer(String operation, Request request, Transfer transfer) {
+    HistoryRecorder.Attempt attempt = recorder.begin(request);
+    long startMicros = generator.clock.getMicros();
+    try {
+      Reply reply = transfer.runTransfer();
+      measureCall(operation, startMicros, true, reply);
+      attempt.end(reply.response());
+      return reply;
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException("The in-memory transfer of " + operation + " failed", e);
+    }
+  }
+
+  private void measureCall(String operation, long startMicros, boolean mayBlock, Reply reply) {
+    boolean hasFailed = hasFailed(reply.response());
+    measurements.recordCall(
+        operation, startMicros, generator.clock.getMicros(), mayBlock, hasFailed);
+    if (reply.attemptCount() > 1) {
+      measurements.addCount(Counter.RETRIED_CALLS, 1);
+    }
+    if (hasFailed) {
+      Failure failure = reply.response().getFailure();
+      generator.logFailure(operation, failure);
+      // No workload corrupts an object, so the servers stored or sent the wrong bytes.
+      if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
+        generator.history.reportViolation(Violation.Check.WRONG_CONTENT, failure.getMessage());
+      }
+    }
+  }
+
+  private void countMessages(Request request, Response response) {
+    switch (response.getResultCase()) {
+      case ENQUEUE ->
+          measurements.addCount(Counter.MESSAGES_ENQUEUED, request.getEnqueue().getMessagesCount());
+      case ACK ->
+          measurements.addCount(
+              Counter.MESSAGES_ACKNOWLEDGED,
+              response.getAck().getResultsList().stream().filter(ReceiptResult::getOk).count());
+      case COMPLETE -> {
+        measurements.addCount(Counter.MESSAGES_ENQUEUED, request.getComplete().getFollowUpsCount());
+        measurements.addCount(Counter.MESSAGES_ACKNOWLEDGED, 1);
+      }
+      default -> {}
+    }
+  }
+}

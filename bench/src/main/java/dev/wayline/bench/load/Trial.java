@@ -1,0 +1,188 @@
+package dev.wayline.bench.load;
+
+import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
+
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.bench.group.Supervisor;
+import dev.wayline.bench.measure.Measurements;
+import dev.wayline.bench.workload.Workload;
+import dev.wayline.client.Reply;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** This generator's share of one warm-up, measured window and drain. */
+public final class Trial {
+  /** Hot-lease contenders start over this time, which gives them a known order. */
+  private static final int MAX_CONTENDER_RAMP_SECONDS = 10;
+
+  private final Generator generator;
+  private final Workload workload;
+  private final Measurements measurements;
+  private final long coldStartMicros;
+  private final IntFunction<Session> sessions;
+  private final TaskTable tasks = new TaskTable();
+  private int clientCount;
+
+  /** Logical clients that stop together. */
+  private final class ClientGroup {
+    final StopSignal stop = new StopSignal();
+    private final List<Thread> threads = new ArrayList<>();
+
+    void startClient(Consumer<Session> client) {
+      Session session = sessions.apply(clientCount++);
+      threads.add(generator.supervisor.startVirtualThread(() -> client.accept(session)));
+    }
+
+    void stopClients() {
+      stop.raiseSignal();
+      Supervisor.joinThreads(threads);
+    }
+  }
+
+  /** {@code workload} may differ from the generator's in its rates, workers and consumers. */
+  public Trial(
+      Generator generator,
+      Workload workload,
+      ConnectionPool connections,
+      Measurements measurements,
+      long coldStartMicros) {
+    this.generator = generator;
+    this.workload = workload;
+    this.measurements = measurements;
+    this.coldStartMicros = coldStartMicros;
+    sessions = connections.createSessions(measurements);
+  }
+
+  /** Returns when the queues of all generators are empty, or have stopped shrinking. */
+  public void runTrial(long seed) {
+    ClientGroup consumers = startConsumers();
+    ClientGroup workers = startWorkers();
+    ClientGroup contenders = startContenders();
+    List<Thread> schedules =
+        new OpenLoop(generator, workload, measurements, sessions, tasks)
+            .startSchedules(new SplittableRandom(seed));
+    generator.clock.sleepUntil(measurements.getWindow().getEndMicros());
+    contenders.stopClients();
+    Supervisor.joinThreads(schedules);
+
+    // The audit reports a queue that is left with messages.
+    QueueDrain drain = new QueueDrain(generator, sessions);
+    drain.awaitEmptyQueues(generator.topology.taskQueues());
+    workers.stopClients();
+    generator.group.awaitBarrier();
+    drain.awaitEmptyQueues(generator.topology.followUpQueues());
+    generator.group.awaitBarrier();
+    consumers.stopClients();
+  }
+
+  private ClientGroup startWorkers() {
+    ClientGroup workers = new ClientGroup();
+    List<Topology.QueueSpec> queues = generator.selectOwned(generator.topology.taskQueues());
+    int workerCount = Math.max(queues.size(), generator.group.countOwned(workload.workers()));
+    // Shuffled, or a worker's partition would determine the server that it connects to.
+    List<Integer> indexes = new ArrayList<>(IntStream.range(0, workerCount).boxed().toList());
+    Collections.shuffle(indexes, new SplittableRandom(workload.seed()));
+    for (int index : indexes) {
+      workers.startClient(
+          session ->
+              runWorker(
+                  session, queues.get(index % queues.size()), index / queues.size(), workers.stop));
+    }
+    return workers;
+  }
+
+  private void runWorker(Session session, Topology.QueueSpec queue, int index, StopSignal stop) {
+    var worker = new JobAttempt.Worker(generator, measurements, tasks, session, queue.name());
+    QueueReader reader = new QueueReader(generator, session, queue, index, 1, stop);
+    long idleSinceMicros = generator.clock.getMicros();
+    while (!stop.isRaised()) {
+      Reply reply = reader.dequeueMessages(Requests.LONG_POLL_MILLIS);
+      for (Delivery task : reply.response().getDequeue().getMessagesList()) {
+        JobAttempt attempt =
+            generator.api == Api.TASKS
+                ? new TasksAttempt(worker, task)
+                : new StepsAttempt(worker, task);
+        attempt.runAttempt(reply, idleSinceMicros);
+        idleSinceMicros = generator.clock.getMicros();
+      }
+    }
+  }
+
+  private ClientGroup startConsumers() {
+    ClientGroup consumers = new ClientGroup();
+    List<Topology.QueueSpec> queues = generator.topology.followUpQueues();
+    long[] extraCounts =
+        generator.queueDistribution.splitTotal(
+            Math.max(0, workload.queues().consumers() - queues.size()));
+    int consumerCount = 0;
+    for (int queueIndex = 0; queueIndex < queues.size(); queueIndex++) {
+      Topology.QueueSpec queue = queues.get(queueIndex);
+      for (int index = 0; index <= extraCounts[queueIndex]; index++) {
+        int readerIndex = index;
+        if (generator.group.ownsIndex(consumerCount++)) {
+          consumers.startClient(
+              session -> runConsumer(session, queue, readerIndex, consumers.stop));
+        }
+      }
+    }
+    return consumers;
+  }
+
+  private void runConsumer(Session session, Topology.QueueSpec queue, int index, StopSignal stop) {
+    QueueReader reader =
+        new QueueReader(generator, session, queue, index, workload.queues().dequeueBatch(), stop);
+    while (!stop.isRaised()) {
+      List<Delivery> messages =
+          reader
+              .dequeueMessages(Requests.LONG_POLL_MILLIS)
+              .response()
+              .getDequeue()
+              .getMessagesList();
+      long nowMicros = generator.clock.getMicros();
+      // A redelivery counts too: the first delivery may never have reached a consumer.
+      for (Delivery message : messages) {
+        long scheduledMicros = Payloads.parseHeader(message.getBody()).scheduledMicros();
+        if (scheduledMicros == Payloads.UNSCHEDULED) {
+          measurements.recordBacklogDelivery(nowMicros - coldStartMicros);
+        } else {
+          measurements.recordDelivery(scheduledMicros, nowMicros, nowMicros - scheduledMicros);
+        }
+      }
+      if (!messages.isEmpty()) {
+        session.runCall(Requests.createAck(queue.name(), messages), messages);
+      }
+    }
+  }
+
+  /** All contenders for one key run in one generator, which can then check their order. */
+  private ClientGroup startContenders() {
+    ClientGroup contenders = new ClientGroup();
+    long originMicros =
+        measurements.getWindow().getStartMicros() - workload.warmupSeconds() * MICROS_PER_SECOND;
+    long rampMicros =
+        Math.min(workload.warmupSeconds(), MAX_CONTENDER_RAMP_SECONDS) * MICROS_PER_SECOND;
+    int keyCount = 0;
+    for (var entry : workload.groupHotLeasesByKey().entrySet()) {
+      if (!generator.group.ownsIndex(keyCount++)) {
+        continue;
+      }
+      HotKey key = new HotKey(generator, measurements, entry.getKey(), contenders.stop);
+      for (Workload.HotLease settings : entry.getValue()) {
+        for (int index = 0; index < settings.contenders(); index++) {
+          long startMicros = originMicros + rampMicros * index / settings.contenders();
+          contenders.startClient(
+              session -> {
+                generator.clock.sleepUntil(startMicros);
+                key.runContender(session, settings);
+              });
+        }
+      }
+    }
+    return contenders;
+  }
+}

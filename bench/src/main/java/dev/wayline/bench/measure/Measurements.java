@@ -1,0 +1,161 @@
+package dev.wayline.bench.measure;
+
+import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Recorder;
+
+/** What one generator measures in one trial. Times are those of the run's clock. Thread-safe. */
+public final class Measurements {
+  public static final long WAIT_LIMIT_MICROS = MICROS_PER_SECOND;
+  static final long DELIVERY_LIMIT_MICROS = 2 * MICROS_PER_SECOND;
+  static final int BUCKETS_PER_SECOND = 10;
+  private static final long LARGE_STATE_BYTES = 50_000_000;
+
+  // Histograms.
+  static final String WAIT = "wait";
+  static final String DELIVERY = "delivery";
+  static final String CALM_WAIT = "wait (calm)";
+  static final String CALM_DELIVERY = "delivery (calm)";
+  static final String LARGE_WRITE = "50 MB write";
+  static final String LARGE_READ = "50 MB read";
+  static final String SCHEDULE_LAG = "generator lag";
+  static final String BACKLOG_DELIVERY = "delivery (initial backlog)";
+
+  // Series, with one count for each bucket of the window.
+  static final String HEALTHY_CALLS = "healthy calls";
+  static final String DISTURBED_CALLS = "disturbed calls";
+  static final String GRANTS_PREFIX = "grants of ";
+  static final String FIFO_VIOLATIONS_PREFIX = "FIFO violations of ";
+
+  private final Window window;
+  private final IntervalCounters counters;
+  private final Map<String, Recorder> recorders = new ConcurrentHashMap<>();
+  private final Map<String, AtomicLongArray> series = new ConcurrentHashMap<>();
+
+  public Measurements(Window window, IntervalCounters counters) {
+    this.window = window;
+    this.counters = counters;
+  }
+
+  public Window getWindow() {
+    return window;
+  }
+
+  public void addCount(Counter counter, long count) {
+    counters.addCount(counter, count);
+  }
+
+  /** Records the wait of an attempt that ran from {@code startMicros} to {@code endMicros}. */
+  public void recordWait(long startMicros, long endMicros, long waitMicros) {
+    recordFigure(WAIT, CALM_WAIT, startMicros, endMicros, waitMicros);
+  }
+
+  public void recordMiss(long startMicros, long endMicros) {
+    addCount(Counter.MISSED_ATTEMPTS, 1);
+    recordWait(startMicros, endMicros, Snapshot.MAX_MICROS);
+  }
+
+  public void recordDelivery(long scheduledMicros, long deliveredMicros, long delayMicros) {
+    recordFigure(DELIVERY, CALM_DELIVERY, scheduledMicros, deliveredMicros, delayMicros);
+  }
+
+  public void recordBacklogDelivery(long sinceColdStartMicros) {
+    recordValue(BACKLOG_DELIVERY, sinceColdStartMicros);
+  }
+
+  /** Records that an action that was due at {@code dueMicros} began at {@code actualMicros}. */
+  public void recordScheduleLag(long dueMicros, long actualMicros) {
+    recordDuration(SCHEDULE_LAG, dueMicros, actualMicros);
+  }
+
+  public void recordTransfer(boolean isWrite, long byteCount, long startMicros, long endMicros) {
+    if (byteCount >= LARGE_STATE_BYTES) {
+      recordDuration(isWrite ? LARGE_WRITE : LARGE_READ, startMicros, endMicros);
+    }
+  }
+
+  /**
+   * Records a call with all its retries. It is disturbed if it fails, or if it is still open after
+   * the wait limit, and counts at the time at which that became known.
+   *
+   * @param mayBlock whether it is a long poll or a transfer, which are slow without any fault
+   */
+  public void recordCall(
+      String operation, long startMicros, long endMicros, boolean mayBlock, boolean hasFailed) {
+    addCount(Counter.CALLS, 1);
+    if (hasFailed) {
+      addCount(Counter.FAILED_CALLS, 1);
+    }
+    recordDuration(operation, startMicros, endMicros);
+    if (!mayBlock && endMicros - startMicros > WAIT_LIMIT_MICROS) {
+      incrementSeries(DISTURBED_CALLS, startMicros + WAIT_LIMIT_MICROS);
+    } else if (hasFailed) {
+      incrementSeries(DISTURBED_CALLS, endMicros);
+    } else if (!mayBlock) {
+      incrementSeries(HEALTHY_CALLS, endMicros);
+    }
+  }
+
+  public void recordHotGrant(String key, long grantedMicros, boolean isFifoViolation) {
+    addCount(Counter.HOT_GRANTS, 1);
+    incrementSeries(GRANTS_PREFIX + key, grantedMicros);
+    if (isFifoViolation) {
+      incrementSeries(FIFO_VIOLATIONS_PREFIX + key, grantedMicros);
+    }
+  }
+
+  /** Call this once, after the last client has stopped. */
+  public Snapshot takeSnapshot() {
+    Snapshot snapshot = new Snapshot(new HashMap<>(), new HashMap<>());
+    recorders.forEach(
+        (name, recorder) -> snapshot.histograms().put(name, recorder.getIntervalHistogram()));
+    series.forEach(
+        (name, counts) -> {
+          long[] copy = IntStream.range(0, counts.length()).mapToLong(counts::get).toArray();
+          snapshot.series().put(name, copy);
+        });
+    return snapshot;
+  }
+
+  private void recordFigure(
+      String name, String calmName, long startMicros, long endMicros, long valueMicros) {
+    counters.recordValue(name, valueMicros);
+    if (window.overlapsInterval(startMicros, endMicros)) {
+      recordValue(name, valueMicros);
+      if (window.isCalm(startMicros, endMicros)) {
+        recordValue(calmName, valueMicros);
+      }
+    }
+  }
+
+  private void recordDuration(String name, long startMicros, long endMicros) {
+    if (window.overlapsInterval(startMicros, endMicros)) {
+      recordValue(name, endMicros - startMicros);
+    }
+  }
+
+  private void recordValue(String name, long micros) {
+    recordValue(recorders, name, micros);
+  }
+
+  static void recordValue(Map<String, Recorder> recorders, String name, long micros) {
+    recorders
+        .computeIfAbsent(name, _ -> new Recorder(Snapshot.MAX_MICROS, Snapshot.SIGNIFICANT_DIGITS))
+        .recordValue(Math.clamp(micros, 0, Snapshot.MAX_MICROS));
+  }
+
+  private void incrementSeries(String name, long micros) {
+    if (window.overlapsInterval(micros, micros)) {
+      long bucket = (micros - window.getStartMicros()) * BUCKETS_PER_SECOND / MICROS_PER_SECOND;
+      int bucketCount = window.durationSeconds() * BUCKETS_PER_SECOND;
+      series
+          .computeIfAbsent(name, _ -> new AtomicLongArray(bucketCount))
+          .incrementAndGet((int) bucket);
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.wayline.bench.measure;
+
+import static dev.wayline.bench.measure.Figures.putFigure;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.wayline.bench.workload.Workload;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/** The figures of one trial, over all generators. */
+public final class TrialReport {
+  /** A backlog is flat if it grows by at most this fraction of the enqueued messages. */
+  private static final double FLAT_BACKLOG_FRACTION = 0.01;
+
+  private static final long MAX_LAG_MILLIS = 1000;
+
+  private final Workload workload;
+  private final Window window;
+  private final Snapshot snapshot;
+  private final Rows rowsWithDrain;
+  private final Rows rows;
+
+  /** {@code rowsWithDrain} begins at the start of {@code window}. */
+  public TrialReport(Workload workload, Window window, Snapshot snapshot, Rows rowsWithDrain) {
+    this.workload = workload;
+    this.window = window;
+    this.snapshot = snapshot;
+    this.rowsWithDrain = rowsWithDrain;
+    this.rows = rowsWithDrain.selectRange(0, window.durationSeconds());
+  }
+
+  /** Returns whether the wait, the delivery delay and the backlog are within their limits. */
+  public boolean meetsLimits() {
+    return isWithinLimit(Measurements.WAIT, 99, Measurements.WAIT_LIMIT_MICROS / 1000)
+        && isWithinLimit(Measurements.DELIVERY, 99, Measurements.DELIVERY_LIMIT_MICROS / 1000)
+        && isBacklogFlat();
+  }
+
+  public boolean isOnSchedule() {
+    return isWithinLimit(Measurements.SCHEDULE_LAG, 100, MAX_LAG_MILLIS);
+  }
+
+  public void printLatencies(PrintWriter output) {
+    output.printf(
+        "%n%-28s %10s %10s %10s %10s %10s %10s%n",
+        "latency (ms)", "count", "p50", "p90", "p99", "p99.9", "max");
+    snapshot
+        .histograms()
+        .forEach(
+            (name, histogram) -> {
+              output.printf(Locale.ROOT, "%-28s %10d", name, histogram.getTotalCount());
+              for (double percentile : new double[] {50, 90, 99, 99.9, 100}) {
+                output.printf(
+                    Locale.ROOT, " %10.1f", snapshot.getPercentileMillis(name, percentile));
+              }
+              output.println();
+            });
+    output.println();
+  }
+
+  public ObjectNode toJson() {
+    ObjectNode report = summarizeRows(rows, Measurements.WAIT, Measurements.DELIVERY);
+    report.put("meets_limits", meetsLimits());
+    report.set(
+        "calm",
+        summarizeRows(
+            rows.selectSeconds(window::isCalmSecond),
+            Measurements.CALM_WAIT,
+            Measurements.CALM_DELIVERY));
+    // A call or an attempt that began in the window may fail after its end.
+    for (Counter counter :
+        List.of(
+            Counter.FAILED_CALLS,
+            Counter.RETRIED_CALLS,
+            Counter.MISSED_ATTEMPTS,
+            Counter.LOST_LEASES,
+            Counter.FENCED_PAUSED_CALLS)) {
+      putFigure(report, counter.getColumnName(), rowsWithDrain.getSum(counter));
+    }
+    putPercentile(report, "slowest_50mb_write_ms", Measurements.LARGE_WRITE, 100);
+    putPercentile(report, "slowest_50mb_read_ms", Measurements.LARGE_READ, 100);
+    putPercentile(report, "generator_lag_max_ms", Measurements.SCHEDULE_LAG, 100);
+    addBacklog(report);
+    addResources(report);
+    ArrayNode hotLeases = report.putArray("hot_leases");
+    workload.groupHotLeasesByKey().keySet().forEach(key -> addHotLease(hotLeases.addObject(), key));
+    new FaultReport(window, snapshot, rowsWithDrain).addFigures(report);
+    return report;
+  }
+
+  private ObjectNode summarizeRows(Rows selected, String wait, String delivery) {
+    ObjectNode report = JsonNodeFactory.instance.objectNode();
+    double cycleRate = selected.getMean(Counter.CYCLES);
+    putFigure(report, "cycles_per_second", cycleRate);
+    putFigure(report, "messages_per_second", selected.getMean(Counter.MESSAGES_ACKNOWLEDGED));
+    putPercentile(report, "wait_p50_ms", wait, 50);
+    putPercentile(report, "wait_p99_ms", wait, 99);
+    putPercentile(report, "delivery_p50_ms", delivery, 50);
+    putPercentile(report, "delivery_p99_ms", delivery, 99);
+    putFigure(report, "store_writes_per_second", selected.getMean(Usage.STORE_WRITES));
+    putFigure(report, "store_reads_per_second", selected.getMean(Usage.STORE_READS));
+    putFigure(report, "store_requests_per_cycle", selected.getStoreRequestsPerCycle());
+    putFigure(report, "usd_per_million_cycles", selected.getUsdPerSecond() / cycleRate * 1e6);
+    putFigure(report, "usd_per_hour", selected.getUsdPerSecond() * 3600);
+    putFigure(report, "server_cpu_ms_per_cycle", selected.getMean(Usage.SERVER_CPU_MS) / cycleRate);
+    report.put("seconds", selected.rows().size());
+    return report;
+  }
+
+  private void addBacklog(ObjectNode report) {
+    report.put("backlog_flat", isBacklogFlat());
+    putFigure(report, "backlog_trend_per_second", rows.getSlope(Timeline.BACKLOG));
+    putFigure(report, "backlog_max", rows.getMaximum(Timeline.BACKLOG));
+    putFigure(report, "backlog_end", rows.getValue(Timeline.BACKLOG, window.durationSeconds() - 1));
+    Histogram deliveries = snapshot.histograms().get(Measurements.BACKLOG_DELIVERY);
+    if (deliveries != null) {
+      double seconds = (deliveries.getMaxValue() - deliveries.getMinValue()) / 1e6;
+      putPercentile(report, "backlog_first_delivery_ms", Measurements.BACKLOG_DELIVERY, 0);
+      putFigure(report, "backlog_drain_per_second", deliveries.getTotalCount() / seconds);
+    }
+  }
+
+  private void addResources(ObjectNode report) {
+    putFigure(report, "server_cpu_cores", rows.getMean(Usage.SERVER_CPU_MS) / 1000);
+    putFigure(report, "store_cpu_cores", rows.getMean(Usage.STORE_CPU_MS) / 1000);
+    putFigure(report, "generator_cpu_cores", rows.getMean(Timeline.GENERATOR_CPU_MS) / 1000);
+    putFigure(report, Usage.SERVER_RSS_BYTES, rows.getMaximum(Usage.SERVER_RSS_BYTES));
+    putFigure(report, Usage.SERVER_HEAP_BYTES, rows.getMaximum(Usage.SERVER_HEAP_BYTES));
+    putFigure(
+        report,
+        Usage.STORED_BYTES,
+        rows.getValue(Usage.STORED_BYTES, window.durationSeconds() - 1));
+    putFigure(
+        report,
+        "mean_bytes_per_write",
+        rows.getSum(Usage.STORE_WRITTEN_BYTES) / rows.getSum(Usage.STORE_WRITES));
+  }
+
+  private void addHotLease(ObjectNode report, String key) {
+    report.put("key", key);
+    addHotLeaseFigures(report, key, _ -> true);
+    addHotLeaseFigures(report.putObject("calm"), key, window::isCalmSecond);
+  }
+
+  private void addHotLeaseFigures(ObjectNode report, String key, IntPredicate isIncluded) {
+    Rows selected = rows.selectSeconds(isIncluded);
+    double grantCount = sumSeconds(Measurements.GRANTS_PREFIX + key, isIncluded);
+    putFigure(report, "grants_per_second", grantCount / selected.rows().size());
+    putFigure(
+        report,
+        "fifo_violations",
+        sumSeconds(Measurements.FIFO_VIOLATIONS_PREFIX + key, isIncluded));
+    putFigure(
+        report, "store_requests_per_second", selected.getMean(Usage.HOT_KEY_REQUESTS_PREFIX + key));
+  }
+
+  private double sumSeconds(String series, IntPredicate isIncluded) {
+    int bucketCount = Measurements.BUCKETS_PER_SECOND;
+    return IntStream.range(0, window.durationSeconds())
+        .filter(isIncluded)
+        .mapToLong(
+            second -> snapshot.sumSeries(series, second * bucketCount, (second + 1) * bucketCount))
+        .asDoubleStream()
+        .sum();
+  }
+
+  private boolean isBacklogFlat() {
+    return rows.getSlope(Timeline.BACKLOG)
+        <= FLAT_BACKLOG_FRACTION * rows.getMean(Counter.MESSAGES_ENQUEUED);
+  }
+
+  private boolean isWithinLimit(String histogram, double percentile, long limitMillis) {
+    double millis = snapshot.getPercentileMillis(histogram, percentile);
+    return Double.isNaN(millis) || millis <= limitMillis;
+  }
+
+  private void putPercentile(ObjectNode report, String field, String histogram, double percentile) {
+    putFigure(report, field, snapshot.getPercentileMillis(histogram, percentile));
+  }
+}
