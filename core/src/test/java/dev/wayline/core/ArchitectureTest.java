@@ -1,0 +1,49 @@
+package dev.wayline.core;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** The deterministic simulation is only valid while the core gets everything through its ports. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.wayline.core");
+
+  @Test
+  void coreUsesNoSystemTimeOrAmbientRandomness() {
+    noClasses()
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.time\\..*|java\\..*Random|java\\.util\\.(UUID|Date|Calendar)")
+        .check(CLASSES);
+  }
+
+  @Test
+  void coreUsesNoThreadsOrIo() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.lang\\.(Thread.*|Process.*|Runtime)|java\\.util\\.Timer|java\\.io\\.File.*"
+                + "|java\\.util\\.concurrent\\.(?!atomic|ConcurrentHashMap).*"
+                + "|java\\.(net|nio\\.file|nio\\.channels)\\..*|io\\.(netty|grpc)\\..*")
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.wayline.core.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+}
