@@ -32,6 +32,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final ConnectionPool pool;
   private @Nullable Channel channel;
+  private boolean isClosing;
 
   private @Nullable Exchange exchange;
   private boolean isBodyWritten;
@@ -75,7 +76,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   boolean isActive() {
-    return getChannel().isActive();
+    return !isClosing && getChannel().isActive();
   }
 
   private Channel getChannel() {
@@ -156,9 +157,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void closeWithFailure(String reason) {
     Exchange failed = takeExchange();
+    isClosing = true;
     getChannel().close();
     if (failed != null) {
-      failed.fail(new Failed(true, reason));
+      // Deferred, because a write can fail inside sendRequest.
+      getChannel().eventLoop().execute(() -> failed.fail(new Failed(true, reason)));
     }
   }
 

@@ -54,7 +54,7 @@ final class ProbeTrial {
 
   /**
    * Sends two writes at once under a precondition that holds, and returns the tag of the only
-   * winner. More writers would be slow: SeaweedFS 4.18 answers one colliding write each second.
+   * winner. More writers would be slow: SeaweedFS 4.18 stalls for seconds on each collision.
    */
   private @Nullable String raceWrites(Check check, Precondition precondition) {
     List<CompletableFuture<PutResult>> writes =
@@ -77,7 +77,8 @@ final class ProbeTrial {
     }
     if (rejectedCount == writes.size()) {
       recordViolation("rejected every write with a true condition", precondition);
-    } else if (writtenCount + rejectedCount == writes.size()) {
+    } else if (writtenCount == 1) {
+      // The loser may have failed: correct stores also answer a collision with 409, 429 or 500.
       recordPass(check);
     }
     return tag;

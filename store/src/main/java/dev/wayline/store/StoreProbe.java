@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class StoreProbe {
   private static final Logger logger = LoggerFactory.getLogger(StoreProbe.class);
 
-  /** One for each first character of a name, so that every endpoint is probed. */
+  /** One for each first character of a name, to spread the trials over the endpoints. */
   private static final int WORKER_COUNT = 16;
 
   private static final long MIN_BACKOFF_MILLIS = 100;

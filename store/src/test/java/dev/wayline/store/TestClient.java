@@ -1,0 +1,83 @@
+package dev.wayline.store;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.port.ObjectStore.ListedObject;
+import dev.wayline.core.port.ObjectStore.Page;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The adapter on an event loop of its own. */
+final class TestClient implements AutoCloseable {
+  /** Timeouts that a busy machine does not reach. */
+  static final ClientLimits LONG_TIMEOUTS =
+      new ClientLimits(Duration.ofMinutes(2), Duration.ofMinutes(2), 32);
+
+  private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "test-client");
+  private final S3StoreFactory factory;
+  final EventLoop loop = group.next();
+  final ObjectStore loopStore;
+  final FutureStore store;
+
+  TestClient(String storeUrl, String... endpointUrls) {
+    this(LONG_TIMEOUTS, storeUrl, endpointUrls);
+  }
+
+  TestClient(ClientLimits limits, String storeUrl, String... endpointUrls) {
+    this(
+        new S3StoreFactory(
+            StoreConfig.parse(storeUrl, List.of(endpointUrls), "us-east-1"),
+            createStaticCredentials(),
+            SslContextBuilder.forClient(),
+            limits));
+  }
+
+  TestClient(S3StoreFactory factory) {
+    this.factory = factory;
+    loopStore = factory.createStore(loop);
+    store = new FutureStore(loopStore, loop);
+  }
+
+  static CredentialsCache createStaticCredentials() {
+    return new CredentialsCache(() -> StoreProcess.CREDENTIALS, Duration.ofHours(1));
+  }
+
+  /** Returns seeded random bytes, as a rope with leaves of uneven sizes. */
+  static ByteString createRope(int size) {
+    SplittableRandom random = new SplittableRandom(size);
+    List<ByteString> leaves = new ArrayList<>();
+    for (int remaining = size; remaining > 0; remaining -= leaves.getLast().size()) {
+      byte[] leaf = new byte[Math.min(remaining, random.nextInt(1, 100_000))];
+      random.nextBytes(leaf);
+      leaves.add(ByteString.copyFrom(leaf));
+    }
+    return ByteString.copyFrom(leaves);
+  }
+
+  List<String> listNames(String prefix) {
+    List<String> names = new ArrayList<>();
+    String pageToken = null;
+    do {
+      ObjectStore.ListResult result = store.list(prefix, pageToken).join();
+      if (!(result instanceof Page page)) {
+        throw new AssertionError("cannot list " + prefix + ": " + result);
+      }
+      page.objects().stream().map(ListedObject::name).forEach(names::add);
+      pageToken = page.nextPageToken();
+    } while (pageToken != null);
+    return names;
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+    factory.close();
+  }
+}
