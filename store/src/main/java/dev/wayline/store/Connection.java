@@ -135,12 +135,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     ByteString body =
         UnsafeByteOperations.unsafeWrap(responseBody.array(), 0, responseBody.writerIndex());
     Exchange finished = requireNonNull(takeExchange());
-    // MinIO closes the connection without notice when it refuses a body that it has not read.
-    boolean isBodyRefused = status >= 300 && !finished.request().body().isEmpty();
-    if (isBodyWritten && !isBodyRefused && HttpUtil.isKeepAlive(head)) {
-      pool.releaseConnection(this);
-    } else {
+    if (!isBodyWritten || !HttpUtil.isKeepAlive(head)) {
       getChannel().close();
+    } else if (status >= 300 && !finished.request().body().isEmpty()) {
+      pool.releaseConnectionAfterDelay(this);
+    } else {
+      pool.releaseConnection(this);
     }
     finished.complete(new S3Response(status, head.headers(), body));
   }

@@ -29,6 +29,8 @@ final class ConnectionPool {
   /** Keeps a burst from filling the loop with TLS handshakes, which would prolong the burst. */
   private static final int MAX_CONNECTING_COUNT = 128;
 
+  private static final long REUSE_DELAY_MILLIS = 250;
+
   static final int MAX_WAITER_COUNT = 16_384;
 
   private record Waiter(Exchange exchange, long startNanos) {}
@@ -79,6 +81,19 @@ final class ConnectionPool {
 
   void releaseConnection(Connection connection) {
     connection.startTimeout(limits.idleTimeout().toNanos());
+    addIdleConnection(connection);
+  }
+
+  /**
+   * For a connection whose request body was refused: MinIO then closes it without notice. Closing
+   * it here would cost a TLS handshake for every 412, so the pool waits for that close instead.
+   */
+  void releaseConnectionAfterDelay(Connection connection) {
+    connection.startTimeout(limits.idleTimeout().toNanos());
+    loop.schedule(() -> addIdleConnection(connection), REUSE_DELAY_MILLIS, MILLISECONDS);
+  }
+
+  private void addIdleConnection(Connection connection) {
     idleConnections.addLast(connection);
     dispatchWaiters();
   }

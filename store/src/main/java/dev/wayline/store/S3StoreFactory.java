@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,7 +59,8 @@ public final class S3StoreFactory implements AutoCloseable {
     poolCount.addAndGet(connectors.size());
     List<ConnectionPool> pools = new ArrayList<>();
     for (Connector connector : connectors) {
-      RequestSigner signer = new RequestSigner(connector.getEndpoint(), config.region());
+      RequestSigner signer =
+          new RequestSigner(connector.getEndpoint(), config.region(), InstantSource.system());
       pools.add(
           new ConnectionPool(loop, connector, signer, credentials, limits, this::getPoolLimit));
     }

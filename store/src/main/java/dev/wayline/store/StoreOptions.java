@@ -1,5 +1,6 @@
 package dev.wayline.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -53,6 +54,9 @@ public final class StoreOptions {
   public StoreConfig toConfig() {
     List<String> endpoints = requireNonNullElse(endpointUrls, List.of());
     try {
+      checkArgument(
+          endpointUrls == null || !endpoints.isEmpty(),
+          "--store-endpoint needs a URL of the form http[s]://host[:port]");
       return StoreConfig.parse(
           requireNonNull(storeUrl),
           endpoints,

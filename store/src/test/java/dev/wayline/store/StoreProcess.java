@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -164,7 +165,9 @@ public final class StoreProcess implements AutoCloseable {
   private boolean tryWrite(String key, String body) {
     Endpoint endpoint = new Endpoint(false, "127.0.0.1", port, "127.0.0.1:" + port, "/" + BUCKET);
     S3Request request = new S3Request("PUT", key, "", List.of(), ByteString.copyFromUtf8(body), 0);
-    String head = new RequestSigner(endpoint, "us-east-1").buildSignedHead(request, CREDENTIALS);
+    String head =
+        new RequestSigner(endpoint, "us-east-1", InstantSource.system())
+            .buildSignedHead(request, CREDENTIALS);
     try (Socket socket = new Socket(endpoint.host(), port)) {
       socket.setSoTimeout(Math.toIntExact(START_TIMEOUT.toMillis()));
       socket.getOutputStream().write((head + body).getBytes(ISO_8859_1));

@@ -1,0 +1,88 @@
+package dev.wayline.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+
+/** Parses options into endpoints. It opens no connection. */
+final class StoreOptionsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "s3://b-1, ''",
+    "s3://b-1/, ''",
+    "s3://b-1/a/b, a/b/",
+    "s3://b-1/a b?/, a b?/",
+    "'s3://b-1/a\r\n', a/"
+  })
+  void parsesThePrefix(String url, String expectedPrefix) {
+    assertThat(parseOptions("--store", url, "--store-region", "eu-west-1"))
+        .isEqualTo(new StoreConfig("b-1", expectedPrefix, List.of(), "eu-west-1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "data, eu-west-1, data.s3.eu-west-1.amazonaws.com, /key",
+    "data, cn-north-1, data.s3.cn-north-1.amazonaws.com.cn, /key",
+    "my.data, us-east-1, s3.us-east-1.amazonaws.com, /my.data/key"
+  })
+  void addressesAmazonS3(String bucket, String region, String expectedHost, String expectedPath) {
+    Endpoint endpoint =
+        Endpoint.listEndpoints(parseOptions("--store=s3://" + bucket, "--store-region=" + region))
+            .getFirst();
+
+    assertThat(endpoint.usesTls()).isTrue();
+    assertThat(endpoint.hostHeader()).isEqualTo(expectedHost);
+    assertThat(endpoint.getPath("key")).isEqualTo(expectedPath);
+  }
+
+  @Test
+  void addressesCustomEndpointsInPathStyle() {
+    StoreConfig config =
+        parseOptions(
+            "--store=s3://data", "--store-endpoint=https://a.invalid:443/, http://[::1]:9000");
+
+    assertThat(Endpoint.listEndpoints(config))
+        .containsExactly(
+            new Endpoint(true, "a.invalid", 443, "a.invalid", "/data"),
+            new Endpoint(false, "::1", 9000, "[::1]:9000", "/data"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--store-region=eu-west-1, Missing required option",
+    "--store=data, s3://bucket[/prefix]",
+    "--store=s3://key:password@data, s3://bucket[/prefix]",
+    "--store=s3://, invalid bucket name",
+    "--store=s3://data/a//b, segment",
+    "--store=s3://data/../b, segment",
+    "--store=s3://data --store-region=a/b, invalid store region",
+    "--store=s3://data --store-endpoint=localhost:9000, http[s]://host[:port]",
+    "--store=s3://data --store-endpoint=http://host:99999, http[s]://host[:port]",
+    "--store=s3://data --store-endpoint=http://host/bucket, http[s]://host[:port]",
+    "--store=s3://data --store-endpoint=http://key:password@host, http[s]://host[:port]",
+    "--store=s3://data --store-endpoint=http://key:password^@host, not a URL",
+    "--store=s3://data --store-endpoint=, http[s]://host[:port]",
+    "'--store=s3://data --store-endpoint=,', http[s]://host[:port]"
+  })
+  void rejectsInvalidOptions(String arguments, String expectedMessage) {
+    assertThatThrownBy(() -> parseOptions(arguments.split(" ", -1)))
+        .isInstanceOf(ParameterException.class)
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining("password");
+  }
+
+  private static StoreConfig parseOptions(String... arguments) {
+    return CommandLine.populateCommand(new TestCommand(), arguments).options.toConfig();
+  }
+
+  @CommandLine.Command
+  static final class TestCommand {
+    @CommandLine.Mixin StoreOptions options;
+  }
+}
