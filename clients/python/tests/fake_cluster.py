@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import json
+import math
 import socket
 import socketserver
 import threading
@@ -46,6 +47,7 @@ class FakeCluster:
     def __init__(self, server_count):
         self.requests = collections.defaultdict(list)
         self.closed = threading.Event()
+        self.max_read_bytes = math.inf
         self._scripts = {}
         self._lock = threading.Lock()
         self._servers = [_Server(("127.0.0.1", 0), _Handler) for _ in range(server_count)]
@@ -91,7 +93,8 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_POST(self):
         url = urllib.parse.urlsplit(self.path)
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        size = int(self.headers.get("Content-Length", 0))
+        body = self.rfile.read(min(size, self.server.cluster.max_read_bytes))
         is_json = self.headers["Content-Type"] == "application/json"
         fields = json.loads(body) if is_json else dict(urllib.parse.parse_qsl(url.query))
         ports = self.server.server_address[1], self.client_address[1]

@@ -1,5 +1,6 @@
 import pickle
 import random
+import select
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -127,12 +128,26 @@ def test_unknown_outcome_is_retried_for_half_of_the_deduplication_window(fake, c
     assert 140 < clock.now <= 150
 
 
-def test_paused_process_does_not_retry_after_the_deduplication_window(fake, queue, clock):
-    clock.pause = 400
+def test_paused_process_does_not_retry_after_its_timeout(fake, queue, clock):
+    clock.pause = 100
     fake.set_replies("enqueue", DISCONNECT, ENQUEUED)
     with pytest.raises(wayline.OutcomeUnknownError):
         queue.enqueue(b"x")
     assert len(fake.requests["enqueue"]) == 1
+
+
+def test_slow_retry_of_an_upload_is_abandoned_inside_the_window(fake, queue, clock):
+    class SlowBody:
+        size = 4
+
+        def read_chunks(self):
+            for _ in range(self.size):
+                clock.now += 100 if fake.requests["state"] else 0
+                yield b"x"
+
+    fake.set_replies("state", DISCONNECT, {"version": "2"})
+    with pytest.raises(wayline.OutcomeUnknownError, match="deduplication window"):
+        queue._caller.call_json(_caller.Request("PUT", "/v1/state", body=SlowBody()))
 
 
 def test_refusal_after_the_deduplication_window_settles_nothing(fake, queue, clock):
@@ -174,6 +189,15 @@ def test_connection_is_reused_after_a_refusal(fake, queue):
         queue.enqueue(b"x")
     queue.enqueue(b"x")
     assert len({request.client_port for request in fake.requests["enqueue"]}) == 1
+
+
+def test_connection_that_the_server_closed_is_not_used(fake, queue):
+    fake.set_replies("enqueue", Reply(ENQUEUED, closes_connection=True))
+    queue.enqueue(b"x")
+    (connection,) = queue._caller._choose_endpoint()._idle_connections
+    select.select([connection.sock], [], [], 60)
+    queue.enqueue(b"x")
+    assert fake.get_values("enqueue", "first_attempt") == [True, True]
 
 
 def test_error_survives_pickling():

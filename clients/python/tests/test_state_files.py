@@ -1,5 +1,6 @@
 import hashlib
 import os
+from dataclasses import replace
 
 import pytest
 from fake_cluster import DISCONNECT, Reply, create_failure
@@ -71,6 +72,13 @@ def test_retried_upload_sends_the_whole_file_again(fake, lease, path):
     assert lease.write_state(path) == 4
     assert [request.body for request in fake.requests["state"]] == [DATA, DATA]
     assert fake.get_values("state", "sha256") == [SHA256, SHA256]
+
+
+def test_refusal_that_interrupts_an_upload_is_reported(fake, lease):
+    fake.max_read_bytes = 0
+    fake.set_replies("state", replace(create_failure("PERMISSION_DENIED"), closes_connection=True))
+    with pytest.raises(wayline.AccessDeniedError):
+        lease.write_state(bytes(50 << 20))
 
 
 def test_file_error_after_an_unknown_attempt_stays_unknown(fake, lease, path):

@@ -1,4 +1,5 @@
 import contextlib
+import os
 import threading
 
 import pytest
@@ -90,6 +91,24 @@ def test_interrupted_worker_returns_its_task_at_once(fake, queue):
     with pytest.raises(KeyboardInterrupt):
         queue.run_worker(handle_task)
     assert fake.get_values("nack", "delay_ms") == [0]
+
+
+def test_child_that_a_handler_forks_neither_completes_nor_takes_tasks(fake, queue):
+    parent_id, stop = os.getpid(), threading.Event()
+
+    def handle_task(task):
+        if os.getpid() != parent_id:
+            os._exit(1)
+        if child_id := os.fork():
+            os.waitpid(child_id, 0)
+            stop.set()
+
+    try:
+        queue.run_worker(handle_task, stop=stop)
+    finally:
+        if os.getpid() != parent_id:
+            os._exit(0)
+    assert len(fake.requests["dequeue"]) == len(fake.requests["complete"]) == 1
 
 
 def test_worker_outlasts_an_outage_but_not_a_refused_token(fake, queue, monkeypatch):

@@ -118,17 +118,13 @@ class Renewer:
         renew_at = self.expires_at - self._ttl * 2 / 3
         while not self.wait_until_stopped(renew_at):
             try:
-                expires_at = self._renew(self.expires_at)
+                self.expires_at = max(self.expires_at, self._renew(self.expires_at))
             except LeaseLostError as error:
                 # A renewal that follows this client's own release or completion is not a loss.
                 with self._ending_lock:
                     self.stop(error.message)
             except (WaylineError, ValueError) as error:
                 logger.warning("renewal of the lease on %s failed: %s", self._name, error)
-            else:
-                with self._condition:
-                    if self.get_remaining():
-                        self.expires_at = max(self.expires_at, expires_at)
             earliest = time.monotonic() + self._ttl * jitter.uniform(0.05, 0.1)
             renew_at = max(self.expires_at - self._ttl * 2 / 3, earliest)
 
