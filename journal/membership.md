@@ -1,0 +1,27 @@
+# Membership and routing
+
+Nothing here is needed for safety, with one exception, so the choices are about recovery time and wasted writes.
+
+## The exception: the bucket ID
+
+The `members` object outlives its servers. If a server of another cluster later listens on a listed address, a forwarded call
+would be answered from the wrong bucket. The `format` object therefore has a random ID, and every peer call carries it. That
+ruled out a shortcut: without the ID the object's MD5 is predictable, and a server could start with no successful read.
+
+## Disagreeing views
+
+A "not the owner" reply with retries needs a rule for when to give up and force the call. Forwarding once more is simpler:
+under rendezvous hashing each hop goes to a server with a higher score, so it ends. Three hops are allowed.
+
+## A broken link
+
+If A and B cannot reach each other, both own the same roots, and the one that is reloading loses every CAS. Heartbeats list the
+owners that their sender reaches, so A routes to B through C. Reports are trusted only once the others have had time to notice a
+real failure; otherwise a killed server would stay in the view. With no third server, the loser backs off and answers UNAVAILABLE after
+six conflicts, so that clients try the other side.
+
+## A silent store
+
+"A server that cannot reach the store stops owning" would, in a general outage, make every server drop every cache and waiter
+queue, and reload them all at the worst moment. A server now stops owning only if a peer reports that the store answers it, or if no
+peer is reachable. Both detectors count timer ticks and not time, so a server that wakes from a pause does not declare the others dead.
