@@ -1,0 +1,64 @@
+package dev.wayline.server;
+
+import com.google.common.collect.Streams;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
+
+/** A Netty event loop as the core's {@link Loop}. */
+final class NettyLoop implements Loop {
+  private static final long ORIGIN_NANOS = System.nanoTime();
+  private static final int SEED_BYTES = 64;
+
+  private final EventLoop eventLoop;
+  private final RandomGenerator random;
+
+  private NettyLoop(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+    // Commit IDs and object names must never recur, so a 64-bit seed is too small.
+    byte[] seed = new byte[SEED_BYTES];
+    new SecureRandom().nextBytes(seed);
+    this.random = RandomGeneratorFactory.of("L128X256MixRandom").create(seed);
+  }
+
+  static List<NettyLoop> wrapGroup(EventLoopGroup group) {
+    return Streams.stream(group).map(executor -> new NettyLoop((EventLoop) executor)).toList();
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    eventLoop.execute(task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayMillis, Runnable task) {
+    Future<?> timer = eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ORIGIN_NANOS);
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+}

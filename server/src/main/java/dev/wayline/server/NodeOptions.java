@@ -1,0 +1,103 @@
+package dev.wayline.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.Node;
+import dev.wayline.core.port.NodeConfig;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of {@code wayline server} that configure its {@link Node}. */
+final class NodeOptions {
+  private static final int MAX_SHARD_COUNT = 4096;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "The address at which other servers reach this one. Default: --listen.")
+  private @Nullable String advertisedAddress;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Servers to contact, in addition to those that the bucket names.")
+  private List<String> seedAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--layout",
+      paramLabel = "objects|packed",
+      description = "The bucket's layout, fixed at its first use. Default: ${DEFAULT-VALUE}.")
+  private Layout layout = Layout.OBJECTS;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "COUNT",
+      description = "The key root objects of a new packed bucket. Default: ${DEFAULT-VALUE}.")
+  private int shardCount = NodeConfig.DEFAULT_SHARD_COUNT;
+
+  @Option(
+      names = "--cache-bytes",
+      paramLabel = "BYTES",
+      description = "The memory for cached objects. Default: a third of the heap.")
+  private long cacheBytes = Runtime.getRuntime().maxMemory() / 3;
+
+  @Option(
+      names = "--cleanup-interval-ms",
+      paramLabel = "MILLIS",
+      description = "The time between searches for orphaned objects. Default: ${DEFAULT-VALUE}.")
+  private long cleanupIntervalMillis = NodeConfig.DEFAULT_CLEANUP_INTERVAL_MILLIS;
+
+  /** Parses the value of {@code flag}, and throws {@link IllegalArgumentException} if invalid. */
+  static HostAndPort parseAddress(String flag, String value) {
+    HostAndPort address = HostAndPort.fromString(value.strip());
+    checkArgument(
+        !address.getHost().isEmpty() && address.getPortOrDefault(0) > 0,
+        "%s must be HOST:PORT with a port above 0, not '%s'.",
+        flag,
+        value);
+    return address;
+  }
+
+  /** Validates the flags, and throws {@link IllegalArgumentException} if one is invalid. */
+  NodeConfig toConfig(String listenAddress, boolean hasMd5Tags) {
+    HostAndPort address =
+        parseAddress("--advertise", requireNonNullElse(advertisedAddress, listenAddress));
+    checkArgument(
+        !InetAddresses.isInetAddress(address.getHost())
+            || !InetAddresses.forString(address.getHost()).isAnyLocalAddress(),
+        "Other servers cannot connect to %s. Set --advertise to this server's own address.",
+        address);
+    checkArgument(
+        shardCount > 0 && shardCount <= MAX_SHARD_COUNT,
+        "--shards must be 1 to %s, not %s.",
+        MAX_SHARD_COUNT,
+        shardCount);
+    checkArgument(cacheBytes > 0, "--cache-bytes must be positive, not %s.", cacheBytes);
+    checkArgument(
+        cleanupIntervalMillis > 0,
+        "--cleanup-interval-ms must be positive, not %s.",
+        cleanupIntervalMillis);
+    List<String> seeds =
+        seedAddresses.stream()
+            .filter(seed -> !seed.isBlank())
+            .map(seed -> parseAddress("--seeds", seed).toString())
+            .toList();
+    return new NodeConfig(
+        address.toString(),
+        seeds,
+        layout,
+        shardCount,
+        hasMd5Tags,
+        cacheBytes,
+        cleanupIntervalMillis,
+        NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
+        NodeConfig.DEFAULT_CHUNK_BYTES);
+  }
+}

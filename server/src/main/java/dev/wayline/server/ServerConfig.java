@@ -1,0 +1,34 @@
+package dev.wayline.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.wayline.server.security.SecurityConfig;
+import java.net.InetSocketAddress;
+
+/**
+ * The settings of a {@link WaylineServer}.
+ *
+ * @param allowsUnauthenticated whether remote callers may use a server that has no authentication
+ * @param stallTimeoutMillis the time in which a transfer must make progress
+ */
+record ServerConfig(
+    InetSocketAddress listenAddress,
+    SecurityConfig security,
+    boolean allowsUnauthenticated,
+    int maxConnectionCount,
+    long stallTimeoutMillis) {
+  static final long DEFAULT_STALL_TIMEOUT_MILLIS = 30_000;
+
+  ServerConfig {
+    checkArgument(
+        security.authenticator().isEnabled()
+            || allowsUnauthenticated
+            || listenAddress.getAddress().isLoopbackAddress(),
+        "--listen %s is not a loopback address, and no authentication is configured. Set --token-file or --tls-require-client-cert, or pass --allow-unauthenticated.",
+        listenAddress.getHostString());
+  }
+
+  boolean reliesOnLoopback() {
+    return !security.authenticator().isEnabled() && !allowsUnauthenticated;
+  }
+}

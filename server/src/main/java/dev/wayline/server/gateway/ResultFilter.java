@@ -1,0 +1,66 @@
+package dev.wayline.server.gateway;
+
+import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.ListQueuesResponse;
+import dev.wayline.api.v1.QueueDescription;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Service;
+import dev.wayline.server.security.Authorization;
+import dev.wayline.server.security.Principal;
+import java.util.function.Consumer;
+
+/** Removes the names outside a caller's prefixes from list and status results. */
+final class ResultFilter implements Consumer<Response> {
+  private final Service service;
+  private final Principal caller;
+  private final Request request;
+  private final Consumer<Response> callback;
+  private final ListQueuesResponse.Builder visibleQueues = ListQueuesResponse.newBuilder();
+
+  private ResultFilter(
+      Service service, Principal caller, Request request, Consumer<Response> callback) {
+    this.service = service;
+    this.caller = caller;
+    this.request = request;
+    this.callback = callback;
+  }
+
+  static Consumer<Response> wrapCallback(
+      Service service, Principal caller, Request request, Consumer<Response> callback) {
+    return request.hasListQueues() || request.hasGetClusterStatus()
+        ? new ResultFilter(service, caller, request, callback)
+        : callback;
+  }
+
+  @Override
+  public void accept(Response response) {
+    if (response.hasListQueues()) {
+      acceptPage(response.getListQueues());
+    } else if (response.hasGetClusterStatus()) {
+      ClusterStatus status = Authorization.filterStatus(caller, response.getGetClusterStatus());
+      callback.accept(Response.newBuilder().setGetClusterStatus(status).build());
+    } else {
+      callback.accept(response);
+    }
+  }
+
+  /** A page token reveals the page's last name, so a result ends only at a visible one. */
+  private void acceptPage(ListQueuesResponse page) {
+    boolean lastIsVisible = false;
+    for (QueueDescription queue : page.getQueuesList()) {
+      lastIsVisible = caller.coversQueue(queue.getQueue());
+      if (lastIsVisible) {
+        visibleQueues.addQueues(queue);
+      }
+    }
+    if (lastIsVisible || page.getNextPageToken().isEmpty()) {
+      visibleQueues.setNextPageToken(page.getNextPageToken());
+      callback.accept(Response.newBuilder().setListQueues(visibleQueues).build());
+      return;
+    }
+    Request.Builder nextRequest = request.toBuilder();
+    nextRequest.getListQueuesBuilder().setPageToken(page.getNextPageToken());
+    service.call(nextRequest.build(), this);
+  }
+}

@@ -1,0 +1,258 @@
+package dev.wayline.server.http;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Service.Upload;
+import dev.wayline.server.gateway.Gateway;
+import dev.wayline.server.gateway.StallTimer;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request and its response. It is used only on its connection's loop. */
+final class HttpCall {
+  /**
+   * How long the rest of a refused request's body is discarded. Closing at once would reset the
+   * connection before a client that is still sending has read the refusal.
+   */
+  private static final long LINGER_MILLIS = 10_000;
+
+  private final Channel channel;
+  private final Gateway gateway;
+  private final HttpRequest request;
+  private final Runnable onStateChanged;
+  private final StallTimer readTimer;
+  private final StallTimer writeTimer;
+  private Cancellable lingerTimer = Cancellable.NONE;
+  private Cancellable operation = Cancellable.NONE;
+  private @Nullable Upload bodyConsumer;
+  private boolean consumerIsBusy;
+  private boolean requestHasEnded;
+  private boolean responseHasStarted;
+  private boolean responseHasEnded;
+  private boolean keepAlive;
+  private boolean released;
+
+  HttpCall(Channel channel, Gateway gateway, HttpRequest request, Runnable onStateChanged) {
+    this.channel = channel;
+    this.gateway = gateway;
+    this.request = request;
+    this.onStateChanged = onStateChanged;
+    this.readTimer = gateway.createStallTimer(this::abandonRequest);
+    this.writeTimer = gateway.createStallTimer(_ -> closeConnection());
+    this.requestHasEnded = request.decoderResult().isFailure();
+    this.keepAlive = !requestHasEnded && HttpUtil.isKeepAlive(request);
+    gateway.beginActivity();
+  }
+
+  HttpRequest getRequest() {
+    return request;
+  }
+
+  Gateway getGateway() {
+    return gateway;
+  }
+
+  boolean acceptsContent() {
+    return !requestHasEnded && !consumerIsBusy;
+  }
+
+  boolean isFinished() {
+    return requestHasEnded && responseHasEnded;
+  }
+
+  boolean isKeepAlive() {
+    return keepAlive;
+  }
+
+  void disableKeepAlive() {
+    keepAlive = false;
+  }
+
+  /** Cancels {@code operation} if the connection closes before the response is complete. */
+  void cancelOnDisconnect(Cancellable operation) {
+    this.operation = operation;
+    if (released) {
+      operation.cancel();
+    }
+  }
+
+  /** Runs {@code computation} on another thread, then {@code callback} on the loop. */
+  <T> void computeOffLoop(Supplier<T> computation, Consumer<T> callback) {
+    var _ =
+        CompletableFuture.supplyAsync(computation)
+            .thenAcceptAsync(callback, channel.eventLoop())
+            .whenComplete(
+                (_, cause) -> {
+                  if (cause != null) {
+                    channel.pipeline().fireExceptionCaught(cause);
+                  }
+                });
+  }
+
+  /** Streams the request's body to {@code consumer}. Without this call, the body is discarded. */
+  void readBody(Upload consumer) {
+    if (responseHasStarted) {
+      return;
+    }
+    bodyConsumer = consumer;
+    if (HttpUtil.is100ContinueExpected(request)) {
+      var _ =
+          channel.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    readTimer.start();
+  }
+
+  void onContent(HttpContent content) {
+    if (content.decoderResult().isFailure()) {
+      abandonRequest(
+          Failures.create(
+              FailureCode.INVALID_ARGUMENT, "The body's chunked encoding is malformed."));
+      return;
+    }
+    requestHasEnded = content instanceof LastHttpContent;
+    if (bodyConsumer != null) {
+      readTimer.stop(content.content().readableBytes());
+      consumerIsBusy = true;
+      bodyConsumer.write(ByteString.copyFrom(content.content().nioBuffer()), this::continueBody);
+    }
+  }
+
+  private void continueBody() {
+    Upload consumer = bodyConsumer;
+    if (consumer == null) {
+      return;
+    }
+    consumerIsBusy = false;
+    if (requestHasEnded) {
+      bodyConsumer = null;
+      consumer.finish();
+    } else {
+      readTimer.start();
+      onStateChanged.run();
+    }
+  }
+
+  void sendFailure(Failure failure) {
+    sendResponse(HttpResponses.createFailure(failure));
+  }
+
+  /** Sends a whole response, unless one has been sent. */
+  void sendResponse(FullHttpResponse response) {
+    if (startResponse(response)) {
+      writeMessage(response, this::endResponse);
+    }
+  }
+
+  /** Starts a streamed response, which {@link #sendContent} and {@link #sendEnd} continue. */
+  void sendHeaders(HttpResponse response) {
+    if (startResponse(response)) {
+      var _ = channel.write(response);
+    }
+  }
+
+  void sendContent(ByteString data, Runnable onSent) {
+    ByteBuffer[] buffers = data.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new);
+    writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(buffers)), onSent);
+  }
+
+  void sendEnd() {
+    writeMessage(LastHttpContent.EMPTY_LAST_CONTENT, this::endResponse);
+  }
+
+  void closeConnection() {
+    var _ = channel.close();
+  }
+
+  /** Runs once, when the call has finished or its connection has closed. */
+  void releaseResources() {
+    released = true;
+    abortBody();
+    writeTimer.stop(0);
+    lingerTimer.cancel();
+    if (!responseHasEnded) {
+      operation.cancel();
+    }
+    gateway.endActivity();
+  }
+
+  private boolean startResponse(HttpResponse response) {
+    if (responseHasStarted || released) {
+      return false;
+    }
+    responseHasStarted = true;
+    abortBody();
+    if (!requestHasEnded
+        && (HttpUtil.getContentLength(request, 0L) > 0
+            || HttpUtil.isTransferEncodingChunked(request))) {
+      keepAlive = false;
+    }
+    keepAlive &= !gateway.isDraining();
+    HttpUtil.setKeepAlive(
+        response.headers(),
+        keepAlive ? request.protocolVersion() : HttpVersion.HTTP_1_1,
+        keepAlive);
+    return true;
+  }
+
+  private void writeMessage(HttpContent message, Runnable onSent) {
+    int byteCount = message.content().readableBytes();
+    writeTimer.start();
+    channel
+        .writeAndFlush(message)
+        .addListener(
+            result -> {
+              writeTimer.stop(byteCount);
+              if (result.isSuccess()) {
+                onSent.run();
+              } else {
+                closeConnection();
+              }
+            });
+  }
+
+  private void endResponse() {
+    responseHasEnded = true;
+    if (!requestHasEnded) {
+      lingerTimer = gateway.getLoop().schedule(LINGER_MILLIS, this::closeConnection);
+    }
+    onStateChanged.run();
+  }
+
+  /** Ends a request whose remaining input will not arrive, or cannot be parsed. */
+  private void abandonRequest(Failure failure) {
+    keepAlive = false;
+    requestHasEnded = true;
+    if (bodyConsumer != null) {
+      sendFailure(failure);
+    }
+  }
+
+  private void abortBody() {
+    Upload consumer = bodyConsumer;
+    bodyConsumer = null;
+    consumerIsBusy = false;
+    readTimer.stop(0);
+    if (consumer != null) {
+      consumer.abort();
+    }
+  }
+}

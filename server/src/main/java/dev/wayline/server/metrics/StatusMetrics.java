@@ -1,0 +1,96 @@
+package dev.wayline.server.metrics;
+
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.ServerStatus;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Converts the core's {@link ServerStatus} to metrics. */
+final class StatusMetrics {
+  // The request prices of S3 Standard. status.js has the same two.
+  private static final double DOLLARS_PER_WRITE = 5e-6;
+  private static final double DOLLARS_PER_READ = 0.4e-6;
+
+  private StatusMetrics() {}
+
+  static List<MetricSnapshot> createSnapshots(ServerStatus status, boolean ready) {
+    List<MetricSnapshot> snapshots = new ArrayList<>();
+    status
+        .getCountersMap()
+        .forEach(
+            (name, value) ->
+                snapshots.add(
+                    createCounter(
+                        name, "Total " + name.replace('_', ' ') + ".", value.doubleValue())));
+    long writeCount =
+        status.getCountersOrDefault("store_writes", 0)
+            + status.getCountersOrDefault("store_lists", 0);
+    long readCount = status.getCountersOrDefault("store_reads", 0);
+    snapshots.add(
+        createCounter(
+            "store_cost_dollars",
+            "Estimated cost of the store requests, at S3 Standard's prices.",
+            writeCount * DOLLARS_PER_WRITE + readCount * DOLLARS_PER_READ));
+    snapshots.add(createGauge("ready", "1 while /readyz succeeds.", ready ? 1 : 0));
+    snapshots.add(
+        createGauge(
+            "cached_roots", "Root objects in memory.", (double) status.getCachedRootCount()));
+
+    GaugeSnapshot.Builder depths =
+        GaugeSnapshot.builder()
+            .name("wayline_queue_messages")
+            .help("Messages in the partitions that this server owns.");
+    GaugeSnapshot.Builder ages =
+        GaugeSnapshot.builder()
+            .name("wayline_queue_oldest_age_seconds")
+            .help("Age of the oldest message in the partitions that this server owns.");
+    for (GetQueueResponse queue : status.getQueuesList()) {
+      Labels labels = Labels.of("queue", queue.getQueue());
+      ages.dataPoint(createPoint(labels, queue.getOldestAgeMs() / 1e3));
+      Map.of(
+              "ready",
+              queue.getReadyCount(),
+              "in_flight",
+              queue.getInFlightCount(),
+              "delayed",
+              queue.getDelayedCount(),
+              "dead",
+              queue.getDeadCount(),
+              "outgoing",
+              queue.getOutgoingCount())
+          .forEach(
+              (state, count) ->
+                  depths.dataPoint(createPoint(labels.add("state", state), count.doubleValue())));
+    }
+    snapshots.add(depths.build());
+    snapshots.add(ages.build());
+    return snapshots;
+  }
+
+  private static MetricSnapshot createCounter(String name, String help, double value) {
+    return CounterSnapshot.builder()
+        .name("wayline_" + name)
+        .help(help)
+        .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
+        .build();
+  }
+
+  private static MetricSnapshot createGauge(String name, String help, double value) {
+    return GaugeSnapshot.builder()
+        .name("wayline_" + name)
+        .help(help)
+        .dataPoint(createPoint(Labels.EMPTY, value))
+        .build();
+  }
+
+  private static GaugeDataPointSnapshot createPoint(Labels labels, double value) {
+    return GaugeDataPointSnapshot.builder().labels(labels).value(value).build();
+  }
+}

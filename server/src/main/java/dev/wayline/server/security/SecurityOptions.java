@@ -1,0 +1,137 @@
+package dev.wayline.server.security;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The security flags of {@code wayline server}. Secrets come only from files. */
+public final class SecurityOptions {
+  private static final int MIN_SECRET_LENGTH = 16;
+
+  /** What editors add around a file's text: white space and a byte order mark. */
+  private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Require one of the bearer tokens in this JSON file.")
+  private @Nullable File tokenFile;
+
+  @Option(
+      names = "--peer-secret-file",
+      paramLabel = "FILE",
+      description = "The secret that the cluster's servers share. Required with authentication.")
+  private @Nullable File peerSecretFile;
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "FILE",
+      description = "Use TLS, with this PEM certificate chain.")
+  private @Nullable File certificateFile;
+
+  @Option(
+      names = "--tls-key",
+      paramLabel = "FILE",
+      description = "The certificate's private key, as PKCS #8 PEM.")
+  private @Nullable File keyFile;
+
+  @Option(
+      names = "--tls-ca",
+      paramLabel = "FILE",
+      description = "The PEM certificates of the issuers of peers' and clients' certificates.")
+  private @Nullable File authorityFile;
+
+  // Without fallbackValue, picocli would negate a default of true from the environment.
+  @Option(
+      names = "--tls-require-client-cert",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "BOOLEAN",
+      description = "Require a client certificate that --tls-ca has issued.")
+  private boolean requiresClientCertificate;
+
+  @Option(
+      names = "--tls-peer-name",
+      paramLabel = "NAME",
+      description = "The name in other servers' certificates. Default: their advertised host.")
+  private @Nullable String peerName;
+
+  /**
+   * Reads the files.
+   *
+   * @throws IllegalArgumentException if a flag or a file is invalid
+   */
+  public SecurityConfig toConfig() {
+    Authenticator authenticator = new Authenticator(loadTokens(), requiresClientCertificate);
+    checkArgument(
+        peerSecretFile != null || !authenticator.isEnabled(),
+        "Authentication requires --peer-secret-file: without it, any client could act as a server.");
+    String peerSecret = "";
+    if (peerSecretFile != null) {
+      peerSecret = readFile("--peer-secret-file", peerSecretFile);
+      checkArgument(
+          peerSecret.length() >= MIN_SECRET_LENGTH,
+          "--peer-secret-file %s must have at least %s characters.",
+          peerSecretFile,
+          MIN_SECRET_LENGTH);
+    }
+    return new SecurityConfig(authenticator, SecurityConfig.derivePeerKey(peerSecret), loadTls());
+  }
+
+  private @Nullable TokenFile loadTokens() {
+    if (tokenFile == null) {
+      return null;
+    }
+    String text = readFile("--token-file", tokenFile);
+    try {
+      return new TokenFile(text);
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "--token-file " + tokenFile + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  private @Nullable Tls loadTls() {
+    if (certificateFile == null || keyFile == null) {
+      checkArgument(
+          certificateFile == null
+              && keyFile == null
+              && authorityFile == null
+              && peerName == null
+              && !requiresClientCertificate,
+          "TLS requires both --tls-cert and --tls-key.");
+      return null;
+    }
+    checkArgument(
+        authorityFile != null || !requiresClientCertificate,
+        "--tls-require-client-cert requires --tls-ca.");
+    try {
+      return new Tls(certificateFile, keyFile, authorityFile, requiresClientCertificate, peerName);
+    } catch (SSLException | IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "Cannot load the TLS files: "
+              + exception.getMessage()
+              + ". They must exist and be PEM, and the key must be the certificate's, as unencrypted PKCS #8 (openssl pkcs8 -topk8 -nocrypt).",
+          exception);
+    }
+  }
+
+  private static String readFile(String flag, File file) {
+    try {
+      return PADDING.trimFrom(Files.readString(file.toPath()));
+    } catch (CharacterCodingException exception) {
+      throw new IllegalArgumentException(flag + " " + file + " is not UTF-8 text.", exception);
+    } catch (IOException exception) {
+      // The path is withheld, in case the secret itself was passed in its place.
+      throw new IllegalArgumentException(
+          "Cannot read " + flag + ": " + exception.getClass().getSimpleName(), exception);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.wayline.server;
+
+import static dev.wayline.server.TestServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.WaylineGrpc;
+import dev.wayline.server.RawHttp.Reply;
+import dev.wayline.server.security.SecurityConfig;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+
+class DrainTest {
+  @Test
+  void shutdownEndsWaitsAndCompletesEveryOtherCall() throws Exception {
+    try (TestServer server = new TestServer();
+        TestPeer peer = new TestPeer(SecurityConfig.DISABLED, 0);
+        RawHttp waiter = server.openHttp();
+        RawHttp upload = server.openHttp();
+        RawHttp idle = server.openHttp()) {
+      idle.sendHeaders("GET /readyz");
+      assertThat(idle.readReply().status()).isEqualTo(200);
+      upload.sendHeaders(
+          "PUT /v1/state?key=k&token=1", "Content-Length: 2", "Expect: 100-continue");
+      assertThat(upload.readReply().status()).isEqualTo(100);
+      waiter.sendHeaders("POST /v1/leases/acquire?wait_ms=60000");
+      var exchange = new GrpcCall<>(server.openChannel(), WaylineGrpc.getExchangeMethod());
+      exchange.stream.sendMessage(GrpcTest.createWaitingBatch(1));
+      TestPeer.PeerCall peerCall = peer.startCall(server.getAddress(), FakeNode.WAITING_PAYLOAD);
+      waitUntil(() -> server.node.waitCount.get() == 3);
+
+      FutureTask<Void> shutdown =
+          new FutureTask<>(
+              () -> {
+                server.server.stop();
+                return null;
+              });
+      Thread.startVirtualThread(shutdown);
+
+      assertThat(exchange.readResponse().getDraining()).isTrue();
+      assertThat(server.node.handedOver).isTrue();
+      assertThat(exchange.readResponse().getResponses(0).getCallId()).isEqualTo(1);
+      assertThat(waiter.readReply().getText()).contains("LEASE_HELD");
+      assertThat(peerCall.awaitResult()).isEqualTo(FakeNode.WAITING_PAYLOAD);
+
+      // Calls that were sent before their client learned of the drain.
+      exchange.stream.sendMessage(GrpcTest.createWaitingBatch(2));
+      assertThat(exchange.readResponse().getResponses(0).getCallId()).isEqualTo(2);
+      assertThat(peer.call(server.getAddress(), ByteString.EMPTY)).isEqualTo(ByteString.EMPTY);
+      idle.sendHeaders("GET /v1/leases?key=k");
+      Reply lateReply = idle.readReply();
+      assertThat(lateReply.status()).isEqualTo(200);
+      assertThat(lateReply.headers()).containsEntry("connection", "close");
+
+      assertThatThrownBy(() -> shutdown.get(1, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      upload.sendText("ab");
+      assertThat(upload.readReply().status()).isEqualTo(200);
+      assertThat(exchange.readRemainingResponses()).isEmpty();
+      shutdown.get(TestServer.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.wayline.server;
+
+import static dev.wayline.server.TestServer.createRandomBytes;
+import static dev.wayline.server.TestServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.server.security.SecurityConfig;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class PeerTransportTest {
+  private static final ByteString PAYLOAD = createRandomBytes(1000);
+
+  @AutoClose private final TestServer server;
+  @AutoClose private final TestPeer peer = new TestPeer(SecurityConfig.DISABLED, 0);
+
+  PeerTransportTest() throws IOException {
+    server = new TestServer();
+  }
+
+  @Test
+  void matchesConcurrentCallsOfAllSizesWithTheirResponses() throws Exception {
+    Map<Integer, TestPeer.PeerCall> callsBySize = new HashMap<>();
+    for (int index = 0; index < 3000; index++) {
+      int size = index == 1500 ? 20 << 20 : index % 100 == 1 ? 65_000 + index : index;
+      callsBySize.put(size, peer.startCall(server.getAddress(), createRandomBytes(size)));
+    }
+    for (Map.Entry<Integer, TestPeer.PeerCall> call : callsBySize.entrySet()) {
+      assertThat(call.getValue().awaitResult()).isEqualTo(createRandomBytes(call.getKey()));
+    }
+  }
+
+  @Test
+  void cancellationReachesThePeerAndSuppressesTheCallback() throws Exception {
+    TestPeer.PeerCall call = peer.startCall(server.getAddress(), FakeNode.WAITING_PAYLOAD);
+    waitUntil(() -> server.node.waitCount.get() == 1);
+    call.cancel();
+    // Frames are ordered, so the cancelled call's response has arrived before this one.
+    assertThat(peer.call(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
+    assertThat(server.node.waitCount).hasValue(0);
+    assertThat(call.result).isNotDone();
+  }
+
+  @Test
+  void closedConnectionCancelsItsWaits() throws Exception {
+    peer.startCall(server.getAddress(), FakeNode.WAITING_PAYLOAD);
+    waitUntil(() -> server.node.waitCount.get() == 1);
+    peer.close();
+    waitUntil(() -> server.node.waitCount.get() == 0);
+  }
+
+  @Test
+  void reportsWhetherACallWasSentAndReconnectsWithoutRepeatingIt() throws Exception {
+    TestPeer.PeerCall sentCall = peer.startCall(server.getAddress(), FakeNode.WAITING_PAYLOAD);
+    waitUntil(() -> server.node.waitCount.get() == 1);
+    server.close();
+    assertThat(sentCall.awaitResult()).isEqualTo(TestPeer.Failed.MAY_BE_DELIVERED);
+    for (int attempt = 0; attempt < 10; attempt++) {
+      assertThat(peer.call(server.getAddress(), FakeNode.WAITING_PAYLOAD))
+          .isEqualTo(TestPeer.Failed.NOT_SENT);
+      Thread.sleep(20);
+    }
+    try (TestServer restarted = new TestServer(SecurityConfig.DISABLED, server.port, 10, 1000)) {
+      waitUntil(() -> peer.call(restarted.getAddress(), PAYLOAD).equals(PAYLOAD));
+      assertThat(restarted.node.waitCount).hasValue(0);
+    }
+  }
+
+  @Test
+  void malformedAddressFailsTheCall() throws Exception {
+    assertThat(peer.call("127.0.0.1", PAYLOAD)).isEqualTo(TestPeer.Failed.NOT_SENT);
+    assertThat(peer.call("127.0.0.1:x", PAYLOAD)).isEqualTo(TestPeer.Failed.NOT_SENT);
+  }
+
+  @Test
+  void callersLoopIndexSelectsTheServingLoop() throws Exception {
+    for (int loopIndex : List.of(0, 2, 0, 4, 1)) {
+      try (TestPeer caller = new TestPeer(SecurityConfig.DISABLED, loopIndex)) {
+        assertThat(caller.call(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
+      }
+      assertThat(server.node.peerCallThreads).hasSize(loopIndex == 1 ? 2 : 1);
+    }
+  }
+}

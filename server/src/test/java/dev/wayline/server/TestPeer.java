@@ -1,0 +1,67 @@
+package dev.wayline.server;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.PeerTransport;
+import dev.wayline.core.proto.PeerResponse;
+import dev.wayline.server.peer.PeerClient;
+import dev.wayline.server.security.SecurityConfig;
+import dev.wayline.store.NettyTransport;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A {@link PeerClient} on a loop of its own. */
+final class TestPeer implements AutoCloseable {
+  /** The result of a call whose connection failed. Any other result is the response's payload. */
+  enum Failed {
+    NOT_SENT,
+    MAY_BE_DELIVERED
+  }
+
+  private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "peer");
+  private final PeerClient client;
+
+  TestPeer(SecurityConfig security, int loopIndex) {
+    client = new PeerClient(group.next(), loopIndex, security);
+  }
+
+  Object call(String address, ByteString payload) throws Exception {
+    return startCall(address, payload).awaitResult();
+  }
+
+  PeerCall startCall(String address, ByteString payload) {
+    PeerCall call = new PeerCall();
+    group.execute(
+        () -> call.handle = client.call(address, FakeNode.createPeerRequest(payload), call));
+    return call;
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, TestServer.TIMEOUT_SECONDS, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  final class PeerCall implements PeerTransport.Callback {
+    final CompletableFuture<Object> result = new CompletableFuture<>();
+    private Cancellable handle;
+
+    Object awaitResult() throws Exception {
+      return result.get(TestServer.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    void cancel() {
+      group.execute(() -> handle.cancel());
+    }
+
+    @Override
+    public void onResponse(PeerResponse response) {
+      result.complete(FakeNode.getPayload(response));
+    }
+
+    @Override
+    public void onConnectionFailure(boolean mayBeDelivered) {
+      result.complete(mayBeDelivered ? Failed.MAY_BE_DELIVERED : Failed.NOT_SENT);
+    }
+  }
+}

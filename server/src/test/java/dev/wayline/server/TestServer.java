@@ -1,0 +1,118 @@
+package dev.wayline.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.server.security.SecurityConfig;
+import dev.wayline.store.NettyTransport;
+import io.grpc.ChannelCredentials;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** The real transports on a loopback port, around a {@link FakeNode}. */
+final class TestServer implements AutoCloseable {
+  static final int TIMEOUT_SECONDS = 60;
+
+  final FakeNode node;
+  final WaylineServer server;
+  final int port;
+
+  private final EventLoopGroup group = NettyTransport.createEventLoopGroup(2, "server");
+  private final List<ManagedChannel> channels = new ArrayList<>();
+
+  TestServer() throws IOException {
+    this(SecurityConfig.DISABLED);
+  }
+
+  TestServer(SecurityConfig security) throws IOException {
+    this(security, 0, 1000, 10 * TIMEOUT_SECONDS * 1000);
+  }
+
+  TestServer(SecurityConfig security, int port, int maxConnectionCount, int stallTimeoutMillis)
+      throws IOException {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    List<NettyLoop> loops = NettyLoop.wrapGroup(group);
+    this.node = new FakeNode(loops);
+    this.server =
+        new WaylineServer(
+            new ServerConfig(address, security, false, maxConnectionCount, stallTimeoutMillis),
+            group,
+            loops,
+            node);
+    server.start(() -> {}, _ -> {});
+    this.port = server.getPort();
+  }
+
+  static ByteString createRandomBytes(int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(length).nextBytes(bytes);
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (!condition.call()) {
+      assertThat(stopwatch.elapsed())
+          .as("time waited for the condition")
+          .isLessThan(Duration.ofSeconds(TIMEOUT_SECONDS));
+      Thread.sleep(5);
+    }
+  }
+
+  /** Returns the value of {@code counter} once it is positive and has stopped rising. */
+  static long waitUntilStable(LongSupplier counter) throws Exception {
+    waitUntil(
+        () -> {
+          long previous = counter.getAsLong();
+          Thread.sleep(300);
+          return previous > 0 && previous == counter.getAsLong();
+        });
+    return counter.getAsLong();
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + port;
+  }
+
+  ManagedChannel openChannel() {
+    return openChannel(InsecureChannelCredentials.create());
+  }
+
+  ManagedChannel openChannel(ChannelCredentials credentials) {
+    channels.add(Grpc.newChannelBuilder(getAddress(), credentials).build());
+    return channels.getLast();
+  }
+
+  RawHttp openHttp() throws IOException {
+    return new RawHttp(new Socket(InetAddress.getLoopbackAddress(), port));
+  }
+
+  /** Sends one request on a connection of its own. */
+  RawHttp.Reply callHttp(String methodAndUri, String body, String... headers) throws IOException {
+    try (RawHttp http = openHttp()) {
+      http.sendRequest(methodAndUri, ByteString.copyFromUtf8(body), headers);
+      return http.readReply();
+    }
+  }
+
+  @Override
+  public void close() {
+    channels.forEach(ManagedChannel::shutdownNow);
+    group.shutdownGracefully(0, TIMEOUT_SECONDS, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

@@ -1,0 +1,171 @@
+package dev.wayline.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.WaylineGrpc;
+import dev.wayline.server.security.SecurityConfig;
+import dev.wayline.server.security.SecurityOptions;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class TlsTest {
+  private static final X509Bundle AUTHORITY = createAuthority();
+  private static final X509Bundle OTHER_AUTHORITY = createAuthority();
+
+  @TempDir private Path directory;
+
+  @Test
+  void servesAllThreeProtocolsAndNoPlainText() throws Exception {
+    SecurityConfig security = loadSecurity(issueCertificate(AUTHORITY));
+    try (TestServer server = new TestServer(security)) {
+      assertThat(callHttps(server, null, "/v1/cluster")).isEqualTo(200);
+      assertThat(callGrpc(server, null)).isEqualTo(Status.Code.OK);
+      assertThat(callPeer(server, security)).isEqualTo(ByteString.EMPTY);
+      assertThat(callPeer(server, SecurityConfig.DISABLED)).isEqualTo(TestPeer.Failed.NOT_SENT);
+      assertThatThrownBy(() -> server.callHttp("GET /v1/cluster", ""))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void mutualTlsRefusesMissingAndUntrustedCertificates() throws Exception {
+    X509Bundle trusted = issueCertificate(AUTHORITY);
+    X509Bundle untrusted = issueCertificate(OTHER_AUTHORITY);
+    try (TestServer server = new TestServer(loadSecurity(trusted, "--tls-require-client-cert"))) {
+      assertThat(callHttps(server, null, "/readyz")).isEqualTo(200);
+      assertThat(callHttps(server, null, "/v1/cluster")).isEqualTo(401);
+      assertThat(callGrpc(server, null)).isEqualTo(Status.Code.UNAUTHENTICATED);
+      assertThatThrownBy(() -> callHttps(server, untrusted, "/v1/cluster"))
+          .isInstanceOf(IOException.class);
+      assertThat(callGrpc(server, untrusted)).isNotEqualTo(Status.Code.OK);
+      assertThat(callPeer(server, loadSecurity(untrusted))).isEqualTo(TestPeer.Failed.NOT_SENT);
+      try (RawHttp anonymousPeer = new RawHttp(openSocket(server, null))) {
+        anonymousPeer.sendText("\0WAYLINE-PEER/1\n" + "\0".repeat(4 + 16));
+        assertThat(anonymousPeer.readUntilClosed()).isEmpty();
+      }
+      assertThat(server.node.requests).isEmpty();
+      assertThat(server.node.peerCallThreads).isEmpty();
+
+      assertThat(callHttps(server, trusted, "/v1/cluster")).isEqualTo(200);
+      assertThat(callGrpc(server, trusted)).isEqualTo(Status.Code.OK);
+      assertThat(callPeer(server, loadSecurity(trusted))).isEqualTo(ByteString.EMPTY);
+    }
+  }
+
+  @Test
+  void peerVerifiesTheServersIssuerAndName() throws Exception {
+    X509Bundle certificate = issueCertificate(AUTHORITY);
+    try (TestServer server = new TestServer(loadSecurity(certificate));
+        TestServer untrustedServer =
+            new TestServer(loadSecurity(issueCertificate(OTHER_AUTHORITY)))) {
+      assertThat(callPeer(untrustedServer, loadSecurity(certificate)))
+          .isEqualTo(TestPeer.Failed.NOT_SENT);
+      assertThat(callPeer(server, loadSecurity(certificate, "--tls-peer-name=other.test")))
+          .isEqualTo(TestPeer.Failed.NOT_SENT);
+      assertThat(callPeer(server, loadSecurity(certificate, "--tls-peer-name=wayline.test")))
+          .isEqualTo(ByteString.EMPTY);
+    }
+  }
+
+  @Test
+  void plainTextServerClosesATlsConnection() throws Exception {
+    try (TestServer server = new TestServer()) {
+      assertThatThrownBy(() -> callHttps(server, null, "/healthz"))
+          .isInstanceOf(SSLException.class);
+    }
+  }
+
+  private SecurityConfig loadSecurity(X509Bundle certificate, String... extraFlags)
+      throws IOException {
+    List<String> flags = Lists.newArrayList(extraFlags);
+    flags.add(
+        "--tls-cert="
+            + Files.writeString(directory.resolve("cert"), certificate.getCertificatePEM()));
+    flags.add(
+        "--tls-key=" + Files.writeString(directory.resolve("key"), certificate.getPrivateKeyPEM()));
+    flags.add(
+        "--tls-ca=" + Files.writeString(directory.resolve("ca"), AUTHORITY.getCertificatePEM()));
+    flags.add(
+        "--peer-secret-file=" + Files.writeString(directory.resolve("secret"), "0123456789abcdef"));
+    return CommandLine.populateCommand(new SecurityOptions(), flags.toArray(String[]::new))
+        .toConfig();
+  }
+
+  private static int callHttps(TestServer server, X509Bundle certificate, String path)
+      throws Exception {
+    SSLSocket socket = openSocket(server, certificate);
+    try (RawHttp http = new RawHttp(socket)) {
+      http.sendHeaders("GET " + path);
+      assertThat(socket.getApplicationProtocol()).isEqualTo("http/1.1");
+      return http.readReply().status();
+    }
+  }
+
+  /** Offers the protocols that curl and browsers do. */
+  private static SSLSocket openSocket(TestServer server, X509Bundle certificate) throws Exception {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(
+        getKeyManagers(certificate), new TrustManager[] {AUTHORITY.toTrustManager()}, null);
+    SSLSocket socket =
+        (SSLSocket) context.getSocketFactory().createSocket("127.0.0.1", server.port);
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setApplicationProtocols(new String[] {"h2", "http/1.1"});
+    socket.setSSLParameters(parameters);
+    return socket;
+  }
+
+  private static Status.Code callGrpc(TestServer server, X509Bundle certificate) throws Exception {
+    TlsChannelCredentials.Builder credentials =
+        TlsChannelCredentials.newBuilder().trustManager(AUTHORITY.toTrustManager());
+    if (certificate != null) {
+      credentials.keyManager(getKeyManagers(certificate));
+    }
+    return new GrpcCall<>(server.openChannel(credentials.build()), WaylineGrpc.getExchangeMethod())
+        .sendLast(GrpcTest.createReadBatch(1))
+        .awaitStatus();
+  }
+
+  private static Object callPeer(TestServer server, SecurityConfig security) throws Exception {
+    try (TestPeer peer = new TestPeer(security, 1)) {
+      return peer.call(server.getAddress(), ByteString.EMPTY);
+    }
+  }
+
+  private static KeyManager[] getKeyManagers(X509Bundle certificate) throws Exception {
+    return certificate == null ? null : certificate.toKeyManagerFactory().getKeyManagers();
+  }
+
+  private static X509Bundle issueCertificate(X509Bundle authority) throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=wayline")
+        .addSanIpAddress("127.0.0.1")
+        .addSanDnsName("wayline.test")
+        .buildIssuedBy(authority);
+  }
+
+  /** Both authorities have one subject, so that clients do present the untrusted certificate. */
+  private static X509Bundle createAuthority() {
+    return Assertions.assertDoesNotThrow(
+        new CertificateBuilder().subject("CN=authority").setIsCertificateAuthority(true)
+            ::buildSelfSigned);
+  }
+}
