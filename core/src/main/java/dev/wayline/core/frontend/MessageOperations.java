@@ -135,10 +135,10 @@ final class MessageOperations {
       case STATE ->
           stateOperations.stageValue(
               attempt, receipt.getKey(), receipt.getToken(), request.getState(), sendWithState);
-      case STAGED_STATE ->
-          sendWithState.accept(
-              StateOperations.parseStagedState(
-                  receipt.getKey(), receipt.getToken(), request.getStagedState()));
+      case STAGED_STATE -> {
+        complete.setStagedSha256(StateOperations.checkStagedState(request.getStagedState()));
+        send.run();
+      }
       case CHECKPOINT_NOT_SET -> send.run();
     }
   }

@@ -20,7 +20,6 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.queue.Receipts;
 import dev.wayline.core.root.CommandSender;
 import dev.wayline.core.root.Outcomes;
 import dev.wayline.core.storage.Digests;
@@ -44,12 +43,9 @@ final class StateOperations {
   }
 
   void put(Attempt attempt, PutStateRequest request) {
-    stageValue(
-        attempt,
-        request.getKey(),
-        request.getToken(),
-        request.getData(),
-        preparePut(attempt, request));
+    ValueWriter writer =
+        createWriter(attempt, request.getKey(), request.getToken(), preparePut(attempt, request));
+    writeWhole(attempt, request.getStage() ? writer.requireBlob() : writer, request.getData());
   }
 
   Service.Upload openUpload(Attempt attempt, PutStateRequest header) {
@@ -63,18 +59,22 @@ final class StateOperations {
               attempt.restartTimeout();
               publish.accept(state);
             });
-    writer.write(header.getData(), () -> {});
+    (header.getStage() ? writer.requireBlob() : writer).write(header.getData(), () -> {});
     return writer;
   }
 
   /** Stages a value that has arrived whole. */
   void stageValue(
       Attempt attempt, String key, long token, ByteString data, Consumer<NewState> onStaged) {
+    writeWhole(attempt, createWriter(attempt, key, token, onStaged), data);
+  }
+
+  private static void writeWhole(Attempt attempt, ValueWriter writer, ByteString data) {
     Validation.checkSize(
         "byte count of a state that is not streamed",
         data.size(),
         Limits.MAX_UNSTREAMED_STATE_BYTES);
-    ValueWriter writer = createWriter(attempt, key, token, onStaged);
+
     writer.write(data, () -> {});
     if (!writer.isInline()) {
       attempt.startTimer(writer::abort);
@@ -82,16 +82,11 @@ final class StateOperations {
     writer.finish();
   }
 
-  /** Returns the value that an earlier write with {@code stage} left for this key and token. */
-  static NewState parseStagedState(String key, long token, String text) {
-    NewState state = Receipts.decode(getStagingScope(key, token), text, NewState.parser());
-    if (state == null
-        || state.getData().size() > Limits.MAX_INLINE_STATE_BYTES
-        || (state.getValue().hasBlob() && state.getValue().getBlob().getToken() != token)) {
-      throw Validation.createInvalid(
-          "staged_state was not staged for key \"" + key + "\" with token " + token);
+  static String checkStagedState(String text) {
+    if (text.isEmpty() || !SHA256_PATTERN.matcher(text).matches()) {
+      throw Validation.createInvalid("staged_state must come from a state write with stage=true");
     }
-    return state;
+    return text;
   }
 
   void delete(Attempt attempt, DeleteStateRequest request) {
@@ -171,13 +166,9 @@ final class StateOperations {
               .formatted(request.getSha256(), key, sha256);
       onReply.accept(Outcomes.createFailureReply(FailureCode.INVALID_ARGUMENT, message));
     } else if (request.getStage()) {
-      result.setStagedState(Receipts.encode(getStagingScope(key, request.getToken()), state));
-      Command.Builder check =
-          Command.newBuilder()
-              .setKey(key)
-              .setCheckToken(write.getHolder())
-              .setTimeoutMs(attempt.getRemainingMillis());
-      sender.send(sender.getKeyRoot(key), check, onReply);
+      result.setStagedState(sha256);
+      attempt.sendToKey(
+          key, Command.newBuilder().setStageState(write.getHolder()).setNewState(state), onReply);
     } else {
       attempt.sendToKey(key, Command.newBuilder().setWriteState(write).setNewState(state), onReply);
     }
@@ -209,10 +200,6 @@ final class StateOperations {
 
   private static Command.Builder createRead() {
     return Command.newBuilder().setGetState(Empty.getDefaultInstance());
-  }
-
-  private static String getStagingScope(String key, long token) {
-    return token + "/" + key;
   }
 
   /** Returns a value in one response. */

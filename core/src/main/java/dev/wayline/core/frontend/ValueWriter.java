@@ -37,6 +37,7 @@ final class ValueWriter implements Service.Upload {
   private final Blob.Builder blob;
   private final Queue<Runnable> readyListeners = new ArrayDeque<>(0);
   private ByteString buffered = ByteString.EMPTY;
+  private long maxInlineBytes;
   private long byteCount;
   private int inFlightCount;
   private boolean isInputComplete;
@@ -54,6 +55,8 @@ final class ValueWriter implements Service.Upload {
     this.key = key;
     this.onStaged = onStaged;
     this.onFailure = onFailure;
+    this.maxInlineBytes =
+        Math.min(storage.config().chunkBytes() - 1, Limits.MAX_INLINE_STATE_BYTES);
     this.blob = Blob.newBuilder().setToken(token).setNonce(storage.loop().getRandom().nextLong());
   }
 
@@ -95,7 +98,13 @@ final class ValueWriter implements Service.Upload {
 
   /** Returns whether the bytes so far fit in the root. */
   boolean isInline() {
-    return byteCount <= Math.min(storage.config().chunkBytes() - 1, Limits.MAX_INLINE_STATE_BYTES);
+    return byteCount <= maxInlineBytes;
+  }
+
+  /** Makes any value but the empty one a blob. */
+  ValueWriter requireBlob() {
+    maxInlineBytes = 0;
+    return this;
   }
 
   private void advance() {

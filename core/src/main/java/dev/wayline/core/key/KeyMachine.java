@@ -48,13 +48,13 @@ public final class KeyMachine implements StateMachine {
     Entry entry = getEntry(id, call);
     switch (call.getCommand().getOperationCase()) {
       case ACQUIRE -> acquire(entry, call);
-      case RENEW, RELEASE, REVOKE, WRITE_STATE, COMPLETE -> {
+      case RENEW, RELEASE, REVOKE, WRITE_STATE, STAGE_STATE, COMPLETE -> {
         runRules(entry, call);
         serveWaiters(id);
       }
       case GET_LEASE ->
           root.confirm(call, Reply.newBuilder().setLease(describeLease(entry)).build());
-      case CHECK_TOKEN -> checkToken(entry.getKey(), call);
+
       case GET_STATE -> getState(entry, call);
       case ACQUIRE_TASK -> acquireTask(entry, call);
       case CHECK_TASK -> checkTask(entry, call, call.getCommand().getCheckTask());
@@ -171,15 +171,6 @@ public final class KeyMachine implements StateMachine {
     return Reply.newBuilder()
         .setToken(token)
         .setValidForMs(isValid ? root.putAndReportValidity(entry.toBuilder(), call) : 0);
-  }
-
-  private void checkToken(KeyState key, Call call) {
-    boolean isHolder = KeyRules.isHolder(key, call.getCommand().getCheckToken(), false);
-    root.confirm(
-        call,
-        isHolder
-            ? Reply.getDefaultInstance()
-            : KeyReplies.describeRefusal(FailureCode.FENCED, call, key));
   }
 
   private void getState(Entry entry, Call call) {

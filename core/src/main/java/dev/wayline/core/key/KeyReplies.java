@@ -34,6 +34,10 @@ final class KeyReplies {
                   + " has version "
                   + key.getVersion()
                   + "; read the state again";
+          case INVALID_ARGUMENT ->
+              "staged_state was not staged for "
+                  + subject
+                  + " under this token; stage the value again";
           case SUPERSEDED ->
               "A write to "
                   + subject

@@ -6,16 +6,22 @@ import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Lease;
+import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reservation;
+import dev.wayline.core.proto.StateValue;
 import dev.wayline.core.root.Outcomes;
+import dev.wayline.core.storage.Digests;
 import dev.wayline.core.storage.Payloads;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules of leases and state, as pure functions of a key's entry. A lease whose deadline has
  * passed is ended before any rule sees it.
  */
 final class KeyRules {
+  private static final int MAX_STAGED_COUNT = 8;
+
   private KeyRules() {}
 
   /** The next entry, and an outcome whose value is the new token or version. */
@@ -36,7 +42,7 @@ final class KeyRules {
       case RENEW -> command.getRenew().getHolder();
       case RELEASE -> command.getRelease().getHolder();
       case REVOKE -> command.getRevoke();
-      case CHECK_TOKEN -> command.getCheckToken();
+      case STAGE_STATE -> command.getStageState();
       case WRITE_STATE -> command.getWriteState().getHolder();
       case COMPLETE -> command.getComplete().getHolder();
       default -> throw new IllegalArgumentException("no holder in " + command.getOperationCase());
@@ -101,9 +107,32 @@ final class KeyRules {
               withLease(entry, entry.getKey().getLease().toBuilder().setRevoked(true)),
               Outcomes.ACCEPTED);
       case WRITE_STATE -> writeState(entry, command);
-      default ->
-          acceptVersion(endLease(command.hasNewState() ? withNextVersion(entry, command) : entry));
+      case STAGE_STATE ->
+          new Change(stageValue(entry, command.getNewState().getValue()), Outcomes.ACCEPTED);
+      default -> complete(entry, command);
     };
+  }
+
+  private static Entry stageValue(Entry entry, StateValue value) {
+    Lease.Builder lease = entry.getKey().getLease().toBuilder().addStagedValues(value);
+    return withLease(
+        entry,
+        lease.getStagedValuesCount() > MAX_STAGED_COUNT ? lease.removeStagedValues(0) : lease);
+  }
+
+  private static Change complete(Entry entry, Command command) {
+    String stagedSha256 = command.getComplete().getStagedSha256();
+    if (stagedSha256.isEmpty()) {
+      return acceptVersion(
+          endLease(command.hasNewState() ? withNextVersion(entry, command.getNewState()) : entry));
+    }
+    for (StateValue value : entry.getKey().getLease().getStagedValuesList()) {
+      if (Digests.formatHex(value.getSha256()).equals(stagedSha256)) {
+        return acceptVersion(
+            endLease(withNextVersion(entry, NewState.newBuilder().setValue(value).build())));
+      }
+    }
+    return refuse(entry, FailureCode.INVALID_ARGUMENT);
   }
 
   private static Entry renew(Entry entry, int ttlMillis, long clockMillis) {
@@ -125,7 +154,7 @@ final class KeyRules {
     if (write.hasExpectedVersion() && !isExpected) {
       return refuse(entry, FailureCode.VERSION_MISMATCH);
     }
-    Entry written = withNextVersion(entry, command);
+    Entry written = withNextVersion(entry, command.hasNewState() ? command.getNewState() : null);
     long writeSequence = Math.max(write.getSequence(), key.getLease().getWriteSequence());
     return acceptVersion(
         write.getRelease()
@@ -133,14 +162,14 @@ final class KeyRules {
             : withLease(written, key.getLease().toBuilder().setWriteSequence(writeSequence)));
   }
 
-  private static Entry withNextVersion(Entry entry, Command command) {
+  private static Entry withNextVersion(Entry entry, @Nullable NewState state) {
     KeyState.Builder key = entry.getKey().toBuilder().setVersion(entry.getKey().getVersion() + 1);
-    if (!command.hasNewState()) {
+    if (state == null) {
       return entry.toBuilder().setKey(key.clearValue()).clearPayload().build();
     }
     return entry.toBuilder()
-        .setKey(key.setValue(command.getNewState().getValue()))
-        .setPayload(Payloads.createInline(command.getNewState().getData()))
+        .setKey(key.setValue(state.getValue()))
+        .setPayload(Payloads.createInline(state.getData()))
         .build();
   }
 

@@ -2,15 +2,14 @@ package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
+import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.storage.Digests;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
-/** The text forms of message IDs, receipts and other references that clients hand back. */
+/** The text forms of message IDs and receipts. */
 public final class Receipts {
   private Receipts() {}
 
@@ -18,22 +17,22 @@ public final class Receipts {
     return partition + "-" + sequence;
   }
 
-  /** Adds a checksum, which detects a damaged text and one from another {@code scope}. */
-  public static String encode(String scope, MessageLite reference) {
-    ByteString data = reference.toByteString();
+  /** Adds a checksum, which detects a damaged text and one from another {@code queue}. */
+  public static String encode(String queue, Receipt receipt) {
+    ByteString data = receipt.toByteString();
     ByteBuffer buffer =
-        ByteBuffer.allocate(Integer.BYTES + data.size()).putInt(computeChecksum(scope, data));
+        ByteBuffer.allocate(Integer.BYTES + data.size()).putInt(computeChecksum(queue, data));
     data.copyTo(buffer);
     return HexFormat.of().formatHex(buffer.array());
   }
 
-  /** Returns null unless {@code text} came from {@link #encode} with the same scope. */
-  public static <T> @Nullable T decode(String scope, String text, Parser<T> parser) {
+  /** Returns null unless {@code text} came from {@link #encode} with the same queue. */
+  public static @Nullable Receipt decode(String queue, String text) {
     try {
       ByteBuffer buffer = ByteBuffer.wrap(HexFormat.of().parseHex(text));
       int checksum = buffer.getInt();
       ByteString data = ByteString.copyFrom(buffer);
-      return checksum == computeChecksum(scope, data) ? parser.parseFrom(data) : null;
+      return checksum == computeChecksum(queue, data) ? Receipt.parseFrom(data) : null;
     } catch (IllegalArgumentException
         | BufferUnderflowException
         | InvalidProtocolBufferException e) {
@@ -41,7 +40,7 @@ public final class Receipts {
     }
   }
 
-  private static int computeChecksum(String scope, ByteString data) {
-    return Digests.computeCrc32c(data) ^ scope.hashCode();
+  private static int computeChecksum(String queue, ByteString data) {
+    return Digests.computeCrc32c(data) ^ queue.hashCode();
   }
 }
