@@ -225,6 +225,7 @@ public final class ServerCommand implements Callable<Integer> {
               securityOptions.toConfig(),
               allowsUnauthenticated,
               connectionCount,
+              Runtime.getRuntime().maxMemory() / 4,
               ServerConfig.DEFAULT_STALL_TIMEOUT_MILLIS);
       // Reports an invalid flag before the probe, which may wait long for the store.
       var _ = nodeOptions.toConfig(listenAddress, false);

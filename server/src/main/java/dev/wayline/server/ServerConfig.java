@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
  * The settings of a {@link WaylineServer}.
  *
  * @param allowsUnauthenticated whether remote callers may use a server that has no authentication
+ * @param bufferBytes the memory for all large transfers together
  * @param stallTimeoutMillis the time in which a transfer must make progress
  */
 record ServerConfig(
@@ -16,6 +17,7 @@ record ServerConfig(
     SecurityConfig security,
     boolean allowsUnauthenticated,
     int maxConnectionCount,
+    long bufferBytes,
     long stallTimeoutMillis) {
   static final long DEFAULT_STALL_TIMEOUT_MILLIS = 30_000;
 

@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.core.port.Node;
+import dev.wayline.server.gateway.BufferBudget;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.grpc.AuthenticationInterceptor;
 import dev.wayline.server.grpc.GrpcService;
@@ -56,12 +57,13 @@ final class WaylineServer {
   WaylineServer(ServerConfig config, EventLoopGroup group, List<NettyLoop> loops, Node node) {
     this.node = node;
     Metrics metrics = new Metrics();
+    BufferBudget buffers = new BufferBudget(config.bufferBytes());
     ImmutableMap.Builder<EventLoop, Gateway> gatewaysByLoop = ImmutableMap.builder();
     for (int index = 0; index < loops.size(); index++) {
       NettyLoop loop = loops.get(index);
       gatewaysByLoop.put(
           loop.getEventLoop(),
-          new Gateway(loop, node.getService(index), metrics, config.stallTimeoutMillis()));
+          new Gateway(loop, node.getService(index), metrics, buffers, config.stallTimeoutMillis()));
     }
     this.gateways = gatewaysByLoop.buildOrThrow();
 

@@ -164,7 +164,7 @@ final class FakeNode implements Node, Service {
     };
   }
 
-  /** A read of the key "corrupted" fails after its first chunk. */
+  /** A read of the key "corrupted" fails after one chunk, and "oversized" exceeds its header. */
   @Override
   public Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
     requests.add(Request.newBuilder().setGetState(request).build());
@@ -173,7 +173,8 @@ final class FakeNode implements Node, Service {
       sink.onFailure(createFailure(FailureCode.NOT_FOUND).getFailure());
       return Cancellable.NONE;
     }
-    sink.onHeader(State.newBuilder().setVersion(1).setSize(value.size()).setSha256("ab").build());
+    int size = request.getKey().equals("oversized") ? 1 : value.size();
+    sink.onHeader(State.newBuilder().setVersion(1).setSize(size).setSha256("ab").build());
     if (request.getKey().equals("corrupted")) {
       sink.onData(
           value.substring(0, CHUNK_BYTES),

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
@@ -22,6 +23,8 @@ import dev.wayline.server.RawHttp.Reply;
 import dev.wayline.server.security.SecurityConfig;
 import io.grpc.Status;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.SocketException;
 import java.net.URLEncoder;
 import java.util.List;
@@ -260,6 +263,38 @@ class HttpTest {
     node.uploadCapacity.complete(null);
     assertThat(sender.get().status()).isEqualTo(200);
     assertThat(node.states.get("k").size()).isEqualTo(100 << 20);
+  }
+
+  @Test
+  void fullBufferBudgetRefusesOnlyLargeTransfers() throws Exception {
+    node.states.put("large", createRandomBytes(100 << 20));
+    ByteString value = createRandomBytes(20 << 20);
+    try (Closer readers = Closer.create()) {
+      for (int index = 0; index < 7; index++) {
+        Socket socket = readers.register(new Socket(InetAddress.getLoopbackAddress(), server.port));
+        new RawHttp(socket).sendHeaders("GET /v1/state?key=large");
+        assertThat(socket.getInputStream().readNBytes(12))
+            .asString(UTF_8)
+            .isEqualTo("HTTP/1.1 200");
+      }
+      assertThat(server.callHttp("GET /v1/state?key=large", "").status()).isEqualTo(429);
+      assertThat(server.callHttp(PUT_STATE, " ".repeat(1 << 20)).status()).isEqualTo(429);
+      assertThat(server.callHttp(ACQUIRE, " ".repeat(1 << 20)).status()).isEqualTo(429);
+      assertThat(node.states).doesNotContainKey("k");
+      assertThat(server.callHttp(PUT_STATE, "small").status()).isEqualTo(200);
+    }
+    waitUntil(() -> node.abortCount.get() == 8);
+    for (int index = 0; index < 8; index++) {
+      http.sendRequest(PUT_STATE, value);
+      assertThat(http.readReply().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void downloadNeverExceedsItsContentLength() throws Exception {
+    node.states.put("oversized", createRandomBytes(100));
+    http.sendHeaders("GET /v1/state?key=oversized", "Connection: close");
+    assertThat(http.readUntilClosed()).isEmpty();
   }
 
   @Test

@@ -28,6 +28,9 @@ import java.util.function.LongSupplier;
 final class TestServer implements AutoCloseable {
   static final int TIMEOUT_SECONDS = 60;
 
+  /** Enough for 7 large transfers, or for one JSON body of the maximum size. */
+  private static final int BUFFER_BYTES = 140 << 20;
+
   final FakeNode node;
   final WaylineServer server;
   final int port;
@@ -50,7 +53,8 @@ final class TestServer implements AutoCloseable {
     this.node = new FakeNode(loops);
     this.server =
         new WaylineServer(
-            new ServerConfig(address, security, false, maxConnectionCount, stallTimeoutMillis),
+            new ServerConfig(
+                address, security, false, maxConnectionCount, BUFFER_BYTES, stallTimeoutMillis),
             group,
             loops,
             node);

@@ -14,6 +14,7 @@ import dev.wayline.api.v1.RequestOrBuilder;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.port.Service.Upload;
@@ -39,9 +40,13 @@ import org.slf4j.LoggerFactory;
 public final class Gateway {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
 
+  /** The most that the core buffers for one transfer: four chunks in flight, and one more. */
+  static final long MAX_TRANSFER_BYTES = 5L * NodeConfig.DEFAULT_CHUNK_BYTES;
+
   private final Loop loop;
   private final Service service;
   private final Metrics metrics;
+  private final BufferBudget buffers;
   private final long stallTimeoutMillis;
   private final Set<OpenCall> waitingCalls = new HashSet<>();
   private final Set<DrainListener> drainListeners = new HashSet<>();
@@ -50,10 +55,12 @@ public final class Gateway {
   private long lastActivityMillis;
   private boolean draining;
 
-  public Gateway(Loop loop, Service service, Metrics metrics, long stallTimeoutMillis) {
+  public Gateway(
+      Loop loop, Service service, Metrics metrics, BufferBudget buffers, long stallTimeoutMillis) {
     this.loop = loop;
     this.service = service;
     this.metrics = metrics;
+    this.buffers = buffers;
     this.stallTimeoutMillis = stallTimeoutMillis;
   }
 
@@ -65,6 +72,10 @@ public final class Gateway {
 
   public Loop getLoop() {
     return loop;
+  }
+
+  public BufferBudget getBufferBudget() {
+    return buffers;
   }
 
   public StallTimer createStallTimer(Consumer<Failure> onStall) {
@@ -108,7 +119,7 @@ public final class Gateway {
 
   /** See {@link Service#openUpload}. The result ignores calls once the callback has run. */
   public Upload openUpload(Principal caller, PutStateRequest header, Consumer<Response> callback) {
-    OpenUpload upload = new OpenUpload(new OpenCall(OperationCase.PUT_STATE, false, callback));
+    OpenUpload upload = new OpenUpload(callback);
     try {
       Authorization.checkKey(caller, Rights.WRITE, header.getKey());
       upload.delegate = service.openUpload(header, upload.call);
@@ -121,15 +132,15 @@ public final class Gateway {
   /** See {@link Service#openDownload}. */
   public Cancellable openDownload(Principal caller, GetStateRequest request, DownloadSink sink) {
     OpenCall call = new OpenCall(OperationCase.GET_STATE, false, _ -> {});
-    SlicingSink slicingSink = new SlicingSink(sink, call);
+    OpenDownload download = new OpenDownload(sink, buffers.openReservation(), call);
     try {
       Authorization.checkKey(caller, Rights.READ, request.getKey());
-      call.handle = service.openDownload(request, slicingSink);
+      call.handle = service.openDownload(request, download);
     } catch (RefusedException exception) {
-      slicingSink.onFailure(exception.getFailure());
+      download.onFailure(exception.getFailure());
     }
     return () -> {
-      slicingSink.cancel();
+      download.cancel();
       call.handle.cancel();
     };
   }
@@ -223,32 +234,49 @@ public final class Gateway {
     }
   }
 
-  private static final class OpenUpload implements Upload {
+  private final class OpenUpload implements Upload {
+    private final BufferBudget.Reservation reservation = buffers.openReservation();
     private final OpenCall call;
     private @Nullable Upload delegate;
+    private long byteCount;
 
-    OpenUpload(OpenCall call) {
-      this.call = call;
+    OpenUpload(Consumer<Response> callback) {
+      this.call =
+          new OpenCall(
+              OperationCase.PUT_STATE,
+              false,
+              response -> {
+                reservation.releaseBytes();
+                callback.accept(response);
+              });
     }
 
     @Override
     public void write(ByteString data, Runnable onReady) {
-      runIfOpen(upload -> upload.write(data, onReady));
+      if (call.finished) {
+        return;
+      }
+      byteCount += data.size();
+      try {
+        reservation.reserveBytes(Math.min(byteCount, MAX_TRANSFER_BYTES));
+        requireNonNull(delegate).write(data, onReady);
+      } catch (RefusedException exception) {
+        call.accept(exception.toResponse());
+        requireNonNull(delegate).abort();
+      }
     }
 
     @Override
     public void finish() {
-      runIfOpen(Upload::finish);
+      if (!call.finished) {
+        requireNonNull(delegate).finish();
+      }
     }
 
     @Override
     public void abort() {
-      runIfOpen(Upload::abort);
-    }
-
-    private void runIfOpen(Consumer<Upload> action) {
       if (!call.finished) {
-        action.accept(requireNonNull(delegate));
+        requireNonNull(delegate).abort();
       }
     }
   }

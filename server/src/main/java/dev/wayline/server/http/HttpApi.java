@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +31,6 @@ public final class HttpApi {
   private final OriginPolicy originPolicy;
   private final Metrics metrics;
   private final OperatorEndpoints operatorEndpoints;
-  private final Semaphore bodyBufferBytes =
-      new Semaphore(
-          Math.clamp(
-              Runtime.getRuntime().maxMemory() / 16,
-              2 * Limits.MAX_FRAME_BYTES,
-              Integer.MAX_VALUE));
 
   /** {@code requiresLocalHost} is set on a server that only its loopback address protects. */
   public HttpApi(
@@ -102,7 +95,7 @@ public final class HttpApi {
       default -> {
         JsonOperation.checkBodySize(
             HttpUtil.getContentLength(call.getRequest(), 0L), Limits.MAX_FRAME_BYTES);
-        call.readBody(new JsonOperation(call, caller, route, target, bodyBufferBytes));
+        call.readBody(new JsonOperation(call, caller, route, target));
       }
     }
   }

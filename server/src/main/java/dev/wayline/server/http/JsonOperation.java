@@ -6,9 +6,9 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Service.Upload;
+import dev.wayline.server.gateway.BufferBudget;
 import dev.wayline.server.security.Principal;
 import dev.wayline.server.security.RefusedException;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -17,21 +17,22 @@ final class JsonOperation implements Upload {
   /** Converting a larger message would delay the loop's other calls by over a millisecond. */
   private static final int MAX_BYTES_ON_LOOP = 128 << 10;
 
+  /** A body exists as bytes, as a string, as a JSON tree and as a message. */
+  private static final long PARSER_COPY_COUNT = 4;
+
   private final HttpCall call;
   private final Principal caller;
   private final Route route;
   private final RequestTarget target;
-  private final Semaphore bufferBytes;
+  private final BufferBudget.Reservation reservation;
   private ByteString body = ByteString.EMPTY;
 
-  /** {@code bufferBytes} has a permit for each byte that the server's requests may still buffer. */
-  JsonOperation(
-      HttpCall call, Principal caller, Route route, RequestTarget target, Semaphore bufferBytes) {
+  JsonOperation(HttpCall call, Principal caller, Route route, RequestTarget target) {
     this.call = call;
     this.caller = caller;
     this.route = route;
     this.target = target;
-    this.bufferBytes = bufferBytes;
+    this.reservation = call.getGateway().getBufferBudget().openReservation();
   }
 
   static void checkBodySize(long byteCount, long maxBytes) throws RefusedException {
@@ -47,11 +48,8 @@ final class JsonOperation implements Upload {
   public void write(ByteString data, Runnable onReady) {
     try {
       checkBodySize((long) body.size() + data.size(), Limits.MAX_FRAME_BYTES);
-      if (!bufferBytes.tryAcquire(data.size())) {
-        throw new RefusedException(
-            FailureCode.OVERLOADED, "The server's buffer for request bodies is full. Retry later.");
-      }
       body = body.concat(data);
+      reservation.reserveBytes(PARSER_COPY_COUNT * body.size());
       onReady.run();
     } catch (RefusedException exception) {
       call.sendFailure(exception.getFailure());
@@ -97,7 +95,7 @@ final class JsonOperation implements Upload {
   }
 
   private void releaseBody() {
-    bufferBytes.release(body.size());
+    reservation.releaseBytes();
     body = ByteString.EMPTY;
   }
 }

@@ -8,6 +8,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service.DownloadSink;
+import dev.wayline.server.security.RefusedException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,31 +17,48 @@ import org.jspecify.annotations.Nullable;
  * exceed the default message limit of gRPC clients, and are too coarse to show a slow reader's
  * progress.
  */
-final class SlicingSink implements DownloadSink, Cancellable {
+final class OpenDownload implements DownloadSink, Cancellable {
   private static final int SLICE_BYTES = 256 << 10;
 
   private final DownloadSink sink;
+  private final BufferBudget.Reservation reservation;
   private final Consumer<Response> onFinished;
+  private long expectedBytes;
   private ByteString remainingData = ByteString.EMPTY;
   private @Nullable Runnable onDataSent;
   private boolean sinkIsReady = true;
   private boolean sending;
   private boolean finished;
 
-  SlicingSink(DownloadSink sink, Consumer<Response> onFinished) {
+  OpenDownload(
+      DownloadSink sink, BufferBudget.Reservation reservation, Consumer<Response> onFinished) {
     this.sink = sink;
+    this.reservation = reservation;
     this.onFinished = onFinished;
   }
 
   @Override
   public void onHeader(State header) {
-    if (!finished) {
+    if (finished) {
+      return;
+    }
+    expectedBytes = header.getSize();
+    try {
+      reservation.reserveBytes(Math.min(expectedBytes, Gateway.MAX_TRANSFER_BYTES));
       sink.onHeader(header);
+    } catch (RefusedException exception) {
+      onFailure(exception.getFailure());
     }
   }
 
   @Override
   public void onData(ByteString data, Runnable onReady) {
+    expectedBytes -= data.size();
+    if (expectedBytes < 0) {
+      // An HTTP client would parse bytes beyond Content-Length as its next response.
+      onFailure(
+          Failures.create(FailureCode.DATA_CORRUPTED, "The state exceeds its recorded size."));
+    }
     remainingData = data;
     onDataSent = onReady;
     sendSlices();
@@ -74,6 +92,7 @@ final class SlicingSink implements DownloadSink, Cancellable {
 
   private void finish(Response response) {
     finished = true;
+    reservation.releaseBytes();
     onFinished.accept(response);
   }
 
