@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Runs one command in a process group that does not outlive a lease.
+ * Runs one command in a session that does not outlive a lease.
  *
  * <p>This process can be killed or frozen, so a watchdog process holds the lease's deadline. The
  * deadline is absolute, because a duration would be too long after a pause before its transmission.
@@ -27,28 +27,28 @@ final class GuardedCommand implements AutoCloseable {
   private static final Path UPTIME_FILE = Path.of("/proc/uptime");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final String START_SCRIPT =
-      "echo $$ >\"$1/group\" && test -e \"$1/permit\" && shift && exec \"$@\"";
+      "echo $$ >\"$1/session\" && test -e \"$1/permit\" && shift && exec \"$@\"";
 
   private final Supplier<Duration> remainingTime;
   private final long marginCentis;
+  private final String script;
   private final Path directory;
   private final Process watchdog;
   private final PrintStream deadlines;
   private long deadlineCentis;
 
   /**
-   * Starts the watchdog. It kills the group a tenth of {@code ttl} before the lease ends.
+   * Starts the watchdog. It kills the command a tenth of {@code ttl} before the lease ends.
    *
    * @param remainingTime how long the lease stays valid without a renewal; zero once it is lost
    */
   GuardedCommand(Supplier<Duration> remainingTime, Duration ttl) throws IOException {
     this.remainingTime = remainingTime;
     marginCentis = toCentis(ttl) / 10;
-    String script = Resources.toString(Resources.getResource(getClass(), "watchdog.sh"), UTF_8);
+    script = Resources.toString(Resources.getResource(getClass(), "watchdog.sh"), UTF_8);
     directory = Files.createTempDirectory("wayline-");
     Files.createFile(directory.resolve("permit"));
-    // In its own session, it does not get the signals that are sent to this process's group.
-    watchdog = startHelper("setsid", "bash", "-c", script, "watchdog", directory.toString());
+    watchdog = startHelper(script, "watch_deadlines", directory.toString());
     deadlines = new PrintStream(watchdog.getOutputStream(), /* autoFlush= */ true, UTF_8);
   }
 
@@ -64,7 +64,7 @@ final class GuardedCommand implements AutoCloseable {
   }
 
   /**
-   * Runs the command and returns its exit status. However this method ends, the group is killed.
+   * Runs the command and returns its exit status. However this method ends, the session is killed.
    *
    * @param gracePeriod the time between SIGTERM and SIGKILL when the thread is interrupted
    * @throws WaylineException with {@code FENCED} if the lease could not be kept
@@ -82,15 +82,15 @@ final class GuardedCommand implements AutoCloseable {
     try {
       superviseProcess(process, Long.MAX_VALUE);
     } catch (InterruptedException e) {
-      signalGroup(process, "TERM");
+      signalSession(process, "TERM");
       superviseProcess(process, gracePeriod.toNanos());
       throw e;
     } finally {
-      // The leader is killed by its ID, in case it has not yet created the group.
+      // The leader is killed by its ID, in case it has not yet created the session.
       process.destroyForcibly();
-      signalGroup(process, "KILL");
-      // The kernel may now reuse the group's ID, so the watchdog must not signal it later.
-      Files.deleteIfExists(directory.resolve("group"));
+      signalSession(process, "KILL");
+      // The kernel may now reuse the session's ID, so the watchdog must not signal it later.
+      Files.deleteIfExists(directory.resolve("session"));
     }
     checkLease();
     return process.waitFor();
@@ -120,7 +120,7 @@ final class GuardedCommand implements AutoCloseable {
       throw new WaylineException(
           Failures.create(
               FailureCode.FENCED,
-              "the lease was revoked or not renewed in time; the command's process group was"
+              "the lease was revoked or not renewed in time; the command was"
                   + " killed and its result discarded"));
     }
   }
@@ -142,12 +142,14 @@ final class GuardedCommand implements AutoCloseable {
     }
   }
 
-  private static void signalGroup(Process leader, String signal) throws IOException {
-    startHelper("bash", "-c", "kill -s " + signal + " -- -" + leader.pid()).onExit().join();
+  private void signalSession(Process leader, String signal) throws IOException {
+    startHelper(script, "signal_session", signal, Long.toString(leader.pid())).onExit().join();
   }
 
-  private static Process startHelper(String... command) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder(command);
+  private static Process startHelper(String script, String... arguments) throws IOException {
+    // In its own session, it does not get the signals that are sent to this process's group.
+    ProcessBuilder builder = new ProcessBuilder("setsid", "bash", "-c", script, "watchdog");
+    builder.command().addAll(List.of(arguments));
     // Variables such as BASH_ENV and TMOUT would change what the shell does.
     builder.environment().keySet().removeIf(name -> !name.equals("PATH"));
     return builder.redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD).start();

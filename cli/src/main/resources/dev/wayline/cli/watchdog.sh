@@ -1,20 +1,46 @@
 # shellcheck shell=bash
-# Kills a command's process group when the CLI exits or misses a deadline; see GuardedCommand.java.
-# $1 is the command's directory. Each line of standard input is a new deadline, in centiseconds of
-# /proc/uptime.
-directory=$1
+# The helper processes of GuardedCommand.java. The arguments are a function and its arguments.
 
-read -r deadline
-while read -r uptime _ </proc/uptime; do
-  remaining=$((deadline - 10#${uptime/./}))
-  ((remaining > 0)) || break
-  printf -v timeout %d.%02d $((remaining / 100)) $((remaining % 100))
-  read -r -t "$timeout" deadline || break
-done
+# Signals each process group of a session. Programs such as `timeout` create groups of their own.
+signal_session() {
+  local signal=$1 session=$2 signalled=() scanned_count=0 file stat
+  kill -s "$signal" -- "-$session"
+  signalled[session]=1
+  # Another scan finds a group that was created during the previous one.
+  while ((${#signalled[@]} > scanned_count)); do
+    scanned_count=${#signalled[@]}
+    for file in /proc/[0-9]*/stat; do
+      read -r -d '' stat <"$file"
+      # shellcheck disable=SC2086 # The fields after the name are state, parent, group and session.
+      set -- ${stat##*)}
+      if [[ $4 == "$session" && -z ${signalled[$3]} ]]; then
+        kill -s "$signal" -- "-$3"
+        signalled[$3]=1
+      fi
+    done
+    # Processes that survive the signal could create groups without end.
+    [[ $signal == KILL ]] || break
+  done
+}
 
-# The command writes `group` and then checks `permit`, so it either is killed or never starts.
-rm -f "$directory/permit"
-read -r group <"$directory/group" && kill -s KILL -- "-$group"
+# Kills the command's session when the CLI exits or misses a deadline. Each line of standard input
+# is a new deadline, in centiseconds of /proc/uptime.
+watch_deadlines() {
+  local directory=$1 deadline uptime remaining timeout session
+  read -r deadline
+  while read -r uptime _ </proc/uptime; do
+    remaining=$((deadline - 10#${uptime/./}))
+    ((remaining > 0)) || break
+    printf -v timeout %d.%02d $((remaining / 100)) $((remaining % 100))
+    read -r -t "$timeout" deadline || break
+  done
 
-while read -r _; do :; done
-rm -rf "$directory"
+  # The command writes `session` and then checks `permit`, so it either is killed or never starts.
+  rm -f "$directory/permit"
+  read -r session <"$directory/session" && signal_session KILL "$session"
+
+  while read -r _; do :; done
+  rm -rf "$directory"
+}
+
+"$@"

@@ -59,6 +59,23 @@ class GuardedCommandTest {
   }
 
   @Test
+  void killsAChildThatHasItsOwnProcessGroup() throws Exception {
+    // timeout inherits the file lock, and calls setpgid.
+    String script =
+        """
+        exec 3>lock; flock 3
+        timeout 100 sh -c 'touch started; sleep 100' &
+        until test -e started; do sleep 0.01; done
+        """;
+    try (GuardedCommand guard = new GuardedCommand(() -> TTL, TTL)) {
+      assertThat(runScript(guard, script)).isZero();
+    }
+    try (GuardedCommand guard = new GuardedCommand(() -> TTL, TTL)) {
+      assertThat(runScript(guard, "flock --timeout 20 lock true")).isZero();
+    }
+  }
+
+  @Test
   void returnsTheExitStatusAndDeletesItsDirectory() throws Exception {
     GuardedCommand guard = new GuardedCommand(() -> TTL, TTL);
     try (guard) {
