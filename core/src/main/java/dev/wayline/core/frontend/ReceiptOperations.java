@@ -100,7 +100,7 @@ final class ReceiptOperations {
   }
 
   static Receipt parseReceipt(String queue, String text) {
-    Receipt receipt = Receipts.decode(queue, text, Receipt.parser());
+    Receipt receipt = Receipts.decode(queue, text);
     if (receipt == null
         || Integer.compareUnsigned(receipt.getPartition(), Limits.MAX_PARTITION_COUNT) >= 0
         || receipt.getKey().length() > Limits.MAX_KEY_BYTES) {
