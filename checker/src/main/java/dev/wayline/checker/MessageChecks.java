@@ -119,7 +119,8 @@ final class MessageChecks {
     long lastAttempt = deliveries.stream().mapToLong(Event::getToken).max().orElse(0);
     List<Event> possibleAcks = new ArrayList<>();
     for (Event ack : acks) {
-      if (confirmedAck == null && ack.getToken() >= lastAttempt) {
+      // Without a delivery, this is a late ack of a message whose history has been dropped.
+      if (isDelivered && confirmedAck == null && ack.getToken() >= lastAttempt) {
         possibleAcks.add(ack);
       } else {
         history.reportCompletionEvidence(ack, false, "the task stayed in its queue");

@@ -129,6 +129,15 @@ final class MessageChecksTest {
   }
 
   @Test
+  void acceptsUnknownCompleteOfFinishedTask() {
+    Delivery expired = recordTask();
+    calls.advanceMillis(1000);
+    recordAck(recordDelivery(1, "attempt: 2 key: 'k' token: 2"));
+    calls.recordCall(COMPLETE, UNKNOWN, expired);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
   void detectsUnknownCompleteThatOnlyRemovedTask() {
     calls.recordCall(COMPLETE, UNKNOWN, recordTask());
     assertThat(calls.findViolations()).containsExactly(Check.PARTIAL_COMPLETION);
