@@ -81,7 +81,6 @@ final class Compactor {
     isFlushing = true;
     commitCount = 0;
     committedBytes = 0;
-    storage.counters().increment(Counter.FLUSHES);
     Flush flush =
         new Flush(
             content,
@@ -92,6 +91,11 @@ final class Compactor {
           isFlushing = false;
           isEvacuating &= evacuation == null;
         };
+    if (flush.isEmpty()) {
+      finish.run();
+      return;
+    }
+    storage.counters().increment(Counter.FLUSHES);
     root.stage(
         flush.getObject(),
         flush.getBody(),

@@ -81,6 +81,13 @@ final class Flush {
     segmentLocation = Payloads.createReference(object, nextOffset, body.substring(nextOffset));
   }
 
+  /** Returns whether publishing would change nothing. */
+  boolean isEmpty() {
+    return changedEntries.isEmpty()
+        && flushedRecords.isEmpty()
+        && keptSegmentCount == content.segments.size();
+  }
+
   DataObject getObject() {
     return object;
   }
