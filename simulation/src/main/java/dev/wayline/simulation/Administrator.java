@@ -1,0 +1,89 @@
+package dev.wayline.simulation;
+
+import com.google.protobuf.Message;
+import dev.wayline.api.v1.ConfigureQueueRequest;
+import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.GetClusterStatusRequest;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.ListQueuesRequest;
+import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.api.v1.RevokeRequest;
+import java.util.List;
+
+/** A client that holds no lease: it reads, revokes, and administers queues. */
+final class Administrator {
+  private enum Action {
+    REVOKE,
+    CONFIGURE,
+    REDRIVE,
+    PURGE,
+    DELETE_QUEUE,
+    GET_QUEUE,
+    LIST_QUEUES,
+    GET_CLUSTER_STATUS
+  }
+
+  private final Workload workload;
+  private final RandomSource random;
+  private final List<Action> enabledActions;
+
+  Administrator(Workload workload) {
+    this.workload = workload;
+    this.random = workload.getRandom();
+    this.enabledActions = random.drawSubset(Action.values());
+  }
+
+  void configureQueue(String queue) {
+    workload.createCall(drawConfiguration(queue)).start(_ -> {});
+  }
+
+  void sendNextCall() {
+    if (enabledActions.isEmpty() || random.drawBoolean(0.75)) {
+      workload
+          .createCall(GetStateRequest.newBuilder().setKey(workload.drawKey()))
+          .withStreaming(random.nextBoolean())
+          .start(_ -> workload.scheduleStep(this::sendNextCall));
+      return;
+    }
+    String queue = workload.drawQueue();
+    switch (random.drawElement(enabledActions)) {
+      case REVOKE -> revokeLease(workload.drawKey());
+      case CONFIGURE -> sendCall(drawConfiguration(queue));
+      case REDRIVE -> sendCall(RedriveQueueRequest.newBuilder().setQueue(queue));
+      case PURGE -> sendCall(PurgeQueueRequest.newBuilder().setQueue(queue));
+      case DELETE_QUEUE -> sendCall(DeleteQueueRequest.newBuilder().setQueue(queue));
+      case GET_QUEUE -> sendCall(GetQueueRequest.newBuilder().setQueue(queue));
+      case LIST_QUEUES -> sendCall(ListQueuesRequest.newBuilder());
+      case GET_CLUSTER_STATUS -> sendCall(GetClusterStatusRequest.newBuilder());
+    }
+  }
+
+  private void revokeLease(String key) {
+    workload
+        .createCall(GetLeaseRequest.newBuilder().setKey(key))
+        .start(
+            response -> {
+              long token = Math.max(1, response.getGetLease().getToken());
+              workload.scheduleStep(
+                  () -> sendCall(RevokeRequest.newBuilder().setKey(key).setToken(token)));
+            });
+  }
+
+  private ConfigureQueueRequest.Builder drawConfiguration(String queue) {
+    return ConfigureQueueRequest.newBuilder()
+        .setQueue(queue)
+        .setSettings(
+            QueueSettings.newBuilder()
+                .setPartitions(random.nextInt(Workload.MAX_PARTITION_COUNT + 1))
+                .setMaxAttempts(random.nextBoolean() ? 0 : random.nextInt(1, 4))
+                .setMaxMessagesPerItem(random.nextInt(3)));
+  }
+
+  private void sendCall(Message.Builder operation) {
+    workload.createCall(operation).start(_ -> workload.scheduleStep(this::sendNextCall));
+  }
+}

@@ -1,0 +1,149 @@
+package dev.wayline.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.AcquireResponse;
+import dev.wayline.api.v1.ConfigureQueueRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.api.v1.ReleaseRequest;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Verifies, once faults have stopped, that the cluster makes progress and has lost nothing. */
+final class Audit {
+  private static final long PROGRESS_TIMEOUT_MILLIS = 180_000;
+  private static final int MAX_CLEANUP_INTERVAL_COUNT = 10;
+
+  private final VirtualScheduler scheduler;
+  private final Cluster cluster;
+  private final Clients clients;
+
+  Audit(VirtualScheduler scheduler, Cluster cluster, Clients clients) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+    this.clients = clients;
+  }
+
+  /** Consumes only {@code queue}: follow-ups must arrive although nobody polls their source. */
+  void awaitFollowUps(String queue, Set<ByteString> expectedBodies) {
+    Set<ByteString> missingBodies = new LinkedHashSet<>(expectedBodies);
+    long deadlineMillis = scheduler.getMillis() + PROGRESS_TIMEOUT_MILLIS;
+    while (!missingBodies.isEmpty()) {
+      verify(
+          scheduler.getMillis() < deadlineMillis,
+          "No progress: follow-up %s does not arrive while its source queue has no consumer",
+          missingBodies.iterator().next().substring(0, 8).toStringUtf8());
+      consumeMessages(queue, 0, 10_000).forEach(missingBodies::remove);
+    }
+  }
+
+  /** Consumes until two passes in a row find nothing, because a follow-up can elude one pass. */
+  void drainQueues(List<String> queues) {
+    // Creates deleted queues again, so that the tasks that their purges left can be counted.
+    for (String queue : queues) {
+      clients.createCall(ConfigureQueueRequest.newBuilder().setQueue(queue)).awaitSuccess();
+    }
+    long progressMillis = scheduler.getMillis();
+    for (int emptyPassCount = 0; emptyPassCount < 2; emptyPassCount++) {
+      for (String queue : queues) {
+        for (var status = getQueue(queue); countMessages(status) > 0; status = getQueue(queue)) {
+          emptyPassCount = -1;
+          if (consumePartitions(status)) {
+            progressMillis = scheduler.getMillis();
+          }
+          verify(
+              scheduler.getMillis() - progressMillis < PROGRESS_TIMEOUT_MILLIS,
+              "No progress: the queue does not drain: %s",
+              status);
+        }
+      }
+    }
+  }
+
+  /** Acquires each key, and reads its state. */
+  void readKeys(List<String> keys) {
+    for (String key : keys) {
+      var acquire = AcquireRequest.newBuilder().setKey(key).setWaitMs(Limits.MAX_WAIT_MILLIS);
+      AcquireResponse grant = clients.createCall(acquire).awaitSuccess().getAcquire();
+      if (grant.hasState()) {
+        clients
+            .createCall(GetStateRequest.newBuilder().setKey(key))
+            .withStreaming(true)
+            .awaitSuccess();
+      }
+      clients
+          .createCall(ReleaseRequest.newBuilder().setKey(key).setToken(grant.getToken()))
+          .awaitSuccess();
+    }
+  }
+
+  void awaitCleanup() {
+    long deadlineMillis =
+        scheduler.getMillis()
+            + PROGRESS_TIMEOUT_MILLIS
+            + (long) MAX_CLEANUP_INTERVAL_COUNT * cluster.getScenario().cleanupIntervalMillis();
+    BucketInvariants bucket = cluster.getBucket();
+    for (var orphans = bucket.findOrphans(); !orphans.isEmpty(); orphans = bucket.findOrphans()) {
+      verify(scheduler.getMillis() < deadlineMillis, "Orphans remain after cleanup: %s", orphans);
+      scheduler.runForMillis(2_000);
+    }
+  }
+
+  /** Dequeues once, acknowledges what arrives, and returns the bodies. */
+  List<ByteString> consumeMessages(String queue, int partition, int waitMillis) {
+    DequeueRequest.Builder dequeue =
+        DequeueRequest.newBuilder()
+            .setQueue(queue)
+            .setPartition(partition)
+            .setMaxMessages(100)
+            .setWaitMs(waitMillis);
+    List<Delivery> deliveries =
+        clients.createCall(dequeue).awaitSuccess().getDequeue().getMessagesList();
+    if (!deliveries.isEmpty()) {
+      AckRequest.Builder ack = AckRequest.newBuilder().setQueue(queue);
+      deliveries.forEach(delivery -> ack.addReceipts(delivery.getReceipt()));
+      clients.createCall(ack).withDeliveries(deliveries).awaitSuccess();
+    }
+    return deliveries.stream().map(Delivery::getBody).toList();
+  }
+
+  private boolean consumePartitions(GetQueueResponse status) {
+    String queue = status.getQueue();
+    if (status.getDeadCount() > 0) {
+      clients.createCall(RedriveQueueRequest.newBuilder().setQueue(queue)).awaitSuccess();
+    }
+    boolean hasConsumed = false;
+    for (int index = 0; index < Math.max(1, status.getSettings().getPartitions()); index++) {
+      while (!consumeMessages(queue, index, 500).isEmpty()) {
+        hasConsumed = true;
+      }
+    }
+    scheduler.runForMillis(hasConsumed ? 0 : 2_000);
+    return hasConsumed;
+  }
+
+  private GetQueueResponse getQueue(String queue) {
+    return clients
+        .createCall(GetQueueRequest.newBuilder().setQueue(queue))
+        .awaitSuccess()
+        .getGetQueue();
+  }
+
+  private static long countMessages(GetQueueResponse status) {
+    return status.getReadyCount()
+        + status.getInFlightCount()
+        + status.getDelayedCount()
+        + status.getDeadCount()
+        + status.getOutgoingCount();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.wayline.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.base.VerifyException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.storage.CorruptObjectException;
+import dev.wayline.core.storage.ObjectNames;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.simulator.model.Persistence;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sees every change of the bucket, and verifies that no newest root has a dangling reference. */
+final class BucketInvariants implements Persistence {
+  private final VirtualScheduler scheduler;
+  private final Map<String, ByteString> immutableObjects = new HashMap<>();
+  private final Map<String, Set<String>> referencesByRoot = new TreeMap<>();
+
+  private record NamedBody(String name, Body content) implements Body {
+    @Override
+    public int getSize() {
+      return content.getSize();
+    }
+
+    @Override
+    public void read(int offset, ByteBuffer destination) {
+      content.read(offset, destination);
+    }
+  }
+
+  BucketInvariants(VirtualScheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public Body recordPut(ObjectSummary object, Body body, @Nullable Body replaced) {
+    String name = object.name();
+    ByteString bytes = UnsafeByteOperations.unsafeWrap(body.readBytes(0, body.getSize()));
+    Supplier<String> content = () -> ObjectInspector.describe(bytes);
+    scheduler.traceEvent("store", "applies", name, object.tag(), content);
+    if (ObjectNames.parseDataName(name) == null) {
+      Set<String> references = listReferences(name, bytes);
+      for (String reference : references) {
+        verify(
+            immutableObjects.containsKey(reference),
+            "Dangling reference: %s was committed with the missing object %s",
+            name,
+            reference);
+      }
+      referencesByRoot.put(name, references);
+    } else {
+      ByteString previous = immutableObjects.put(name, bytes);
+      verify(previous == null || previous.equals(bytes), "Immutable object %s changed", name);
+    }
+    return new NamedBody(name, body);
+  }
+
+  @Override
+  public void recordDelete(Body deleted) {
+    String name = ((NamedBody) deleted).name();
+    scheduler.traceEvent("store", "deletes", name);
+    scheduler.incrementCounter("object deleted");
+    verify(immutableObjects.remove(name) != null, "Root %s was deleted", name);
+    referencesByRoot.forEach(
+        (root, references) ->
+            verify(
+                !references.contains(name),
+                "Dangling reference: %s was deleted while %s references it",
+                name,
+                root));
+  }
+
+  /** Returns the objects that no root references. */
+  Set<String> findOrphans() {
+    Set<String> orphans = new TreeSet<>(immutableObjects.keySet());
+    referencesByRoot.values().forEach(orphans::removeAll);
+    return orphans;
+  }
+
+  private Set<String> listReferences(String name, ByteString body) {
+    try {
+      return ObjectInspector.listReferences(name, body, immutableObjects::get);
+    } catch (CorruptObjectException e) {
+      throw new VerifyException("Root " + name + " is unreadable", e);
+    }
+  }
+}

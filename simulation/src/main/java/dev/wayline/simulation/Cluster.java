@@ -1,0 +1,113 @@
+package dev.wayline.simulation;
+
+import dev.wayline.core.port.Node;
+import dev.wayline.simulator.model.SimulatedStore;
+import dev.wayline.simulator.model.StoreReply;
+import dev.wayline.simulator.model.StoreRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/** The servers, their network and their store. */
+final class Cluster {
+  /** The Unix time at which a run starts. */
+  static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+
+  private final VirtualScheduler scheduler;
+  private final Scenario scenario;
+  private final List<String> addresses;
+  private final Network network;
+  private final BucketInvariants bucket;
+  private final SimulatedStore store;
+  private final Map<String, ServerProcess> processesByAddress = new HashMap<>();
+  private BiPredicate<ServerProcess, StoreRequest> storeRequestFilter = (_, _) -> true;
+  private double wrongListingFraction;
+
+  Cluster(VirtualScheduler scheduler, Scenario scenario) {
+    this.scheduler = scheduler;
+    this.scenario = scenario;
+    this.addresses = scenario.getAddresses();
+    this.network = new Network(scheduler);
+    this.bucket = new BucketInvariants(scheduler);
+    this.store =
+        new SimulatedStore(
+            scenario.storeProfile(), scenario.tagKind(), scheduler.getRandom(), "", bucket);
+  }
+
+  /** Starts a process at {@code address}, unless one is running. */
+  void startServer(String address) {
+    ServerProcess previous = processesByAddress.get(address);
+    if (previous == null || !previous.isAlive()) {
+      var process = new ServerProcess(scheduler, scenario.createNodeConfig(address), this);
+      processesByAddress.put(address, process);
+      process.start();
+    }
+  }
+
+  void startAllServers() {
+    addresses.forEach(this::startServer);
+  }
+
+  void killAllServers() {
+    getProcesses().forEach(ServerProcess::kill);
+  }
+
+  Node.LoopResources createResources(VirtualLoop loop) {
+    return new Node.LoopResources(
+        loop,
+        new StoreConnection(scheduler, this, loop),
+        new PeerConnection(scheduler, this, loop));
+  }
+
+  /** Returns the newest process at {@code address}, which may have terminated. */
+  ServerProcess getProcess(String address) {
+    return Objects.requireNonNull(processesByAddress.get(address), address);
+  }
+
+  List<ServerProcess> getProcesses() {
+    return addresses.stream().map(this::getProcess).toList();
+  }
+
+  ServerProcess drawProcess() {
+    return getProcess(scheduler.getRandom().drawElement(addresses));
+  }
+
+  void submitStoreRequest(
+      ServerProcess caller, StoreRequest request, Consumer<StoreReply> callback) {
+    if (caller.isAlive() && storeRequestFilter.test(caller, request)) {
+      store.submitRequest(caller.getAddress(), request, scheduler, callback);
+    }
+  }
+
+  /** Lets a directed test see each store request, and lose it by returning false. */
+  void setStoreRequestFilter(BiPredicate<ServerProcess, StoreRequest> storeRequestFilter) {
+    this.storeRequestFilter = storeRequestFilter;
+  }
+
+  double getWrongListingFraction() {
+    return wrongListingFraction;
+  }
+
+  void setWrongListingFraction(double wrongListingFraction) {
+    this.wrongListingFraction = wrongListingFraction;
+  }
+
+  Scenario getScenario() {
+    return scenario;
+  }
+
+  Network getNetwork() {
+    return network;
+  }
+
+  SimulatedStore getStore() {
+    return store;
+  }
+
+  BucketInvariants getBucket() {
+    return bucket;
+  }
+}

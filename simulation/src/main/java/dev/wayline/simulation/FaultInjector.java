@@ -1,0 +1,172 @@
+package dev.wayline.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.wayline.api.Limits;
+import dev.wayline.simulator.model.Faults;
+import dev.wayline.simulator.model.SimulatedStore;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Draws one run's faults, and injects them until it is stopped. */
+final class FaultInjector {
+  static final long BEYOND_WINDOW_MILLIS = 2L * Limits.DEDUPLICATION_WINDOW_MILLIS;
+
+  private static final int MAX_FAULT_MILLIS = 20_000;
+  private static final int MAX_WALL_OFFSET_MILLIS = 60_000;
+
+  private enum Fault {
+    CRASH,
+    HAND_OVER,
+    PAUSE,
+    LONG_PAUSE,
+    ONE_WAY_PARTITION,
+    /** The server still reaches clients and the store, so its roots have two owners. */
+    PEER_ISOLATION,
+    STORE_DISCONNECTION,
+    STORE_OUTAGE,
+    WALL_CLOCK_JUMP,
+    CLUSTER_DOWNTIME
+  }
+
+  private final VirtualScheduler scheduler;
+  private final RandomSource random;
+  private final Cluster cluster;
+  private final List<Fault> enabledFaults;
+  private final int meanIntervalMillis;
+  private final int lateWriteMillis;
+  private final Set<ServerProcess> stoppingProcesses = new HashSet<>();
+  private long lastRecoveryMillis;
+
+  FaultInjector(VirtualScheduler scheduler, Cluster cluster) {
+    this.scheduler = scheduler;
+    this.random = scheduler.getRandom();
+    this.cluster = cluster;
+    this.enabledFaults = new ArrayList<>(random.drawSubset(Fault.values()));
+    this.meanIntervalMillis = random.drawLogUniform(700, 10_000);
+    this.lateWriteMillis = random.drawLogUniform(1_000, 60_000);
+    // Idle minutes are the most expensive part of a run.
+    if (random.drawBoolean(0.8)) {
+      enabledFaults.remove(Fault.LONG_PAUSE);
+    }
+  }
+
+  /** Runs with faults for {@code durationMillis}, not counting downtime of the whole cluster. */
+  void runWithFaults(long durationMillis) {
+    cluster.getStore().setFaults(drawStoreFaults());
+    cluster.setWrongListingFraction(random.drawOptionalFraction(1));
+    cluster
+        .getNetwork()
+        .setFaults(
+            random.drawOptionalFraction(0.1),
+            random.drawOptionalFraction(0.2),
+            random.drawOptionalFraction(0.3));
+    long remainingMillis = durationMillis;
+    while (remainingMillis > 0) {
+      long intervalMillis = random.nextLong(2L * meanIntervalMillis);
+      remainingMillis -= intervalMillis;
+      scheduler.runForMillis(intervalMillis);
+      if (!enabledFaults.isEmpty()) {
+        injectFault(random.drawElement(enabledFaults), cluster.drawProcess());
+      }
+    }
+  }
+
+  /** Runs until every fault has ended, and every delayed request and write has arrived. */
+  void runUntilRecovered() {
+    cluster.getStore().setFaults(Faults.NONE);
+    cluster.setWrongListingFraction(0);
+    cluster.getNetwork().setFaults(0, 0, 0);
+    cluster.getProcesses().forEach(process -> process.setWallOffsetMillis(0));
+    long delayMillis = Math.max(lateWriteMillis, Network.MAX_DELAY_MILLIS);
+    scheduler.runForMillis(Math.max(delayMillis, lastRecoveryMillis - scheduler.getMillis()));
+    verify(
+        scheduler.runUntil(
+            () -> stoppingProcesses.stream().noneMatch(ServerProcess::isAlive), 60_000),
+        "No progress: a hand-over did not finish");
+    cluster.startAllServers();
+  }
+
+  private void injectFault(Fault fault, ServerProcess process) {
+    String address = process.getAddress();
+    SimulatedStore store = cluster.getStore();
+    int durationMillis = random.drawLogUniform(100, MAX_FAULT_MILLIS);
+    scheduler.traceEvent("fault", fault, address, durationMillis, "ms");
+    scheduler.incrementCounter("fault " + fault);
+    lastRecoveryMillis = Math.max(lastRecoveryMillis, scheduler.getMillis() + durationMillis);
+    switch (fault) {
+      case CRASH -> restartServer(process, durationMillis / 4);
+      case HAND_OVER -> {
+        if (stoppingProcesses.add(process)) {
+          Runnable exit = () -> restartServer(process, durationMillis / 4);
+          process.getNode().handOver(() -> scheduler.scheduleMillis(random.nextInt(1000), exit));
+        }
+      }
+      case PAUSE -> process.pauseForMillis(durationMillis);
+      case LONG_PAUSE -> {
+        enabledFaults.remove(fault);
+        process.pauseForMillis(BEYOND_WINDOW_MILLIS);
+        lastRecoveryMillis = scheduler.getMillis() + BEYOND_WINDOW_MILLIS;
+      }
+      case ONE_WAY_PARTITION -> blockLink(process, cluster.drawProcess(), durationMillis);
+      case PEER_ISOLATION -> {
+        for (ServerProcess peer : cluster.getProcesses()) {
+          blockLink(process, peer, MAX_FAULT_MILLIS - durationMillis);
+          blockLink(peer, process, MAX_FAULT_MILLIS - durationMillis);
+        }
+      }
+      case STORE_DISCONNECTION -> {
+        store.setCallerConnected(address, false);
+        scheduler.scheduleMillis(durationMillis, () -> store.setCallerConnected(address, true));
+      }
+      case STORE_OUTAGE -> {
+        store.setFaults(store.getFaults().withOutage(true));
+        scheduler.scheduleMillis(
+            durationMillis / 2, () -> store.setFaults(store.getFaults().withOutage(false)));
+      }
+      case WALL_CLOCK_JUMP ->
+          process.setWallOffsetMillis(
+              random.nextLong(-MAX_WALL_OFFSET_MILLIS, MAX_WALL_OFFSET_MILLIS));
+      case CLUSTER_DOWNTIME -> {
+        enabledFaults.remove(fault);
+        // Lets pending restarts happen first, or they would end the downtime.
+        scheduler.runForMillis(MAX_FAULT_MILLIS / 4);
+        cluster.killAllServers();
+        scheduler.runForMillis(random.nextBoolean() ? BEYOND_WINDOW_MILLIS : durationMillis);
+        cluster.startAllServers();
+      }
+    }
+  }
+
+  private void restartServer(ServerProcess process, long downtimeMillis) {
+    process.kill();
+    scheduler.scheduleMillis(downtimeMillis, () -> cluster.startServer(process.getAddress()));
+  }
+
+  private void blockLink(ServerProcess source, ServerProcess destination, long durationMillis) {
+    var link = new Network.Link(source.getAddress(), destination.getAddress());
+    cluster.getNetwork().blockLink(link, durationMillis);
+  }
+
+  private Faults drawStoreFaults() {
+    double staleFraction = random.drawElement(List.of(0.0, 0.05, 0.2, 0.5, 0.8));
+    Faults faults =
+        random.nextBoolean()
+            ? Faults.NONE.withUnboundedReadLag(staleFraction)
+            : Faults.NONE.withStaleReads(staleFraction, random.drawLogUniform(100, 30_000));
+    return faults
+        .withNotFoundCache((long) random.drawOptionalFraction(5_000))
+        .withDeleteLag((long) random.drawOptionalFraction(30_000))
+        .withListLag((long) random.drawOptionalFraction(30_000))
+        .withListingsDisabled(random.drawBoolean(0.05))
+        .withReadsNotFound(random.drawOptionalFraction(0.2))
+        .withSlowRequests(random.drawOptionalFraction(0.2), random.drawLogUniform(200, 8_000))
+        .withErrors(random.drawOptionalFraction(0.2))
+        .withUnknownWrites(random.drawOptionalFraction(0.2))
+        .withLateWriteDelay(lateWriteMillis)
+        .withConflicts(random.drawOptionalFraction(0.1))
+        .withThrottle(random.drawOptionalFraction(0.1));
+  }
+}

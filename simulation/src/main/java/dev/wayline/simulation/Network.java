@@ -1,0 +1,52 @@
+package dev.wayline.simulation;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+
+/** The delays, losses and partitions between clients and servers, and among servers. */
+final class Network {
+  static final int MAX_DELAY_MILLIS = 30_000;
+
+  private final VirtualScheduler scheduler;
+  private final RandomSource random;
+  private final Multiset<Link> blockedLinks = HashMultiset.create();
+  private double lossFraction;
+  private double delayFraction;
+  private double duplicateFraction;
+
+  /** One direction between two addresses. */
+  record Link(String source, String destination) {}
+
+  Network(VirtualScheduler scheduler) {
+    this.scheduler = scheduler;
+    this.random = scheduler.getRandom();
+  }
+
+  void setFaults(double lossFraction, double delayFraction, double duplicateFraction) {
+    this.lossFraction = lossFraction;
+    this.delayFraction = delayFraction;
+    this.duplicateFraction = duplicateFraction;
+  }
+
+  void blockLink(Link link, long durationMillis) {
+    scheduler.traceEvent("network", "blocks", link, "for", durationMillis, "ms");
+    blockedLinks.add(link);
+    scheduler.scheduleMillis(durationMillis, () -> blockedLinks.remove(link));
+  }
+
+  /** Runs one of the two tasks, after a delay. */
+  void sendMessage(String source, String destination, Runnable onArrival, Runnable onLoss) {
+    long delayMicros = random.nextInt(100, 1000);
+    if (random.drawBoolean(delayFraction)) {
+      delayMicros += 1000L * random.drawLogUniform(10, MAX_DELAY_MILLIS);
+    }
+    boolean isBlocked = blockedLinks.contains(new Link(source, destination));
+    scheduler.schedule(
+        delayMicros, isBlocked || random.drawBoolean(lossFraction) ? onLoss : onArrival);
+  }
+
+  /** Returns whether a proxy sends a client's request a second time. */
+  boolean drawDuplication() {
+    return random.drawBoolean(duplicateFraction);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.wayline.simulation;
+
+import com.google.protobuf.Message;
+import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.ExtendRequest;
+import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.PutStateResponse;
+import java.util.List;
+
+/** A client that receives messages and tasks, and extends, returns, finishes or abandons them. */
+final class QueueConsumer {
+  private final Workload workload;
+  private final RandomSource random;
+  private String queue;
+  private DequeueResponse lastResponse = DequeueResponse.getDefaultInstance();
+
+  QueueConsumer(Workload workload) {
+    this.workload = workload;
+    this.random = workload.getRandom();
+    this.queue = workload.drawQueue();
+  }
+
+  void dequeueMessages() {
+    DequeueRequest.Builder request =
+        DequeueRequest.newBuilder()
+            .setMaxMessages(random.drawLogUniform(1, 6))
+            .setVisibilityMs(workload.drawTtlMillis())
+            .setWaitMs(workload.drawWaitMillis());
+    if (lastResponse.hasHintPartition()) {
+      request.setPartition(lastResponse.getHintPartition());
+    } else {
+      queue = workload.drawQueue();
+    }
+    workload
+        .createCall(request.setQueue(queue))
+        .start(
+            response -> {
+              lastResponse = response.getDequeue();
+              scheduleWork(lastResponse.getMessagesList());
+            });
+  }
+
+  private void scheduleWork(List<Delivery> deliveries) {
+    workload.scheduleStep(
+        deliveries.isEmpty() ? this::dequeueMessages : () -> sendNextCall(deliveries));
+  }
+
+  private void sendNextCall(List<Delivery> deliveries) {
+    Delivery first = deliveries.getFirst();
+    if (!first.getKey().isEmpty() && random.drawBoolean(0.65)) {
+      var writer = new StateWriter(workload, first.getKey(), first.getToken(), first.getState());
+      runTask(first, writer, () -> scheduleWork(deliveries.subList(1, deliveries.size())));
+      return;
+    }
+    List<Delivery> batch = deliveries.subList(0, random.nextInt(deliveries.size()) + 1);
+    List<Delivery> rest = deliveries.subList(batch.size(), deliveries.size());
+    List<String> receipts = batch.stream().map(Delivery::getReceipt).toList();
+    if (random.drawBoolean(0.08)) {
+      scheduleWork(rest);
+      return;
+    }
+    Message.Builder request =
+        switch (random.nextInt(6)) {
+          case 0 ->
+              ExtendRequest.newBuilder()
+                  .setQueue(queue)
+                  .addAllReceipts(receipts)
+                  .setVisibilityMs(workload.drawTtlMillis());
+          case 1 ->
+              NackRequest.newBuilder()
+                  .setQueue(queue)
+                  .addAllReceipts(receipts)
+                  .setDelayMs(workload.drawDelayMillis());
+          default -> AckRequest.newBuilder().setQueue(queue).addAllReceipts(receipts);
+        };
+    // Sometimes the client goes on to use receipts that it has given up.
+    boolean keepsReceipts = request instanceof ExtendRequest.Builder || random.drawBoolean(0.1);
+    workload
+        .createCall(request)
+        .withDeliveries(batch)
+        .start(_ -> scheduleWork(keepsReceipts ? deliveries : rest));
+  }
+
+  private void runTask(Delivery task, StateWriter writer, Runnable onDone) {
+    CompleteRequest.Builder request =
+        CompleteRequest.newBuilder().setQueue(queue).setReceipt(task.getReceipt());
+    Runnable runAgain = () -> workload.scheduleStep(() -> runTask(task, writer, onDone));
+    Runnable onCompleted = random.drawBoolean(0.1) ? runAgain : onDone;
+    switch (random.nextInt(6)) {
+      case 0 -> writer.putState(random.drawBoolean(0.1), _ -> runAgain.run());
+      case 1 -> completeTask(task, request, "", onCompleted);
+      case 2 ->
+          writer.stageState(
+              response -> {
+                PutStateResponse staged = response.getPutState();
+                if (response.hasPutState()) {
+                  request.setStagedState(staged.getStagedState());
+                }
+                workload.scheduleStep(
+                    () -> completeTask(task, request, staged.getSha256(), onCompleted));
+              });
+      default -> completeTask(task, request.setState(workload.drawStateValue()), "", onCompleted);
+    }
+  }
+
+  private void completeTask(
+      Delivery task, CompleteRequest.Builder request, String stagedSha256, Runnable onDone) {
+    for (int count = random.nextInt(4); count > 0; count--) {
+      boolean isForSink = random.nextBoolean();
+      request
+          .addFollowUpsBuilder()
+          .setQueue(isForSink ? Workload.SINK_QUEUE : workload.drawQueue())
+          .setKey(isForSink ? "" : workload.drawMessageKey())
+          .setBody(workload.drawMessageBody())
+          .setDelayMs(workload.drawDelayMillis());
+    }
+    workload
+        .createCall(request)
+        .withDeliveries(List.of(task))
+        .withStagedSha256(stagedSha256)
+        .start(
+            response -> {
+              if (response.hasComplete()) {
+                request.getFollowUpsList().forEach(workload::addConfirmedFollowUp);
+              }
+              onDone.run();
+            });
+  }
+}

@@ -1,0 +1,48 @@
+package dev.wayline.simulation;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxy;
+import ch.qos.logback.core.UnsynchronizedAppenderBase;
+import com.google.common.base.VerifyException;
+import java.util.Objects;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the servers' log to the trace of the run on the current thread. An error fails the run.
+ */
+final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
+  private static final ThreadLocal<VirtualScheduler> SCHEDULER = new ThreadLocal<>();
+
+  static {
+    Logger root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+    ServerLog appender = new ServerLog();
+    appender.setContext(root.getLoggerContext());
+    appender.start();
+    root.detachAndStopAllAppenders();
+    root.addAppender(appender);
+  }
+
+  private ServerLog() {}
+
+  static void redirectCurrentThread(VirtualScheduler scheduler) {
+    SCHEDULER.set(scheduler);
+  }
+
+  @Override
+  protected void append(ILoggingEvent event) {
+    VirtualScheduler scheduler = Objects.requireNonNull(SCHEDULER.get());
+    scheduler.traceEvent("log", event);
+    if (event.getLevel().equals(Level.ERROR)) {
+      Throwable cause =
+          event.getThrowableProxy() instanceof ThrowableProxy proxy ? proxy.getThrowable() : null;
+      // As an event of its own, because the logging library swallows an appender's exceptions.
+      scheduler.schedule(
+          0,
+          () -> {
+            throw new VerifyException("A server logged " + event, cause);
+          });
+    }
+  }
+}

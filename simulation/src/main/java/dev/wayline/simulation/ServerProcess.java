@@ -1,0 +1,164 @@
+package dev.wayline.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.base.VerifyException;
+import com.google.protobuf.Message;
+import dev.wayline.core.node.WaylineNode;
+import dev.wayline.core.port.Node;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.port.Service;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a server, from its start to its crash or exit. */
+final class ServerProcess {
+  /** Two clocks at the opposite ends of this range differ in rate by the documented 1%. */
+  private static final double MAX_CLOCK_RATE_ERROR = 0.005;
+
+  private static final long DEADLINE_SLACK_MILLIS = 1_000;
+
+  private final VirtualScheduler scheduler;
+  private final String address;
+  private final List<VirtualLoop> loops = new ArrayList<>();
+  private final Set<Runnable> connectionResets = new LinkedHashSet<>();
+  private final double clockRate;
+  private final long clockOriginMillis;
+  private final Node node;
+  private long wallOffsetMillis;
+  private long pausedUntilMicros;
+  private boolean isAlive = true;
+  private @Nullable VirtualLoop runningLoop;
+
+  ServerProcess(VirtualScheduler scheduler, NodeConfig config, Cluster cluster) {
+    RandomSource random = scheduler.getRandom();
+    this.scheduler = scheduler;
+    this.address = config.address();
+    this.clockRate = 1 + MAX_CLOCK_RATE_ERROR * random.nextInt(-1, 2);
+    this.clockOriginMillis = random.nextLong(1L << 32);
+    List<Node.LoopResources> resources = new ArrayList<>();
+    for (int count = random.nextInt(1, 3); count > 0; count--) {
+      VirtualLoop loop = new VirtualLoop(scheduler, this, loops.size());
+      loops.add(loop);
+      resources.add(cluster.createResources(loop));
+    }
+    this.node = new WaylineNode(config, resources);
+  }
+
+  void start() {
+    scheduler.traceEvent(address, "starts with", loops.size(), "loops, clock rate", clockRate);
+    node.start(
+        () -> scheduler.traceEvent(address, "is ready"),
+        reason -> {
+          throw new VerifyException(address + " refused the bucket: " + reason);
+        });
+  }
+
+  void kill() {
+    if (isAlive) {
+      scheduler.traceEvent(address, "terminates");
+      isAlive = false;
+      List.copyOf(connectionResets).forEach(Runnable::run);
+    }
+  }
+
+  void pauseForMillis(long durationMillis) {
+    scheduler.traceEvent(address, "pauses for", durationMillis, "ms");
+    pausedUntilMicros = Math.max(pausedUntilMicros, scheduler.getMicros() + 1000 * durationMillis);
+  }
+
+  /**
+   * Runs one incoming call on {@code loop}, and verifies that its callback runs exactly once, on
+   * that loop, within {@code timeoutMillis} of running time.
+   *
+   * @param onReset runs instead of {@code onResponse} if the process terminates first
+   */
+  <T> void serveCall(
+      VirtualLoop loop,
+      Message request,
+      long timeoutMillis,
+      BiConsumer<Service, Consumer<T>> invocation,
+      Consumer<T> onResponse,
+      Runnable onReset) {
+    if (!isAlive) {
+      onReset.run();
+      return;
+    }
+    connectionResets.add(onReset);
+    loop.execute(
+        () -> {
+          invocation.accept(
+              node.getService(loop.getIndex()),
+              response -> {
+                loop.verifyCurrentLoop();
+                verify(connectionResets.remove(onReset), "%s answered twice: %s", loop, request);
+                onResponse.accept(response);
+              });
+          verifyDeadline(request, timeoutMillis, onReset);
+        });
+  }
+
+  private void verifyDeadline(Message request, long timeoutMillis, Runnable connection) {
+    long startMicros = Math.max(scheduler.getMicros(), pausedUntilMicros);
+    scheduler.schedule(
+        getRemainingPauseMicros() + toRealMicros(timeoutMillis + DEADLINE_SLACK_MILLIS),
+        () -> {
+          if (isAlive && connectionResets.contains(connection)) {
+            verify(pausedUntilMicros > startMicros, "%s missed a deadline: %s", address, request);
+            verifyDeadline(request, 0, connection);
+          }
+        });
+  }
+
+  void runTask(VirtualLoop loop, Runnable task) {
+    runningLoop = loop;
+    task.run();
+    runningLoop = null;
+  }
+
+  boolean isRunning(VirtualLoop loop) {
+    return loop.equals(runningLoop);
+  }
+
+  VirtualLoop drawLoop() {
+    return scheduler.getRandom().drawElement(loops);
+  }
+
+  Node getNode() {
+    return node;
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  boolean isAlive() {
+    return isAlive;
+  }
+
+  long getRemainingPauseMicros() {
+    return Math.max(0, pausedUntilMicros - scheduler.getMicros());
+  }
+
+  long getMonotonicMillis() {
+    return clockOriginMillis + (long) (scheduler.getMicros() * clockRate / 1000);
+  }
+
+  long toRealMicros(long monotonicMillis) {
+    return (long) Math.ceil(1000.0 * monotonicMillis / clockRate) + 1;
+  }
+
+  long getWallMillis() {
+    return Cluster.WALL_ORIGIN_MILLIS + scheduler.getMillis() + wallOffsetMillis;
+  }
+
+  void setWallOffsetMillis(long wallOffsetMillis) {
+    scheduler.traceEvent(address, "has a wall clock offset of", wallOffsetMillis, "ms");
+    this.wallOffsetMillis = wallOffsetMillis;
+  }
+}

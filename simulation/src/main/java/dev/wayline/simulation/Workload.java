@@ -1,0 +1,171 @@
+package dev.wayline.simulation;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.FollowUp;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** One run's keys, queues and clients. Few keys and queues make every operation contend. */
+final class Workload {
+  /** Receives follow-ups. Only the audit consumes it, and nothing purges it. */
+  static final String SINK_QUEUE = "sink";
+
+  static final int MAX_PARTITION_COUNT = 3;
+
+  private final VirtualScheduler scheduler;
+  private final RandomSource random;
+  private final Clients clients;
+  private final List<String> keys;
+  private final List<String> queues;
+  private final int maxIdleMillis;
+  private final int maxTtlMillis;
+  private final double taskFraction;
+  private final double delayFraction;
+  private final double largePayloadFraction;
+  private final double stallFraction;
+  private final double singleAttemptFraction;
+  private final Set<ByteString> confirmedSinkBodies = new LinkedHashSet<>();
+  private boolean isStopped;
+
+  Workload(VirtualScheduler scheduler, Clients clients) {
+    this.scheduler = scheduler;
+    this.random = scheduler.getRandom();
+    this.clients = clients;
+    this.keys = createNames("k", random.drawLogUniform(1, 12));
+    this.queues = createNames("q", random.drawLogUniform(1, 3));
+    this.maxIdleMillis = random.drawLogUniform(300, 3_000);
+    this.maxTtlMillis = random.drawLogUniform(1_000, 15_000);
+    this.taskFraction = random.drawElement(List.of(0.0, 0.3, 0.7, 1.0));
+    this.delayFraction = random.drawOptionalFraction(0.5);
+    this.largePayloadFraction = random.drawOptionalFraction(1);
+    this.stallFraction = random.drawOptionalFraction(0.2);
+    this.singleAttemptFraction = random.drawOptionalFraction(1);
+  }
+
+  void start() {
+    clients.setFaults(
+        random.drawOptionalFraction(0.3),
+        random.drawOptionalFraction(0.3),
+        random.drawOptionalFraction(0.1));
+    Administrator administrator = new Administrator(this);
+    queues.stream().filter(_ -> random.drawBoolean(0.7)).forEach(administrator::configureQueue);
+    startClients(random.nextInt(3), administrator::sendNextCall);
+    startClients(random.nextInt(6), () -> new LeaseHolder(this).acquireKey());
+    if (random.drawBoolean(0.85)) {
+      startClients(random.nextInt(1, 3), this::enqueueMessages);
+      startClients(random.nextInt(1, 7), () -> new QueueConsumer(this).dequeueMessages());
+    }
+  }
+
+  /** Clients stop wherever they are, and release nothing. */
+  void stop() {
+    isStopped = true;
+    clients.setFaults(0, 0, 0);
+  }
+
+  private void startClients(int count, Runnable client) {
+    for (int index = 0; index < count; index++) {
+      scheduler.scheduleMillis(random.nextInt(3_000), client);
+    }
+  }
+
+  private void enqueueMessages() {
+    EnqueueRequest.Builder request = EnqueueRequest.newBuilder().setQueue(drawQueue());
+    for (int count = random.drawLogUniform(1, 5); count > 0; count--) {
+      request
+          .addMessagesBuilder()
+          .setBody(drawMessageBody())
+          .setKey(drawMessageKey())
+          .setDelayMs(drawDelayMillis());
+    }
+    Runnable next = () -> scheduleStep(this::enqueueMessages);
+    createCall(request).start(_ -> scheduler.scheduleMillis(random.nextInt(1_500), next));
+  }
+
+  /** Runs a client's next step after some work, or after a stall that outlasts its lease. */
+  void scheduleStep(Runnable step) {
+    int delayMillis =
+        random.drawBoolean(stallFraction)
+            ? random.nextInt(2 * maxTtlMillis)
+            : random.drawLogUniform(1, maxIdleMillis);
+    scheduler.scheduleMillis(
+        delayMillis,
+        () -> {
+          if (!isStopped) {
+            step.run();
+          }
+        });
+  }
+
+  ClientCall createCall(Message.Builder operation) {
+    return clients.createCall(operation).withRetries(!random.drawBoolean(singleAttemptFraction));
+  }
+
+  String drawKey() {
+    return random.drawElement(keys);
+  }
+
+  String drawQueue() {
+    return random.drawElement(queues);
+  }
+
+  /** Returns the empty key for a plain message. */
+  String drawMessageKey() {
+    return random.drawBoolean(taskFraction) ? drawKey() : "";
+  }
+
+  int drawTtlMillis() {
+    return random.nextInt(Limits.MIN_TTL_MILLIS, random.nextBoolean() ? 1_000 : maxTtlMillis);
+  }
+
+  int drawWaitMillis() {
+    return random.drawBoolean(0.3) ? 0 : random.drawLogUniform(50, 15_000);
+  }
+
+  int drawDelayMillis() {
+    return random.drawBoolean(delayFraction) ? random.drawLogUniform(10, 20_000) : 0;
+  }
+
+  ByteString drawMessageBody() {
+    boolean isLarge = random.drawBoolean(largePayloadFraction / 4);
+    return clients.createPayload(random.drawLogUniform(8, isLarge ? 40_000 : 200));
+  }
+
+  ByteString drawStateValue() {
+    return clients.createPayload(
+        random.drawBoolean(largePayloadFraction)
+            ? random.drawLogUniform(1_000, 2 * Limits.MAX_INLINE_STATE_BYTES)
+            : random.drawLogUniform(8, 1_000));
+  }
+
+  void addConfirmedFollowUp(FollowUp followUp) {
+    if (followUp.getQueue().equals(SINK_QUEUE)) {
+      confirmedSinkBodies.add(followUp.getBody());
+    }
+  }
+
+  Set<ByteString> getConfirmedSinkBodies() {
+    return confirmedSinkBodies;
+  }
+
+  List<String> getKeys() {
+    return keys;
+  }
+
+  List<String> getQueues() {
+    return queues;
+  }
+
+  RandomSource getRandom() {
+    return random;
+  }
+
+  private static List<String> createNames(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
+  }
+}
