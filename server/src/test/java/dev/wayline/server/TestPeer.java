@@ -3,13 +3,16 @@ package dev.wayline.server;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
+import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.server.peer.PeerClient;
 import dev.wayline.server.security.SecurityConfig;
 import dev.wayline.store.NettyTransport;
 import io.netty.channel.EventLoopGroup;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** A {@link PeerClient} on a loop of its own. */
 final class TestPeer implements AutoCloseable {
@@ -31,10 +34,15 @@ final class TestPeer implements AutoCloseable {
   }
 
   PeerCall startCall(String address, ByteString payload) {
-    PeerCall call = new PeerCall();
-    group.execute(
-        () -> call.handle = client.call(address, FakeNode.createPeerRequest(payload), call));
-    return call;
+    return startCalls(address, payload, 1).getFirst();
+  }
+
+  /** Starts {@code callCount} calls in one loop iteration. */
+  List<PeerCall> startCalls(String address, ByteString payload, int callCount) {
+    PeerRequest request = FakeNode.createPeerRequest(payload);
+    List<PeerCall> calls = Stream.generate(PeerCall::new).limit(callCount).toList();
+    group.execute(() -> calls.forEach(call -> call.handle = client.call(address, request, call)));
+    return calls;
   }
 
   @Override

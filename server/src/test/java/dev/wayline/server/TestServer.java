@@ -31,6 +31,7 @@ final class TestServer implements AutoCloseable {
   /** Enough for 7 large transfers, or for one JSON body of the maximum size. */
   private static final int BUFFER_BYTES = 140 << 20;
 
+  final List<NettyLoop> loops;
   final FakeNode node;
   final WaylineServer server;
   final int port;
@@ -49,7 +50,7 @@ final class TestServer implements AutoCloseable {
   TestServer(SecurityConfig security, int port, int maxConnectionCount, int stallTimeoutMillis)
       throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-    List<NettyLoop> loops = NettyLoop.wrapGroup(group);
+    this.loops = NettyLoop.wrapGroup(group);
     this.node = new FakeNode(loops);
     this.server =
         new WaylineServer(
