@@ -61,10 +61,16 @@ final class Dispatcher implements Backlog.Listener {
           FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
       return;
     }
-    Call replaced = waiters.put(getRequestHash(call), call);
-    if (replaced != null) {
+    Call other = waiters.get(getRequestHash(call));
+    if (other != null) {
+      // A first attempt that arrives after its retry is the one that nobody waits for.
+      Call replaced = call.isOnlyAttempt() ? call : other;
       replaced.fail(FailureCode.UNAVAILABLE, "was replaced by another attempt with its request_id");
+      if (call.isOnlyAttempt()) {
+        return;
+      }
     }
+    waiters.put(getRequestHash(call), call);
     root.checkFreshness(call);
     Runnable endWait =
         () -> {
