@@ -135,10 +135,6 @@
             <goals>
               <goal>test-jar</goal>
             </goals>
-            <configuration>
-              <!-- Also with -Dmaven.test.skip, so that the dependency on it resolves. -->
-              <skip>false</skip>
-            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -137,7 +137,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     Exchange finished = requireNonNull(takeExchange());
     if (!isBodyWritten || !HttpUtil.isKeepAlive(head)) {
       getChannel().close();
-    } else if (status >= 300 && !finished.request().body().isEmpty()) {
+    } else if (status >= 300 && !(status == 404 && finished.request().body().isEmpty())) {
       pool.releaseConnectionAfterDelay(this);
     } else {
       pool.releaseConnection(this);

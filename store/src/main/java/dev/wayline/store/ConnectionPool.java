@@ -85,8 +85,9 @@ final class ConnectionPool {
   }
 
   /**
-   * For a connection whose request body was refused: MinIO then closes it without notice. Closing
-   * it here would cost a TLS handshake for every 412, so the pool waits for that close instead.
+   * For a connection that carried an error other than the 404 of a read: MinIO then closes it
+   * without notice. Closing it here would cost a TLS handshake for every 412, so the pool waits for
+   * that close instead.
    */
   void releaseConnectionAfterDelay(Connection connection) {
     connection.startTimeout(limits.idleTimeout().toNanos());

@@ -30,7 +30,11 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     description = "Check whether an object store is safe to use, and measure its latency.",
     exitCodeListHeading = "%nExit status:%n",
-    exitCodeList = {"0:The store is safe.", "1:It is unsafe or unreachable.", "2:Invalid options."})
+    exitCodeList = {
+      "0:The store is safe.",
+      "1:It is unsafe or unreachable, or an operation always fails.",
+      "2:Invalid options."
+    })
 public final class DoctorCommand implements Callable<Integer> {
   /** What {@code --json} prints. */
   record Report(
@@ -38,7 +42,14 @@ public final class DoctorCommand implements Callable<Integer> {
       String status,
       @Nullable String reason,
       @Nullable Boolean hasMd5Tags,
-      List<Summary> operations) {}
+      List<Summary> operations) {
+    boolean hasBrokenOperation() {
+      return operations.stream()
+          .anyMatch(
+              row ->
+                  row.successCount() == 0 && row.failureCount() >= StoreMeasurement.WORKER_COUNT);
+    }
+  }
 
   @Spec private @Nullable CommandSpec command;
   @Mixin private StoreOptions storeOptions = new StoreOptions();
@@ -60,7 +71,7 @@ public final class DoctorCommand implements Callable<Integer> {
       PrintWriter output = getCommandLine().getOut();
       output.println(printsJson ? formatJson(report) : formatText(report));
       output.flush();
-      return report.reason() == null ? 0 : 1;
+      return report.reason() == null && !report.hasBrokenOperation() ? 0 : 1;
     } finally {
       group.shutdownGracefully(0, 5, SECONDS).await();
     }
@@ -119,6 +130,9 @@ public final class DoctorCommand implements Callable<Integer> {
       if (row.lastFailure() != null) {
         text.append("  last failure: ").append(row.lastFailure());
       }
+    }
+    if (report.hasBrokenOperation()) {
+      text.append("\n\nAn operation never succeeded. Check the permissions; see docs/stores.md.");
     }
     return text.toString();
   }

@@ -36,6 +36,10 @@ final class ProbeEvidence {
     this.result = result;
   }
 
+  boolean isConclusive() {
+    return result.isDone();
+  }
+
   synchronized void recordWrite(ByteString body, PutResult outcome) {
     if (outcome instanceof Failed failed) {
       if (++consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURE_COUNT

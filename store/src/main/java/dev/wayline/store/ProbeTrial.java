@@ -40,7 +40,7 @@ final class ProbeTrial {
   /** Blocks until every request has ended, and returns whether all checks passed. */
   boolean runChecks() {
     String firstTag = raceWrites(Check.CREATE_RACE, new IfAbsent());
-    if (firstTag == null) {
+    if (firstTag == null || evidence.isConclusive()) {
       return false;
     }
     String secondTag = raceWrites(Check.UPDATE_RACE, new IfMatch(firstTag));

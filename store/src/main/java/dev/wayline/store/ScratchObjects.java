@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Names and deletes the temporary objects of a probe or a measurement. Thread-safe. */
 final class ScratchObjects {
   private static final Duration MIN_ORPHAN_AGE = ProbeTrial.MAX_DURATION.multipliedBy(6);
-  private static final int MAX_DELETE_ATTEMPT_COUNT = 5;
+  private static final int MAX_DELETE_ATTEMPT_COUNT = 20;
   private static final Duration DELETE_RETRY_DELAY = Duration.ofMillis(100);
 
   private final FutureStore store;
@@ -60,9 +60,13 @@ final class ScratchObjects {
   }
 
   DeleteResult deleteObjects() throws InterruptedException {
+    return deleteObjects(MAX_DELETE_ATTEMPT_COUNT);
+  }
+
+  DeleteResult deleteObjects(int maxAttemptCount) throws InterruptedException {
     for (List<String> batch : Iterables.partition(names, ObjectStore.MAX_DELETE_COUNT)) {
       for (int attempt = 1; store.delete(batch).join() instanceof Failed failed; attempt++) {
-        if (attempt == MAX_DELETE_ATTEMPT_COUNT) {
+        if (attempt == maxAttemptCount) {
           return failed;
         }
         Thread.sleep(DELETE_RETRY_DELAY);

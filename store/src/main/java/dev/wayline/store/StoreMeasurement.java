@@ -6,6 +6,7 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
+import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Page;
 import dev.wayline.core.port.ObjectStore.Written;
 import java.util.ArrayList;
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures the latency of each kind of request that a server sends. */
 final class StoreMeasurement {
-  private static final int WORKER_COUNT = 4;
+  /** Each worker runs every operation at least once. */
+  static final int WORKER_COUNT = 4;
+
   private static final int OBJECTS_PER_WORKER = 16;
   private static final int SMALL_BODY_BYTES = 1 << 10;
   private static final int LARGE_BODY_BYTES = 4 << 20;
@@ -36,13 +39,14 @@ final class StoreMeasurement {
 
   private final FutureStore store;
   private final ScratchObjects objects;
-  private final Recorder creates = new Recorder("create 1 KiB");
-  private final Recorder updates = new Recorder("compare-and-swap 1 KiB");
-  private final Recorder reads = new Recorder("read 1 KiB");
-  private final Recorder largeCreates = new Recorder("create 4 MiB");
-  private final Recorder largeReads = new Recorder("read 4 MiB");
-  private final Recorder listings = new Recorder("list");
-  private final Recorder deletes = new Recorder("delete");
+  private final Recorder creates = new Recorder("create 1 KiB", Written.class);
+  private final Recorder updates = new Recorder("compare-and-swap 1 KiB", Written.class);
+  private final Recorder reads = new Recorder("read 1 KiB", Found.class);
+  private final Recorder missingReads = new Recorder("read a missing object", NotFound.class);
+  private final Recorder largeCreates = new Recorder("create 4 MiB", Written.class);
+  private final Recorder largeReads = new Recorder("read 4 MiB", Found.class);
+  private final Recorder listings = new Recorder("list", Page.class);
+  private final Recorder deletes = new Recorder("delete", Deleted.class);
 
   StoreMeasurement(FutureStore store, ScratchObjects objects) {
     this.store = store;
@@ -56,7 +60,8 @@ final class StoreMeasurement {
         workers.execute(() -> runWorker(workerIndex));
       }
     }
-    return Stream.of(creates, updates, reads, largeCreates, largeReads, listings, deletes)
+    return Stream.of(
+            creates, updates, reads, missingReads, largeCreates, largeReads, listings, deletes)
         .map(Recorder::getSummary)
         .toList();
   }
@@ -69,6 +74,8 @@ final class StoreMeasurement {
       measureSmallObject(objects.createName(i));
     }
     largeReads.timeRequest(() -> store.get(largeName, null));
+    missingReads.timeRequest(
+        () -> store.get(ScratchObjects.getPrefix(workerIndex) + "missing", null));
     listings.timeRequest(() -> store.list(ScratchObjects.getPrefix(workerIndex), null));
     deletes.timeRequest(() -> store.delete(List.of(largeName)));
   }
@@ -91,12 +98,14 @@ final class StoreMeasurement {
 
   private static final class Recorder {
     private final String operation;
+    private final Class<?> expectedType;
     private final List<Double> latenciesMillis = new ArrayList<>();
     private int failureCount;
     private @Nullable String lastFailure;
 
-    Recorder(String operation) {
+    Recorder(String operation, Class<?> expectedType) {
       this.operation = operation;
+      this.expectedType = expectedType;
     }
 
     <T> T timeRequest(Supplier<CompletableFuture<T>> request) {
@@ -108,13 +117,11 @@ final class StoreMeasurement {
 
     /** Ignores a stale 404, which is no failure and has no body to time. */
     private synchronized void recordResult(Object result, double latencyMillis) {
-      switch (result) {
-        case Written _, Found _, Page _, Deleted _ -> latenciesMillis.add(latencyMillis);
-        case Failed failed -> {
-          failureCount++;
-          lastFailure = failed.reason();
-        }
-        default -> {}
+      if (expectedType.isInstance(result)) {
+        latenciesMillis.add(latencyMillis);
+      } else if (result instanceof Failed failed) {
+        failureCount++;
+        lastFailure = failed.reason();
       }
     }
 

@@ -1,5 +1,7 @@
 package dev.wayline.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.store.ProbeResult.Unreachable;
@@ -10,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +29,7 @@ public final class StoreProbe {
   /** One for each first character of a name, to spread the trials over the endpoints. */
   private static final int WORKER_COUNT = 16;
 
+  private static final long HEDGE_DELAY_MILLIS = 500;
   private static final long MIN_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 1000;
 
@@ -79,11 +83,12 @@ public final class StoreProbe {
       }
     }
     try {
-      boolean isReachable = !(result.join() instanceof Unreachable);
-      if (isReachable) {
-        objects.addOrphans();
+      if (result.join() instanceof Unreachable) {
+        var _ = objects.deleteObjects(1);
+        return;
       }
-      if (objects.deleteObjects() instanceof Failed failed && isReachable) {
+      objects.addOrphans();
+      if (objects.deleteObjects() instanceof Failed failed) {
         logger.warn("Cannot delete the store probe's objects: {}", failed.reason());
       }
     } catch (InterruptedException | RuntimeException e) {
@@ -93,15 +98,25 @@ public final class StoreProbe {
   }
 
   private void repeatTrials(int shardIndex) {
-    try {
+    try (ExecutorService trials = Executors.newVirtualThreadPerTaskExecutor()) {
       long backoffMillis = MIN_BACKOFF_MILLIS;
-      while (!result.isDone()
-          && !new ProbeTrial(store, objects.createName(shardIndex), evidence).runChecks()) {
+      while (!result.isDone() && !runTrial(shardIndex, trials)) {
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis));
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
       }
-    } catch (InterruptedException | RuntimeException e) {
+    } catch (InterruptedException | ExecutionException e) {
       result.completeExceptionally(e);
+    }
+  }
+
+  /** Returns whether a new trial passed within the hedge delay. A slower one keeps running. */
+  private boolean runTrial(int shardIndex, ExecutorService trials)
+      throws InterruptedException, ExecutionException {
+    ProbeTrial trial = new ProbeTrial(store, objects.createName(shardIndex), evidence);
+    try {
+      return trials.submit(trial::runChecks).get(HEDGE_DELAY_MILLIS, MILLISECONDS);
+    } catch (TimeoutException e) {
+      return false;
     }
   }
 }

@@ -104,6 +104,7 @@ final class RealStoreTest {
       assertThat(store.put("a/key", body, new IfAbsent()).join())
           .as("write %d, of %d bytes", i, body.size())
           .isEqualTo(new PreconditionFailed());
+      assertThat(store.get("a/missing", null).join()).isEqualTo(new NotFound());
     }
   }
 
@@ -180,9 +181,13 @@ final class RealStoreTest {
                 () -> AwsBasicCredentials.create("wayline-test", "wrong"), Duration.ofHours(1)),
             SslContextBuilder.forClient(),
             TestClient.LONG_TIMEOUTS);
+    Failed expected = new Failed(false, "HTTP 403 SignatureDoesNotMatch");
     try (TestClient other = new TestClient(factory)) {
       assertThat(other.store.put("format", copyFromUtf8("1"), new IfAbsent()).join())
-          .isEqualTo(new Failed(false, "HTTP 403 SignatureDoesNotMatch"));
+          .isEqualTo(expected);
+      for (int i = 0; i < 50; i++) {
+        assertThat(other.store.get("format", null).join()).isEqualTo(expected);
+      }
     }
   }
 
@@ -199,7 +204,7 @@ final class RealStoreTest {
     assertThat(report.get("status").getAsString()).isEqualTo("safe");
     assertThat(report.get("has_md5_tags").getAsBoolean()).isTrue();
     assertThat(report.getAsJsonArray("operations"))
-        .hasSize(7)
+        .hasSize(8)
         .allMatch(row -> row.getAsJsonObject().get("success_count").getAsInt() > 0);
     for (int i = 0; i < 16; i++) {
       assertThat(client.listNames(ScratchObjects.getPrefix(i))).isEmpty();

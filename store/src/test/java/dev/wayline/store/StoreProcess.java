@@ -36,7 +36,7 @@ public final class StoreProcess implements AutoCloseable {
   public static final String BUCKET = "wayline";
 
   /** The build puts the same credentials in the tests' environment. */
-  static final AwsCredentials CREDENTIALS =
+  public static final AwsCredentials CREDENTIALS =
       AwsBasicCredentials.create("wayline-test", "wayline-test-secret");
 
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
