@@ -75,7 +75,7 @@ def test_retried_upload_sends_the_whole_file_again(fake, lease, path):
 
 
 def test_refusal_that_interrupts_an_upload_is_reported(fake, lease):
-    fake.max_read_bytes = 0
+    fake.max_read_bytes = 1000
     fake.set_replies("state", replace(create_failure("PERMISSION_DENIED"), closes_connection=True))
     with pytest.raises(wayline.AccessDeniedError):
         lease.write_state(bytes(50 << 20))

@@ -1,0 +1,98 @@
+"""Bearer tokens and mutual TLS, against a real server."""
+
+import json
+import ssl
+import subprocess
+
+import pytest
+from dev_cluster import reserve_ports, start_wayline
+
+import wayline
+
+BEARER_TOKEN = "token-for-the-python-tests"
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    """Has the token file, an authority, and the server's and the client's certificates."""
+    directory = tmp_path_factory.mktemp("tls")
+    signing_flags = (
+        "-CA ca.pem -CAkey ca.key -addext subjectAltName=IP:127.0.0.1"
+        " -addext basicConstraints=CA:FALSE"
+    )
+    for name in ("ca", "server", "client"):
+        command = (
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc"
+            f" -subj /CN={name} -keyout {name}.key -out {name}.pem "
+        ) + ("-addext keyUsage=keyCertSign" if name == "ca" else signing_flags)
+        subprocess.run(command.split(), cwd=directory, check=True)
+    scope = {"rights": "write", "key_prefixes": ["etl/"], "queue_prefixes": ["etl/"]}
+    tokens = {"tokens": [{"name": "etl", "token": BEARER_TOKEN, **scope}]}
+    (directory / "tokens.json").write_text(json.dumps(tokens))
+    (directory / "peer-secret").write_text("peer-secret-for-the-python-tests")
+    return directory
+
+
+@pytest.fixture(scope="module")
+def tls(directory):
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / "client.pem", directory / "client.key")
+    return context
+
+
+@pytest.fixture(scope="module")
+def endpoint(directory, tls):
+    with (
+        reserve_ports(2) as (store_port, port),
+        start_wayline("store-simulator", f"--listen=127.0.0.1:{store_port}") as store,
+    ):
+        assert "ready" in store.stdout.readline()
+        endpoint = f"127.0.0.1:{port}"
+        with start_wayline(
+            "server",
+            "--store=s3://bucket/prefix",
+            f"--store-endpoint=http://127.0.0.1:{store_port}",
+            f"--listen={endpoint}",
+            f"--token-file={directory}/tokens.json",
+            f"--peer-secret-file={directory}/peer-secret",
+            f"--tls-cert={directory}/server.pem",
+            f"--tls-key={directory}/server.key",
+            f"--tls-ca={directory}/ca.pem",
+            "--tls-require-client-cert",
+        ):
+            # The retries last until the server is ready.
+            wayline.Client(endpoint, tls=tls, bearer_token=BEARER_TOKEN, timeout=180).get_lease(
+                "etl/a"
+            )
+            yield endpoint
+
+
+def test_credentials_come_from_the_environment(endpoint, directory, tmp_path, monkeypatch):
+    (tmp_path / "token").write_text(f"{BEARER_TOKEN}\r\n", "utf-8-sig")
+    monkeypatch.setenv("WAYLINE_BEARER_TOKEN_FILE", f"{tmp_path}/token")
+    monkeypatch.setenv("WAYLINE_TLS_CA", f"{directory}/ca.pem")
+    monkeypatch.setenv("WAYLINE_TLS_CERT", f"{directory}/client.pem")
+    monkeypatch.setenv("WAYLINE_TLS_KEY", f"{directory}/client.key")
+    with wayline.Client(endpoint) as client, client.lease("etl/a") as lease:
+        lease.write_state(bytes(1 << 20))
+        assert lease.read_state().size == 1 << 20
+
+
+@pytest.mark.parametrize(
+    ("bearer_token", "expected_code"),
+    [("", "UNAUTHENTICATED"), ("wrong", "UNAUTHENTICATED"), (BEARER_TOKEN, "PERMISSION_DENIED")],
+)
+def test_missing_wrong_or_out_of_scope_token_is_refused(endpoint, tls, bearer_token, expected_code):
+    with pytest.raises(wayline.AccessDeniedError, match=expected_code):
+        wayline.Client(endpoint, tls=tls, bearer_token=bearer_token).lease("billing/a")
+
+
+def test_untrusted_server_certificate_is_refused(endpoint):
+    with pytest.raises(wayline.AccessDeniedError, match="verify failed"):
+        wayline.Client(endpoint, tls=True, bearer_token=BEARER_TOKEN).lease("etl/a")
+
+
+def test_missing_client_certificate_is_refused(endpoint, directory):
+    tls = ssl.create_default_context(cafile=directory / "ca.pem")
+    with pytest.raises(wayline.AccessDeniedError, match="certificate"):
+        wayline.Client(endpoint, tls=tls, bearer_token=BEARER_TOKEN).lease("etl/a")
