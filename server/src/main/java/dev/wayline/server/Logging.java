@@ -3,7 +3,6 @@ package dev.wayline.server;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
-import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
@@ -45,7 +44,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
   private static void setFormat(LoggerContext context, Format format) {
     Encoder<ILoggingEvent> encoder =
-        format == Format.JSON ? createJsonEncoder() : createTextEncoder();
+        format == Format.JSON ? new JsonLogEncoder() : createTextEncoder();
     encoder.setContext(context);
     encoder.start();
     ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
@@ -61,18 +60,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
   private static Encoder<ILoggingEvent> createTextEncoder() {
     PatternLayoutEncoder encoder = new PatternLayoutEncoder();
     encoder.setPattern(TEXT_PATTERN);
-    return encoder;
-  }
-
-  private static Encoder<ILoggingEvent> createJsonEncoder() {
-    JsonEncoder encoder = new JsonEncoder();
-    encoder.setWithFormattedMessage(true);
-    encoder.setWithMessage(false);
-    encoder.setWithArguments(false);
-    encoder.setWithContext(false);
-    encoder.setWithMDC(false);
-    encoder.setWithNanoseconds(false);
-    encoder.setWithSequenceNumber(false);
     return encoder;
   }
 }

@@ -3,11 +3,13 @@ package dev.wayline.server;
 import static dev.wayline.server.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.server.RawHttp.Reply;
 import dev.wayline.server.security.SecurityConfig;
+import java.net.ConnectException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -45,6 +47,12 @@ class DrainTest {
       assertThat(exchange.readResponse().getResponses(0).getCallId()).isEqualTo(1);
       assertThat(waiter.readReply().getText()).contains("LEASE_HELD");
       assertThat(peerCall.awaitResult()).isEqualTo(FakeNode.WAITING_PAYLOAD);
+
+      // The port closes after every loop has been told to drain.
+      waitUntil(() -> catchThrowable(() -> server.openHttp().close()) instanceof ConnectException);
+      for (NettyLoop loop : server.loops) {
+        loop.getEventLoop().submit(() -> {}).get();
+      }
 
       // Calls that were sent before their client learned of the drain.
       exchange.stream.sendMessage(GrpcTest.createWaitingBatch(2));

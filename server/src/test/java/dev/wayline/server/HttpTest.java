@@ -130,6 +130,7 @@ class HttpTest {
         Arguments.of(ACQUIRE + "?key=a", "{\"key\":\"b\"}", 400, "parameter 'key'"),
         Arguments.of(
             "POST /v1/queues/q/enqueue", "{\"messages\":[{\"body\":\"a b!\"}]}", 400, "base64"),
+        Arguments.of("POST /v1/queues/q/complete", "{\"state\":\"hello\"}", 400, "must be base64"),
         Arguments.of("POST /v1/queues/q/purge", "{\"queue\":\"r\"}", 400, "differs"),
         Arguments.of("POST /v1/queues/a/b/purge", "", 400, "%2F"),
         Arguments.of("GET /v1/leases/acquire", "", 400, "Use POST"),

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wayline.server.security.SecurityConfig;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,17 @@ class PeerTransportTest {
       waitUntil(() -> peer.call(restarted.getAddress(), PAYLOAD).equals(PAYLOAD));
       assertThat(restarted.node.waitCount).hasValue(0);
     }
+  }
+
+  @Test
+  void silentPeerTimesOutWhileHeartbeatsKeepALongWaitOpen() throws Exception {
+    TestPeer.PeerCall waitingCall = peer.startCall(server.getAddress(), FakeNode.WAITING_PAYLOAD);
+    waitUntil(() -> server.node.waitCount.get() == 1);
+    try (ServerSocket silentPeer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      assertThat(peer.call("127.0.0.1:" + silentPeer.getLocalPort(), PAYLOAD))
+          .isEqualTo(TestPeer.Failed.NOT_SENT);
+    }
+    assertThat(waitingCall.result).isNotDone();
   }
 
   @Test

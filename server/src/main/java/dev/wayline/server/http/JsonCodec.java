@@ -102,9 +102,9 @@ final class JsonCodec {
     try {
       JsonFormat.parser().merge(json, builder);
     } catch (InvalidProtocolBufferException exception) {
+      // The JDK's base64 decoder throws this class, with messages that do not mention base64.
       String reason =
-          Throwables.getRootCause(exception) instanceof IllegalArgumentException cause
-                  && String.valueOf(cause.getMessage()).contains("base64")
+          Throwables.getRootCause(exception).getClass() == IllegalArgumentException.class
               ? "'body' and 'state' must be base64"
               : RefusedException.abbreviate(String.valueOf(exception.getMessage()));
       throw new RefusedException(

@@ -151,7 +151,7 @@ async function refreshStatus() {
       renderStatus(body);
       getElement("main").hidden = false;
       getElement("#updated").textContent = `Updated at ${new Date().toLocaleTimeString()}`;
-    } else {
+    } else if (response.status !== 401 || bearerToken) {
       errorText = body.message;
     }
   } catch (error) {
