@@ -29,7 +29,7 @@ final class ChildProcess {
   private final Path logFile;
   private final List<String> commandPrefix = new ArrayList<>();
   private volatile @Nullable Process process;
-  private @Nullable Process pauser;
+  private @Nullable ProcessPause pause;
   private Duration earlierCpuTime = Duration.ZERO;
   private Duration currentCpuTime = Duration.ZERO;
 
@@ -121,10 +121,7 @@ final class ChildProcess {
       sampleCpuTime();
       process.destroyForcibly().onExit().join();
     }
-    if (pauser != null) {
-      pauser.destroyForcibly();
-      pauser = null;
-    }
+    resume();
   }
 
   /** Sends SIGTERM and waits for the exit. */
@@ -140,33 +137,16 @@ final class ChildProcess {
         });
   }
 
-  /**
-   * Sends SIGSTOP. A stopped process cannot notice the death of its parent, so the signal comes
-   * from a shell that sends SIGCONT when its own standard input closes.
-   */
   synchronized void pause() {
-    checkState(isRunning() && pauser == null, "%s is down or already paused", name);
-    String script = "trap '' HUP INT TERM; kill -STOP $0 && echo; read -r _; kill -CONT $0";
-    String pid = Long.toString(requireNonNull(process).pid());
-    try {
-      pauser = new ProcessBuilder("sh", "-c", script, pid).start();
-      checkState(pauser.getInputStream().read() >= 0, "cannot send SIGSTOP to %s", name);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot pause " + name, e);
-    }
+    checkState(isRunning() && pause == null, "%s is down or already paused", name);
+    pause = new ProcessPause(requireNonNull(process));
   }
 
   synchronized void resume() {
-    if (pauser == null) {
-      return;
+    if (pause != null) {
+      pause.close();
+      pause = null;
     }
-    try {
-      pauser.getOutputStream().close();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot resume " + name, e);
-    }
-    pauser.onExit().join();
-    pauser = null;
   }
 
   synchronized ProcessUsage getUsage() {

@@ -23,6 +23,7 @@ final class SimulatorGroup {
       List<String> jvmFlags = new ArrayList<>();
       // Bodies are outside the heap, where the default limit is the heap's size.
       jvmFlags.add("-XX:MaxDirectMemorySize=1t");
+      jvmFlags.add("-Xmn128m");
       jvmFlags.addAll(options.storeJvmFlags);
       processes.add(
           new ChildProcess(
