@@ -1,0 +1,104 @@
+package dev.wayline.integration.faults;
+
+import static dev.wayline.integration.faults.Requests.createAcquire;
+import static dev.wayline.integration.faults.Requests.createGetLease;
+import static dev.wayline.integration.faults.Requests.createGetState;
+import static dev.wayline.integration.faults.Requests.createPutState;
+import static dev.wayline.integration.faults.Requests.createRandomBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.storage.ObjectNames;
+import dev.wayline.simulator.model.ObjectSummary;
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CorruptionTest extends ClusterFixture {
+  private static final String KEY = "key";
+
+  @ParameterizedTest
+  @EnumSource
+  void corruptedBlobIsReportedAndNeverServed(Layout layout) {
+    startCluster(createOptions(layout));
+    ByteString value = createRandomBytes(3 * NodeConfig.DEFAULT_CHUNK_BYTES, 1);
+    client.runRequest(createPutState(KEY, client.acquireToken(KEY), value));
+    int corruptOffset = value.size() / 2;
+
+    String name = corruptStoredCopy(value.substring(corruptOffset, corruptOffset + 32));
+
+    for (int index = 0; index < SERVER_COUNT; index++) {
+      client.selectServer(index).assertRefused(createGetState(KEY), FailureCode.DATA_CORRUPTED);
+      ByteString received = downloadUntilFailure(client.getConnections().get(index));
+      assertThat(received.size()).isLessThan(corruptOffset);
+      assertThat(value.startsWith(received)).isTrue();
+    }
+    assertValueIsServedAfterRepair(name, value);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void corruptedRootIsReportedAndNeverServedOrOverwritten(Layout layout) {
+    startCluster(createOptions(layout));
+    ByteString value = createRandomBytes(200, 1);
+    long token = client.acquireToken(KEY);
+    client.runRequest(createPutState(KEY, token, value));
+
+    String name = corruptStoredCopy(value);
+
+    assertThat(ObjectNames.parseRootName(name)).isNotNull();
+    byte[] corruptedRoot = cluster.getStore().readObject(name);
+    for (int index = 0; index < SERVER_COUNT; index++) {
+      for (Request request :
+          List.of(
+              createGetState(KEY),
+              createGetLease(KEY),
+              createAcquire(KEY),
+              createPutState(KEY, token, "overwritten"))) {
+        client.selectServer(index).assertRefused(request, FailureCode.DATA_CORRUPTED);
+      }
+    }
+    assertThat(cluster.getStore().readObject(name)).isEqualTo(corruptedRoot);
+    assertValueIsServedAfterRepair(name, value);
+  }
+
+  /** Corrupts the one object that contains {@code bytes}, while no server caches it. */
+  private String corruptStoredCopy(ByteString bytes) {
+    cluster.killServers();
+    List<String> names = new ArrayList<>();
+    for (ObjectSummary object : cluster.getStore().listObjects("")) {
+      int offset = Bytes.indexOf(cluster.getStore().readObject(object.name()), bytes.toByteArray());
+      if (offset >= 0) {
+        cluster.getStore().corruptObject(object.name(), offset);
+        names.add(object.name());
+      }
+    }
+    cluster.startServers();
+    return Iterables.getOnlyElement(names);
+  }
+
+  private static ByteString downloadUntilFailure(ServerConnection server) {
+    List<ByteString> parts = new ArrayList<>();
+    var states = server.createBlockingStub().getState(createGetState(KEY).getGetState());
+    assertThatThrownBy(() -> states.forEachRemaining(state -> parts.add(state.getData())))
+        .isInstanceOf(StatusRuntimeException.class);
+    return ByteString.copyFrom(parts);
+  }
+
+  private void assertValueIsServedAfterRepair(String name, ByteString value) {
+    cluster.getStore().repairObject(name);
+    Response response =
+        Waits.pollUntil(() -> client.sendAttempt(createGetState(KEY)), Response::hasGetState);
+    assertThat(response.getGetState().getData().equals(value)).isTrue();
+  }
+}
