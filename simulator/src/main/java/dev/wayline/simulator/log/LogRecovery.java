@@ -17,12 +17,7 @@ final class LogRecovery {
     Map<String, LogEntry> entries = new HashMap<>();
     Segment active = directory.getActiveSegment();
     for (Segment segment : directory.getSegments()) {
-      segment.size = scanSegment(segment, entries);
-      // A segment is truncated and synced before its successor exists, so only the last can be
-      // torn.
-      if (segment.size < segment.fileSize && segment.id != active.id) {
-        throw new IOException(segment.path + " has a corrupt record at offset " + segment.size);
-      }
+      segment.size = scanSegment(segment, segment.id == active.id, entries);
     }
     // This also syncs the records that SIGKILL left in the page cache, before they can be read.
     active.truncateToRecords();
@@ -36,7 +31,7 @@ final class LogRecovery {
   }
 
   /** Merges the valid records at the start of {@code segment}, and returns their total size. */
-  private static long scanSegment(Segment segment, Map<String, LogEntry> entries)
+  private static long scanSegment(Segment segment, boolean isLast, Map<String, LogEntry> entries)
       throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer input =
@@ -44,6 +39,11 @@ final class LogRecovery {
       for (LogEntry entry; (entry = RecordCodec.decodeRecord(input, segment)) != null; ) {
         entry.setLocation(segment, input.position() - RecordCodec.CHECKSUM_BYTES - entry.getSize());
         entries.merge(entry.object.name(), entry, LogRecovery::selectNewer);
+      }
+      // A segment is truncated and synced before its successor exists, so only the last can be
+      // torn.
+      if (input.hasRemaining() && (!isLast || RecordCodec.isCorruptAfterSync(input, segment))) {
+        throw new IOException(segment.path + " has a corrupt record at offset " + input.position());
       }
       return input.position();
     }

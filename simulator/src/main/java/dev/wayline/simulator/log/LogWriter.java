@@ -92,6 +92,7 @@ final class LogWriter {
     Segment segment = directory.getActiveSegment();
     codec.flushBuffer(segment);
     segment.channel.force(false);
+    segment.syncedSize = segment.size;
     pendingUpdates.forEach(Runnable::run);
     pendingUpdates.clear();
   }

@@ -13,15 +13,16 @@ import org.jspecify.annotations.Nullable;
  * Encodes entries through a write buffer, and decodes them. A record is big-endian:
  *
  * <pre>
- * sequence (8) | modified Unix ms (8) | body size, -1 for a tombstone (4) | name size (2)
- * | tag size (2) | name | tag | body | checksum (4)
+ * record size (4) | synced size of the segment (4) | sequence (8) | modified Unix ms (8)
+ * | body size, -1 for a tombstone (4) | name size (2) | tag size (2) | name | tag | body
+ * | checksum (4)
  * </pre>
  *
  * The checksum is the CRC32C of the other fields, XOR the segment's ID. A record that remains from
  * an earlier use of the file is therefore never valid.
  */
 final class RecordCodec {
-  private static final int HEADER_BYTES = 24;
+  private static final int HEADER_BYTES = 32;
   static final int CHECKSUM_BYTES = 4;
 
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(512 << 10);
@@ -38,29 +39,48 @@ final class RecordCodec {
 
   /** Consumes the next record, or returns null and consumes nothing if it is short or corrupt. */
   static @Nullable LogEntry decodeRecord(ByteBuffer input, Segment segment) {
-    ByteBuffer record = input.slice();
-    if (record.remaining() < HEADER_BYTES) {
+    int start = input.position();
+    if (!isValidRecord(input, start, segment)) {
       return null;
     }
-    long sequence = record.getLong();
-    long modifiedMillis = record.getLong();
-    int size = record.getInt();
-    byte[] name = new byte[record.getChar()];
-    byte[] tag = new byte[record.getChar()];
-    long end = (long) HEADER_BYTES + name.length + tag.length + Math.max(0, size);
-    if (end + CHECKSUM_BYTES > record.limit()) {
-      return null;
-    }
-    CRC32C actual = new CRC32C();
-    actual.update(record.slice(0, (int) end));
-    if ((int) (actual.getValue() ^ segment.id) != record.getInt((int) end)) {
-      return null;
-    }
-    record.get(name).get(tag);
-    input.position(input.position() + (int) end + CHECKSUM_BYTES);
+    input.position(start + 2 * Integer.BYTES);
+    long sequence = input.getLong();
+    long modifiedMillis = input.getLong();
+    int size = input.getInt();
+    byte[] name = new byte[input.getChar()];
+    byte[] tag = new byte[input.getChar()];
+    input.get(name).get(tag).position(start + input.getInt(start));
     var object =
         new ObjectSummary(new String(name, UTF_8), size, new String(tag, UTF_8), modifiedMillis);
     return new LogEntry(sequence, object, null);
+  }
+
+  /** Returns whether a later record proves that the invalid one at the position was once synced. */
+  static boolean isCorruptAfterSync(ByteBuffer input, Segment segment) {
+    for (int start = input.position(); fitsRecord(input, start); start += input.getInt(start)) {
+      if (isValidRecord(input, start, segment)
+          && input.getInt(start + Integer.BYTES) > input.position()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean fitsRecord(ByteBuffer input, int start) {
+    int remaining = input.limit() - start;
+    return remaining > HEADER_BYTES
+        && input.getInt(start) >= HEADER_BYTES + CHECKSUM_BYTES
+        && input.getInt(start) <= remaining;
+  }
+
+  private static boolean isValidRecord(ByteBuffer input, int start, Segment segment) {
+    if (!fitsRecord(input, start)) {
+      return false;
+    }
+    int length = input.getInt(start) - CHECKSUM_BYTES;
+    CRC32C actual = new CRC32C();
+    actual.update(input.slice(start, length));
+    return (int) (actual.getValue() ^ segment.id) == input.getInt(start + length);
   }
 
   /** Appends a record to {@code segment} by the next flush, and returns its body's position. */
@@ -69,6 +89,7 @@ final class RecordCodec {
     byte[] name = object.name().getBytes(UTF_8);
     byte[] tag = object.tag().getBytes(UTF_8);
     ByteBuffer header = reserveBytes(HEADER_BYTES + name.length + tag.length, segment);
+    header.putInt(getRecordSize(entry)).putInt((int) segment.syncedSize);
     header.putLong(entry.sequence).putLong(object.modifiedMillis()).putInt(object.size());
     header.putChar((char) name.length).putChar((char) tag.length).put(name).put(tag);
     checksum.reset();

@@ -29,6 +29,9 @@ final class Segment {
   /** The size of the records. */
   long size;
 
+  /** The size of the records at the last fsync. */
+  long syncedSize;
+
   /** The size of the file, whose remainder holds zeros or the records of a retired segment. */
   long fileSize;
 
@@ -68,6 +71,7 @@ final class Segment {
   void truncateToRecords() throws IOException {
     channel.truncate(size).force(true);
     fileSize = size;
+    syncedSize = size;
   }
 
   void retain() {

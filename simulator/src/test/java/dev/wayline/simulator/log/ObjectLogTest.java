@@ -108,8 +108,12 @@ class ObjectLogTest {
 
   @Test
   void recordAfterALostPageIsNotRecovered() throws IOException {
-    writeObject("lost", 100);
-    writeObject("after", 100);
+    // The writer cannot take a batch meanwhile, so both records share one fsync.
+    ObjectLog lock = log;
+    synchronized (lock) {
+      writeObject("lost", 100);
+      writeObject("after", 100);
+    }
     waitUntilDurable();
     log.close();
     flipBit(listFiles(".segment").getFirst(), 80);
@@ -123,9 +127,11 @@ class ObjectLogTest {
     assertExpectedObjects();
   }
 
-  @Test
-  void corruptionBeforeTheLastSegmentFailsRecovery() throws IOException {
-    writeObject("first", SEGMENT_BYTES);
+  @ParameterizedTest
+  @ValueSource(ints = {2000, SEGMENT_BYTES})
+  void corruptionOfASyncedRecordFailsRecovery(int size) throws IOException {
+    writeObject("first", size);
+    waitUntilDurable();
     writeObject("second", 10);
     waitUntilDurable();
     log.close();
