@@ -8,15 +8,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DevCommandTest {
   @TempDir private Path directory;
 
-  @AutoClose("destroyForcibly")
   private Process dev;
+
+@AfterEach void killCommand() { if (dev != null) { dev.destroyForcibly(); } }
 
   @Test
   void dataSurvivesRestartsAndNoProcessOutlivesTheCommand() throws IOException {

@@ -24,7 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -40,8 +40,9 @@ class PausedHolderTest extends ClusterFixture {
           "ACK FENCED",
           "COMPLETE FENCED");
 
-  @AutoClose("destroyForcibly")
   private Process holder;
+
+@AfterEach void killHolder() { if (holder != null) { holder.destroyForcibly(); } }
 
   @ParameterizedTest
   @EnumSource
