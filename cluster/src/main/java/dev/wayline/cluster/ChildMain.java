@@ -26,7 +26,14 @@ final class ChildMain {
         arguments[0].equals(SERVER) ? new ServerCommand(faults) : new SimulatorCommand();
     String[] flags = Arrays.copyOfRange(arguments, 1, arguments.length);
     // An extra flag overrides the cluster's own.
-    System.exit(new CommandLine(command).setOverwrittenOptionsAllowed(true).execute(flags));
+    CommandLine commandLine = new CommandLine(command).setOverwrittenOptionsAllowed(true);
+    // The usage text would push the error out of the part of the log that the parent quotes.
+    commandLine.setParameterExceptionHandler(
+        (error, _) -> {
+          System.err.println(error.getMessage());
+          return CommandLine.ExitCode.USAGE;
+        });
+    System.exit(commandLine.execute(flags));
   }
 
   private static void readCommands(ServerFaults faults) {

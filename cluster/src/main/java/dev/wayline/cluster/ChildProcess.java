@@ -7,9 +7,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +30,7 @@ final class ChildProcess {
   private final List<String> commandPrefix = new ArrayList<>();
   private volatile @Nullable Process process;
   private @Nullable ProcessPause pause;
+  private volatile long logOffset;
   private Duration earlierCpuTime = Duration.ZERO;
   private Duration currentCpuTime = Duration.ZERO;
 
@@ -92,6 +93,7 @@ final class ChildProcess {
     builder.environment().putAll(environment);
     builder.redirectErrorStream(true);
     builder.redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    logOffset = logFile.toFile().length();
     earlierCpuTime = earlierCpuTime.plus(currentCpuTime);
     currentCpuTime = Duration.ZERO;
     try {
@@ -180,7 +182,11 @@ final class ChildProcess {
 
   private IllegalStateException createFailure(String problem) {
     try {
-      List<String> lines = Files.readAllLines(logFile);
+      List<String> lines =
+          MoreFiles.asByteSource(logFile)
+              .slice(logOffset, Long.MAX_VALUE)
+              .asCharSource(UTF_8)
+              .readLines();
       List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
       return new IllegalStateException(
           "%s %s; %s ends with:%n%s".formatted(name, problem, logFile, String.join("\n", tail)));

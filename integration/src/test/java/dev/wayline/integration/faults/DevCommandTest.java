@@ -17,7 +17,12 @@ class DevCommandTest {
 
   private Process dev;
 
-@AfterEach void killCommand() { if (dev != null) { dev.destroyForcibly(); } }
+  @AfterEach
+  void killCommand() {
+    if (dev != null) {
+      dev.destroyForcibly();
+    }
+  }
 
   @Test
   void dataSurvivesRestartsAndNoProcessOutlivesTheCommand() throws IOException {

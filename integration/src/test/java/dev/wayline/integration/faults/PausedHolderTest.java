@@ -42,7 +42,12 @@ class PausedHolderTest extends ClusterFixture {
 
   private Process holder;
 
-@AfterEach void killHolder() { if (holder != null) { holder.destroyForcibly(); } }
+  @AfterEach
+  void killHolder() {
+    if (holder != null) {
+      holder.destroyForcibly();
+    }
+  }
 
   @ParameterizedTest
   @EnumSource

@@ -3,7 +3,8 @@ package dev.wayline.integration.faults;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.protobuf.ByteString;
-import dev.wayline.api.Failures;import dev.wayline.api.Limits;
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.PutStateRequest;
@@ -39,7 +40,8 @@ final class ServerConnection implements AutoCloseable {
   ServerConnection(String endpoint) {
     channel =
         Grpc.newChannelBuilder(endpoint, InsecureChannelCredentials.create())
-            .disableRetry().maxInboundMessageSize(Limits.MAX_FRAME_BYTES)
+            .disableRetry()
+            .maxInboundMessageSize(Limits.MAX_FRAME_BYTES)
             .build();
   }
 

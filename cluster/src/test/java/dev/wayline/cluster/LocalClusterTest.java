@@ -1,0 +1,62 @@
+package dev.wayline.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class LocalClusterTest {
+  @AfterEach
+  void assertNoProcessRemains() {
+    assertThat(ProcessHandle.current().children()).isEmpty();
+  }
+
+  @Test
+  void failedStartQuotesTheServersLog() {
+    ClusterOptions options = createOptions().addServerFlags("--no-such-flag");
+
+    assertThatIllegalStateException()
+        .isThrownBy(options::start)
+        .withMessageContaining("server-0 exited")
+        .withMessageContaining("--no-such-flag");
+  }
+
+  @Test
+  void occupiedPortIsNotMistakenForAReadyServer() throws Exception {
+    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(Ports.HOST))) {
+      ClusterOptions options = createOptions().setFirstPort(socket.getLocalPort());
+
+      assertThatIllegalStateException()
+          .isThrownBy(options::start)
+          .withMessageContaining(socket.getLocalPort() + ": port in use");
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void storeIsPinnedToTheHighestCoreAndReportsItsUsage() {
+    List<Integer> cores = CoreAllocator.getAllowedCores();
+    try (LocalCluster cluster = createOptions().setServerCount(0).setCoresPerStore(1).start()) {
+      ProcessUsage usage = cluster.getStoreUsage().getFirst();
+
+      assertThat(ProcessUsage.readStatusField(usage.pid(), "Cpus_allowed_list"))
+          .hasValue(cores.getLast().toString());
+      assertThat(cluster.getFreeCores()).isEqualTo(cores.subList(0, cores.size() - 1));
+      assertThat(usage.cpuTime()).isPositive();
+      assertThat(usage.residentBytes()).isGreaterThan(10 << 20);
+    }
+  }
+
+  private static ClusterOptions createOptions() {
+    return LocalCluster.newBuilder()
+        .setServerCount(1)
+        .setLogDirectory(Path.of("target", "cluster-logs"));
+  }
+}
