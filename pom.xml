@@ -25,6 +25,7 @@
     <module>cluster</module>
     <module>bench</module>
     <module>cli</module>
+    <module>examples</module>
     <module>integration</module>
   </modules>
 

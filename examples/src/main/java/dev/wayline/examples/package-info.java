@@ -1,0 +1,5 @@
+/** An example pipeline that uses only the Java client. */
+@NullMarked
+package dev.wayline.examples;
+
+import org.jspecify.annotations.NullMarked;
