@@ -1,0 +1,258 @@
+package dev.wayline.bench.target;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Joiner;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.bench.measure.Usage;
+import dev.wayline.bench.workload.Fault;
+import dev.wayline.bench.workload.Workload;
+import dev.wayline.client.ClientOptions;
+import dev.wayline.client.ExchangeClient;
+import dev.wayline.cluster.CoreAllocator;
+import dev.wayline.cluster.LocalCluster;
+import dev.wayline.cluster.ProcessUsage;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Faults;
+import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.simulator.model.Profile;
+import dev.wayline.simulator.model.StoreCounters;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** A cluster of child processes. */
+public final class LocalTarget implements Target {
+  private static final double THROTTLED_FRACTION = 0.5;
+  private static final Duration CLOCK_JUMP = Duration.ofSeconds(60);
+
+  private final LocalOptions options;
+  private final Workload.Store store;
+  private final Path dataDirectory;
+  private final LocalCluster cluster;
+  private final ServerMonitor monitor = new ServerMonitor();
+  private final Map<String, String> watchedObjectsByLabel = new ConcurrentHashMap<>();
+
+  /** Starts the cluster. Its logs, and a durable store's data, go in {@code outputDirectory}. */
+  public LocalTarget(LocalOptions options, Workload workload, Path outputDirectory) {
+    this.options = options;
+    store = workload.store();
+    dataDirectory = outputDirectory.resolve("store-data-" + UUID.randomUUID());
+    cluster =
+        options
+            .createClusterOptions(workload, dataDirectory)
+            .setLogDirectory(outputDirectory)
+            .start();
+  }
+
+  /** Moves this process, its future children and an unpinned simulator off the servers' cores. */
+  public void vacateServerCores() throws IOException, InterruptedException {
+    List<Integer> freeCores = cluster.getFreeCores();
+    if (freeCores.isEmpty() || freeCores.equals(CoreAllocator.getAllowedCores())) {
+      return;
+    }
+    List<Long> pids = new ArrayList<>(List.of(ProcessHandle.current().pid()));
+    if (options.sharedCoreCount == 0) {
+      cluster.getStoreUsage().forEach(usage -> pids.add(usage.pid()));
+    }
+    for (long pid : pids) {
+      ProcessBuilder taskset =
+          new ProcessBuilder(
+                  "taskset", "-a", "-p", "-c", Joiner.on(',').join(freeCores), Long.toString(pid))
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+      // It fails when a thread exits while it runs.
+      for (int tryCount = 1; taskset.start().waitFor() != 0; tryCount++) {
+        checkState(tryCount < 5, "%s failed", taskset.command());
+      }
+    }
+  }
+
+  @Override
+  public List<String> getEndpoints() {
+    return cluster.getEndpoints();
+  }
+
+  /** Even a read of a key writes its root, so the root is the object whose tag changes. */
+  @Override
+  public void watchKey(String label, String key) {
+    if (!options.usesSimulator()) {
+      return;
+    }
+    Set<ObjectSummary> objectsBefore = Set.copyOf(cluster.getStore().listObjects(""));
+    try (var client = new ExchangeClient(ClientOptions.newBuilder(getEndpoints()).build())) {
+      Request request =
+          Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(key)).build();
+      client.send(request).join().toOutcome().getOrThrow();
+    }
+    List<String> names =
+        cluster.getStore().listObjects("").stream()
+            .filter(object -> !objectsBefore.contains(object))
+            .map(ObjectSummary::name)
+            .filter(name -> name.matches("\\p{XDigit}/(key|shard)/.*"))
+            .toList();
+    checkState(names.size() == 1, "A read of key %s changed %s; expected one root", key, names);
+    cluster.getStore().watchObject(names.getFirst());
+    watchedObjectsByLabel.put(label, names.getFirst());
+  }
+
+  @Override
+  public Usage sampleUsage() {
+    Usage usage = new Usage(new HashMap<>(), new HashMap<>());
+    if (options.usesSimulator()) {
+      sampleSimulator(usage);
+    } else {
+      monitor.sampleStoreCounters(getEndpoints(), usage);
+    }
+    List<ProcessUsage> servers =
+        IntStream.range(0, cluster.getServerCount()).mapToObj(cluster::getServerUsage).toList();
+    monitor.sampleMetrics(getEndpoints(), usage);
+    // Replaces the figure from the metrics, which a paused or busy server does not report in time.
+    usage.setTotal(Usage.SERVER_CPU_MS, sumCpuMillis(servers));
+    usage.setGauge(
+        Usage.SERVER_RSS_BYTES,
+        servers.stream().mapToLong(ProcessUsage::residentBytes).max().orElseThrow());
+    return usage;
+  }
+
+  private void sampleSimulator(Usage usage) {
+    StoreCounters counters = cluster.getStore().getCounters();
+    usage.setTotal(Usage.STORE_READS, counters.reads());
+    usage.setTotal(Usage.STORE_WRITES, counters.writes());
+    usage.setTotal(Usage.STORE_LISTS, counters.lists());
+    usage.setTotal(Usage.STORE_DELETES, counters.deletes());
+    usage.setTotal(Usage.STORE_READ_BYTES, counters.readBytes());
+    usage.setTotal(Usage.STORE_WRITTEN_BYTES, counters.writtenBytes());
+    usage.setTotal(Usage.STORE_CPU_MS, sumCpuMillis(cluster.getStoreUsage()));
+    usage.setGauge(Usage.STORED_BYTES, counters.storedBytes());
+    usage.setGauge(Usage.STORED_OBJECTS, counters.objectCount());
+    watchedObjectsByLabel.forEach(
+        (label, name) ->
+            usage.setTotal(
+                Usage.HOT_KEY_REQUESTS_PREFIX + label,
+                cluster.getStore().getWatchedRequestCount(name)));
+  }
+
+  private static long sumCpuMillis(List<ProcessUsage> processes) {
+    return processes.stream().mapToLong(process -> process.cpuTime().toMillis()).sum();
+  }
+
+  @Override
+  public void restartForTrials() {
+    restartServers(
+        Profile.parse(store.profile()),
+        createLagFaults()
+            .withSlowRequests(store.slowFraction(), store.slowMillis())
+            .withUnknownWrites(store.unknownWriteFraction())
+            .withErrors(store.errorFraction()));
+  }
+
+  /** The audit keeps the conditions that could change an answer, and drops those that cost time. */
+  @Override
+  public void restartForAudit() {
+    restartServers(Profile.INSTANT, createLagFaults());
+  }
+
+  private Faults createLagFaults() {
+    return Faults.NONE
+        .withStaleReads(store.staleReadFraction(), store.readLagMillis())
+        .withListLag(store.listLagMillis());
+  }
+
+  private void restartServers(Profile profile, Faults faults) {
+    cluster.killServers();
+    if (options.usesSimulator()) {
+      cluster.getStore().setProfile(profile);
+      cluster.getStore().setFaults(faults);
+    }
+    cluster.startServers();
+  }
+
+  @Override
+  public void runFault(Fault fault, int faultIndex) {
+    int server = faultIndex % options.serverCount;
+    Duration duration = Duration.ofSeconds(fault.durationSeconds());
+    switch (fault.kind()) {
+      case KILL_SERVER ->
+          applyFor(duration, () -> cluster.killServer(server), () -> cluster.startServer(server));
+      case PAUSE_SERVER ->
+          applyFor(duration, () -> cluster.pauseServer(server), () -> cluster.resumeServer(server));
+      case ISOLATE_SERVER ->
+          applyFor(
+              duration, () -> cluster.isolateServer(server), () -> cluster.reconnectServer(server));
+      case CLOCK_JUMP ->
+          applyFor(
+              duration,
+              () -> cluster.setClockOffset(server, CLOCK_JUMP),
+              () -> cluster.setClockOffset(server, Duration.ZERO));
+      case STORE_OUTAGE ->
+          applyFor(
+              duration,
+              () -> cluster.getStore().updateFaults(faults -> faults.withOutage(true)),
+              () -> cluster.getStore().updateFaults(faults -> faults.withOutage(false)));
+      case STORE_THROTTLE ->
+          applyFor(
+              duration,
+              () ->
+                  cluster
+                      .getStore()
+                      .updateFaults(faults -> faults.withThrottle(THROTTLED_FRACTION)),
+              () -> cluster.getStore().updateFaults(faults -> faults.withThrottle(0)));
+      case ADD_SERVER -> cluster.addServer();
+      case ROLLING_RESTART -> runRollingRestart(duration);
+    }
+  }
+
+  private static void applyFor(Duration duration, Runnable inject, Runnable undo) {
+    inject.run();
+    Uninterruptibles.sleepUninterruptibly(duration);
+    undo.run();
+  }
+
+  /** Spreads the restarts evenly over {@code duration}, but never has two servers down. */
+  private void runRollingRestart(Duration duration) {
+    int serverCount = cluster.getServerCount();
+    for (int server = 0; server < serverCount; server++) {
+      long startNanos = System.nanoTime();
+      cluster.stopServer(server);
+      cluster.startServer(server);
+      Uninterruptibles.sleepUninterruptibly(
+          duration.dividedBy(serverCount).minusNanos(System.nanoTime() - startNanos));
+    }
+  }
+
+  @Override
+  public void describeCluster(ObjectNode report) {
+    report.put("layout", options.layout.toString());
+    report.put("servers", options.serverCount);
+    report.put("server_cores", options.coresPerServer);
+    report.put("shared_cores", options.sharedCoreCount);
+    report.put("shards", options.layout == Layout.PACKED ? options.getShardCount() : 0);
+    report.put("store_profile", options.usesSimulator() ? store.profile() : "external");
+    report.put("durable_store", options.isStoreDurable);
+    report.put("restarts_and_faults_applied", true);
+  }
+
+  @Override
+  public void close() throws IOException {
+    monitor.close();
+    cluster.close();
+    if (Files.exists(dataDirectory)) {
+      MoreFiles.deleteRecursively(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

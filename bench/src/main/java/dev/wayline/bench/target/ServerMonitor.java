@@ -1,0 +1,134 @@
+package dev.wayline.bench.target;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.wayline.bench.measure.Usage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the servers' metrics and status over HTTP. A server that does not answer is left out. */
+final class ServerMonitor implements AutoCloseable {
+  private static final List<String> STORE_COUNTERS =
+      List.of(
+          Usage.STORE_READS,
+          Usage.STORE_WRITES,
+          Usage.STORE_LISTS,
+          Usage.STORE_DELETES,
+          Usage.STORE_READ_BYTES,
+          Usage.STORE_WRITTEN_BYTES);
+
+  private static final String CPU_SECONDS = "process_cpu_seconds_total";
+  private static final String HEAP_BYTES = "wayline_heap_after_gc_bytes";
+  private static final Pattern METRIC =
+      Pattern.compile("(?m)^(" + CPU_SECONDS + "|" + HEAP_BYTES + ")(?:\\{.*})? (\\S+)$");
+
+  /** Short enough that a paused server does not delay the timeline's next row. */
+  private static final Duration TIMEOUT = Duration.ofMillis(400);
+
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final Map<List<String>, Double> previousValues = new HashMap<>();
+  private final Map<String, Double> totals = new HashMap<>();
+  private volatile @Nullable String layout;
+
+  /** Sets the servers' CPU time and heap in {@code usage}. */
+  void sampleMetrics(List<String> endpoints, Usage usage) {
+    DoubleStream.Builder heapBytes = DoubleStream.builder();
+    for (var entry : fetchBodies(endpoints, "/metrics").entrySet()) {
+      Map<String, Double> metrics = parseMetrics(entry.getValue());
+      addIncrease(
+          entry.getKey(),
+          Usage.SERVER_CPU_MS,
+          1000 * metrics.getOrDefault(CPU_SECONDS, Double.NaN));
+      heapBytes.add(metrics.getOrDefault(HEAP_BYTES, Double.NaN));
+    }
+    usage.totals().put(Usage.SERVER_CPU_MS, totals.getOrDefault(Usage.SERVER_CPU_MS, 0.0));
+    usage.gauges().put(Usage.SERVER_HEAP_BYTES, heapBytes.build().max().orElse(Double.NaN));
+  }
+
+  /** Sets the store requests that the servers have counted in {@code usage}. */
+  void sampleStoreCounters(List<String> endpoints, Usage usage) {
+    for (var entry : fetchBodies(endpoints, "/v1/cluster?local_only=true").entrySet()) {
+      try {
+        JsonNode status = MAPPER.readTree(entry.getValue());
+        layout = status.path("layout").asText();
+        for (String counter : STORE_COUNTERS) {
+          addIncrease(
+              entry.getKey(), counter, status.at("/servers/0/counters/" + counter).asDouble());
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException("The status of " + entry.getKey() + " is not JSON", e);
+      }
+    }
+    STORE_COUNTERS.forEach(
+        counter -> usage.totals().put(counter, totals.getOrDefault(counter, 0.0)));
+  }
+
+  /** Returns the layout that {@link #sampleStoreCounters} saw last. */
+  @Nullable String getLayout() {
+    return layout;
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  /** A value that has fallen belongs to a restarted server, which counts from 0. */
+  private void addIncrease(String endpoint, String column, double value) {
+    double previous =
+        Objects.requireNonNullElse(previousValues.put(List.of(endpoint, column), value), value);
+    totals.merge(column, value < previous ? value : value - previous, Double::sum);
+  }
+
+  private static Map<String, Double> parseMetrics(String body) {
+    return METRIC
+        .matcher(body)
+        .results()
+        .collect(
+            Collectors.toMap(
+                match -> match.group(1), match -> Double.valueOf(match.group(2)), Double::sum));
+  }
+
+  private Map<String, String> fetchBodies(List<String> endpoints, String path) {
+    Map<String, String> bodies = new ConcurrentHashMap<>();
+    List<CompletableFuture<Boolean>> fetches = new ArrayList<>();
+    for (String endpoint : endpoints) {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("http://" + endpoint + path)).timeout(TIMEOUT).build();
+      fetches.add(
+          http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+              .thenAccept(
+                  response -> {
+                    if (response.statusCode() == 200) {
+                      bodies.put(endpoint, response.body());
+                    }
+                  })
+              // The request's own timeout ends with the headers.
+              .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              .handle((_, _) -> true));
+    }
+    fetches.forEach(CompletableFuture::join);
+    return Map.copyOf(bodies);
+  }
+}
