@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code wayline lease} commands. */
 @Command(
     name = "lease",
+    addMethodSubcommands = false,
     description = "Acquires, renews, releases and inspects leases.",
     subcommands = LeaseRunCommand.class)
 final class LeaseCommand extends ClientCommand {

@@ -2,14 +2,17 @@ package dev.wayline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.wayline.bench.BenchCommand;
+import dev.wayline.cluster.DevCommand;
 import dev.wayline.server.ServerCommand;
+import dev.wayline.simulator.SimulatorCommand;
 import dev.wayline.store.DoctorCommand;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
 import java.io.PrintWriter;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -52,7 +55,9 @@ public final class Main {
     // Loading a command takes time, so the others are loaded only for help and completion.
     String name = arguments.length > 0 ? arguments[0] : "";
     boolean isKnown = COMMAND_NAMES.contains(name);
-    CommandLine root = createCommandLine(isKnown ? List.of(name) : COMMAND_NAMES);
+    CommandLine root =
+        createCommandLine(
+            isKnown ? List.of(name) : COMMAND_NAMES, arguments.length > 1 ? arguments[1] : "");
     root.setOut(output).setErr(errors);
     CommandLine selected = root.getSubcommands().get(name);
     if (selected == null || !(selected.getCommand() instanceof ClientCommand command)) {
@@ -74,17 +79,14 @@ public final class Main {
 
   @Command(name = "completion", description = "Prints the completion script for bash and zsh.")
   void printCompletion() {
-    System.out.print(AutoComplete.bash("wayline", createCommandLine(COMMAND_NAMES)));
+    System.out.print(AutoComplete.bash("wayline", createCommandLine(COMMAND_NAMES, "")));
   }
 
-  private static CommandLine createCommandLine(List<String> names) {
+  private static CommandLine createCommandLine(List<String> names, String operation) {
     CommandLine root = new CommandLine(new Main());
     root.getCommandSpec().version("wayline " + Main.class.getPackage().getImplementationVersion());
     for (String name : names) {
-      Class<?> type = getCommandClass(name);
-      if (type != null) {
-        root.addSubcommand(name, type);
-      }
+      root.addSubcommand(name, createCommand(getCommandClass(name), operation));
     }
     // A key, a body or an argument of the user's command may start with "@".
     return root.setExpandAtFiles(false)
@@ -96,20 +98,34 @@ public final class Main {
                 ExitStatus.reportException(exception, commandLine.getErr()));
   }
 
-  private static @Nullable Class<?> getCommandClass(String name) {
+  /** Of a command that defers its operations, adds only {@code operation} if it exists. */
+  private static CommandLine createCommand(Class<?> type, String operation) {
+    CommandLine command = new CommandLine(type);
+    if (!command.getCommandSpec().isAddMethodSubcommands()) {
+      List<Method> methods = CommandLine.getCommandMethods(type, null);
+      methods.stream()
+          .filter(method -> method.getAnnotation(Command.class).name().equals(operation))
+          .findAny()
+          .map(List::of)
+          .orElse(methods)
+          .forEach(command::addSubcommand);
+    }
+    return command;
+  }
+
+  private static Class<?> getCommandClass(String name) {
     return switch (name) {
       case "lease" -> LeaseCommand.class;
       case "state" -> StateCommand.class;
       case "queue" -> QueueCommand.class;
       case "work" -> WorkCommand.class;
       case "cluster" -> ClusterCommand.class;
-      case "dev" -> Class.forName(Main.class.getModule(), "dev.wayline.cluster.DevCommand");
+      case "dev" -> DevCommand.class;
       case "server" -> ServerCommand.class;
       case "doctor" -> DoctorCommand.class;
-      case "inspect" -> Class.forName(Main.class.getModule(), "dev.wayline.cli.InspectCommand");
-      case "bench" -> Class.forName(Main.class.getModule(), "dev.wayline.bench.BenchCommand");
-      case "store-simulator" ->
-          Class.forName(Main.class.getModule(), "dev.wayline.simulator.SimulatorCommand");
+      case "inspect" -> InspectCommand.class;
+      case "bench" -> BenchCommand.class;
+      case "store-simulator" -> SimulatorCommand.class;
       default -> throw new IllegalArgumentException("unknown command " + name);
     };
   }

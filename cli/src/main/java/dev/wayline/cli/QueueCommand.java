@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code wayline queue} commands for messages. It inherits those for administration. */
 @Command(
     name = "queue",
+    addMethodSubcommands = false,
     description = "Sends and receives messages and tasks, and administers queues.")
 final class QueueCommand extends QueueAdministrationCommand {
   /** Names deliveries: their queue and their receipts. */

@@ -31,7 +31,7 @@ import java.util.function.Consumer;
  * The run from which the launcher records its ahead-of-time class cache. It calls a stub server in
  * this process, so that the cache covers whole calls without a cluster. See journal/cli-startup.md.
  */
-final class StartupTraining extends WaylineGrpc.WaylineImplBase {
+class StartupTraining extends WaylineGrpc.WaylineImplBase {
   private static final List<String> COMMANDS =
       List.of(
           "lease acquire key --json",
@@ -68,9 +68,7 @@ final class StartupTraining extends WaylineGrpc.WaylineImplBase {
             responses.onNext(
                 ResponseBatch.newBuilder()
                     .addAllResponses(
-                        batch.getRequestsList().stream()
-                            .map(StartupTraining::createResponse)
-                            .toList())
+                        batch.getRequestsList().stream().map(this::createResponse).toList())
                     .build()),
         responses::onCompleted);
   }
@@ -92,7 +90,7 @@ final class StartupTraining extends WaylineGrpc.WaylineImplBase {
     responses.onCompleted();
   }
 
-  private static Response createResponse(Request request) {
+  Response createResponse(Request request) {
     Response.Builder response = Response.newBuilder().setCallId(request.getCallId());
     if (request.hasAcquire()) {
       response.getAcquireBuilder().setValidForMs(Limits.DEFAULT_TTL_MILLIS);

@@ -24,7 +24,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code wayline state} commands. */
-@Command(name = "state", description = "Reads, writes and deletes the state of a key.")
+@Command(
+    name = "state",
+    addMethodSubcommands = false,
+    description = "Reads, writes and deletes the state of a key.")
 final class StateCommand extends ClientCommand {
   private static final int MAX_JSON_STATE_BYTES = 64 << 20;
 

@@ -1,0 +1,181 @@
+package dev.wayline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The client commands, run through the launcher. */
+class CliCommandsTest extends CliFixture {
+  @Test
+  void reportsEachLeaseOutcomeByItsExitStatus() throws Exception {
+    shell.setVariable(
+        "TOKEN",
+        shell.runScript("wayline lease acquire a --ttl 10m --owner first --json | jq -r .token"));
+    shell.assertFailure("wayline lease acquire a", 80, "first");
+    shell.assertFailure("wayline state get a", 83, "NOT_FOUND");
+    shell.assertFailure(
+        "wayline state put a x --token $TOKEN --expected-version 9", 82, "VERSION_MISMATCH");
+    assertThat(shell.runScript("wayline lease renew a --token $TOKEN"))
+        .startsWith("valid_for_ms: ");
+    shell.runScript("wayline lease release a --token $TOKEN");
+    shell.assertFailure("wayline state put a x --token $TOKEN", 81, "FENCED");
+    assertThat(shell.runScript("wayline lease get a")).contains("held: false");
+  }
+
+  @Test
+  void transfersLargeStateThroughPipesWithProgress() throws Exception {
+    shell.setVariable("WAYLINE_JAVA_OPTS", "-Dwayline.progress=true");
+    shell.runScript(
+        """
+        head -c 50000000 /dev/urandom >value
+        token=$(wayline lease acquire large --ttl 10m --json | jq -r .token)
+        cat value | wayline state put large --token $token 2>upload
+        wayline state get large 2>download | cmp - value
+        wayline state get large --output copy --json | jq -e '.size == "50000000"'
+        wayline state delete large --token $token
+        """);
+    assertThat(directory.resolve("upload")).content().contains("50.0 MB of 50.0 MB uploaded");
+    assertThat(directory.resolve("download")).content().contains("50.0 MB downloaded");
+    shell.assertFailure("wayline state get large --output copy", 83, "NOT_FOUND");
+    shell.runScript("cmp copy value");
+  }
+
+  @Test
+  void keepsArgumentsIntactInTheCLocale() throws Exception {
+    assertThat(
+            shell.runScript(
+                """
+                export LC_ALL=C
+                echo expanded >file
+                wayline queue enqueue 'größe/ 1' @file --key '日本 ${sys:user.name}' >/dev/null
+                wayline work 'größe/ 1' --max-messages 1 -- \\
+                  sh -c 'echo "$WAYLINE_QUEUE,$WAYLINE_KEY,$(cat),$LC_ALL,$1"' sh 'é --json'
+                """))
+        .isEqualTo("größe/ 1,日本 ${sys:user.name},@file,C,é --json");
+  }
+
+  @Test
+  void runsEveryMessageOperation() throws Exception {
+    shell.runScript(
+        """
+        jq -nc '{body_text: ("a", "b")}' >batch
+        wayline queue enqueue-batch messages --file batch --request-id once >ids
+        wayline queue enqueue-batch messages --request-id once <batch | cmp - ids
+        wayline queue dequeue messages --max-messages 9 --visibility 10m --json >deliveries
+        jq -e '[.messages[].body | @base64d] | sort == ["a", "b"]' deliveries
+        jq -r '.messages[0].receipt' deliveries >first
+        jq -r '.messages[1].receipt' deliveries >second
+        wayline queue extend messages $(<first) $(<second) --visibility 20m
+        wayline queue ack messages $(<first)
+        wayline queue nack messages $(<second)
+        """);
+    assertThat(shell.runScript("wayline queue dequeue messages --wait 1m")).contains("attempt: 2");
+    shell.assertFailure("wayline queue ack messages $(<second)", 81, "FENCED");
+  }
+
+  @Test
+  void completesATaskWithStagedStateAndFollowUps() throws Exception {
+    shell.runScript(
+        """
+        head -c 9000000 /dev/urandom >value
+        wayline queue enqueue staged body --key staged
+        wayline queue dequeue staged --visibility 10m --wait 1m --json | jq .messages[0] >task
+        reference=$(wayline state stage staged --token $(jq -r .token task) <value)
+        echo '{"queue": "after-staged", "body_text": "next"}' |
+          wayline queue complete staged $(jq -r .receipt task) --staged-state "$reference" --follow-ups -
+        wayline state get staged | cmp - value
+        """);
+    assertThat(shell.runScript("wayline queue dequeue after-staged --wait 1m"))
+        .contains("body: next");
+  }
+
+  @Test
+  void administersAQueue() throws Exception {
+    shell.runScript(
+        """
+        wayline queue configure admin --partitions 4 --max-attempts 1
+        wayline queue configure admin --max-messages-per-item 1 --json |
+          jq -e '.settings == {partitions: 4, max_attempts: 1, max_messages_per_item: 1}'
+        wayline queue list adm --json | jq -e '[.queues[].queue] == ["admin"]'
+        wayline queue enqueue admin body
+        wayline queue nack admin $(wayline queue dequeue admin --wait 1m --json | jq -r .messages[0].receipt)
+        wayline queue get admin --json | jq -e '.dead_count == "1"'
+        """);
+    assertThat(shell.runScript("wayline queue redrive admin")).isEqualTo("message_count: 1");
+    assertThat(shell.runScript("wayline cluster status"))
+        .contains(cluster.getEndpoints())
+        .containsPattern("admin +1 ");
+    assertThat(shell.runScript("wayline queue purge admin")).isEqualTo("message_count: 1");
+    assertThat(shell.runScript("wayline queue delete admin; wayline queue list"))
+        .doesNotContain("admin");
+  }
+
+  @Test
+  void prefersAnOptionInAnyPositionToItsVariable() throws Exception {
+    assertThat(
+            shell.runScript(
+                """
+                endpoints=$WAYLINE_ENDPOINTS
+                export WAYLINE_ENDPOINTS=invalid
+                wayline lease --endpoints $endpoints --json get free | jq .held
+                wayline lease get free --endpoints $endpoints --json | jq .held
+                """))
+        .isEqualTo("false\nfalse");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lease aquire a                            | 2 | lease acquire
+          lease acquire a --ttl 30                  | 2 | with a unit
+          lease acquire a --ttl 1ms                 | 2 | between 100 and
+          lease get ""                              | 2 | INVALID_ARGUMENT
+          lease get a --endpoints localhost         | 2 | host:port
+          lease get a --tls-cert client.pem         | 2 | --tls-key
+          state put a --token 1 --file missing      | 1 | No such file
+          queue enqueue q body --key ""             | 2 | --key is empty
+          queue enqueue q --file /dev/zero          | 2 | limit of 1048576 bytes
+          work q --concurrency 0 -- true            | 2 | --concurrency
+          """)
+  void explainsBadInput(String arguments, int expectedStatus, String expectedError)
+      throws Exception {
+    shell.assertFailure("wayline " + arguments, expectedStatus, expectedError);
+  }
+
+  @Test
+  void inspectsStoredObjects() throws Exception {
+    var store = cluster.getStoreAccess();
+    shell.setVariable("WAYLINE_STORE", store.url());
+    shell.setVariable("WAYLINE_STORE_ENDPOINT", store.endpoints().getFirst());
+    shell.runScript(
+        """
+        wayline inspect list >before
+        wayline lease acquire inspected --owner inspector --ttl 10m
+        name=$(wayline inspect list | awk '/\\/key\\// {print $2}' | grep -vxFf <(awk '{print $2}' before))
+        wayline inspect object "$name" >description
+        curl --fail --silent "$WAYLINE_STORE_ENDPOINT/${WAYLINE_STORE#s3://}/$name" |
+          wayline inspect file - | cmp - description
+        """);
+    assertThat(directory.resolve("description")).content().contains("inspected", "inspector");
+    shell.assertFailure("wayline inspect object missing", 83, "missing");
+    shell.assertFailure("wayline inspect file description", 2, "wayline: ");
+  }
+
+  @Test
+  void completesSubcommandsInBash() throws Exception {
+    assertThat(
+            shell.runScript(
+                """
+                set +eu
+                source <(wayline completion)
+                COMP_LINE='wayline queue red' COMP_WORDS=(wayline queue red) COMP_CWORD=2
+                _complete_wayline
+                echo "${COMPREPLY[@]}"
+                """))
+        .isEqualTo("redrive");
+  }
+}

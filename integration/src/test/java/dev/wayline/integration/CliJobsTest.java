@@ -1,0 +1,118 @@
+package dev.wayline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code wayline lease run} and {@code wayline work}. */
+class CliJobsTest extends CliFixture {
+  /** A background process of the command holds a file lock until it is killed. */
+  private static final String HOLD_LOCK =
+      " -- sh -c 'flock lock sh -c \"echo locked; sleep 600\" & wait'";
+
+  @Test
+  void passesTheTokenAndStateAndCommitsOnlyOnSuccess() throws Exception {
+    shell.runScript("echo first | wayline lease run state -- sh -c 'cat >$WAYLINE_NEW_STATE_FILE'");
+    shell.assertFailure(
+        "wayline lease run state -- sh -c 'cat $WAYLINE_STATE_FILE >&2; echo second >$WAYLINE_NEW_STATE_FILE; exit 7'",
+        7,
+        "first");
+    assertThat(
+            shell.runScript(
+                """
+                wayline lease run state --wait 0 -- sh -c 'cat $WAYLINE_STATE_FILE
+                  wayline state put $WAYLINE_KEY third --token $WAYLINE_FENCING_TOKEN \\
+                    --expected-version $WAYLINE_STATE_VERSION >/dev/null'
+                wayline state get state
+                """))
+        .isEqualTo("first\nthird");
+    shell.assertFailure("wayline lease run state -- missing-program", 127, "missing-program");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lease run,KILL", "lease run,STOP", "lease run,TERM", "work,KILL", "work,STOP"})
+  void killsTheProcessGroupBeforeTheNextHolderRuns(String command, String signal) throws Exception {
+    shell.setVariable("NAME", command.replace(' ', '-') + signal);
+    shell.runScript("wayline queue enqueue $NAME body --key $NAME");
+    Shell.Script holder =
+        shell.startScript("exec wayline " + command + " $NAME --ttl 5s" + HOLD_LOCK);
+    holder.awaitOutput("locked");
+    shell.assertFailure("flock --nonblock --verbose lock true", 1, "failed to get lock");
+    Shell.Script successor =
+        shell.startScript("wayline lease run $NAME -- flock --nonblock lock true");
+
+    shell.sendSignal(holder, signal);
+
+    assertThat(successor.awaitResult()).isEqualTo(new Shell.Result(0, "", ""));
+  }
+
+  @Test
+  void renewsPastTheTtlAndKillsTheCommandOnRevocation() throws Exception {
+    Shell.Script holder = shell.startScript("exec wayline lease run revoked --ttl 5s" + HOLD_LOCK);
+    holder.awaitOutput("locked");
+    shell.assertFailure("wayline lease run revoked --wait 6s -- true", 80, "LEASE_HELD");
+
+    shell.runScript(
+        "wayline lease revoke revoked --token $(wayline lease get revoked --json | jq -r .token)");
+
+    assertThat(holder.awaitResult().status()).isEqualTo(81);
+    shell.runScript("flock --timeout 60 lock true");
+  }
+
+  @Test
+  void killsBackgroundProcessesWhenTheCommandExits() throws Exception {
+    shell.runScript(
+        """
+        wayline lease run background -- sh -c 'exec 3>lock; flock 3; sleep 600 &'
+        flock --timeout 60 lock true
+        """);
+  }
+
+  @Test
+  void completesTasksWithLargeCheckpointsAndFollowUps() throws Exception {
+    assertThat(
+            shell.runScript(
+                """
+                jq -nc '{key: "counter", body_text: ("a", "b", "c")}' | wayline queue enqueue-batch count >ids
+                wayline work count --concurrency 3 --max-messages 3 -- sh -ec '
+                  head -c 3000000 /dev/zero | cat $WAYLINE_STATE_FILE - >$WAYLINE_NEW_STATE_FILE
+                  jq -Rc "{queue: \\"counted\\", body_text: .}" >$WAYLINE_FOLLOW_UPS_FILE'
+                wayline state get counter | wc -c
+                wayline work counted --max-messages 3 -- awk 1 | sort
+                wayline work count --wait 0 -- false
+                """))
+        .isEqualTo("9000000\na\nb\nc");
+  }
+
+  @Test
+  void returnsAFailedTaskToTheQueueWithoutItsCheckpoint() throws Exception {
+    shell.runScript("wayline queue enqueue failing body --key failing");
+    String work =
+        "wayline work failing --max-messages 1 --retry-delay 0 -- sh -c 'echo new >$WAYLINE_NEW_STATE_FILE; ";
+    shell.assertFailure(work + "exit 9'", 9, "attempt 1");
+    shell.assertFailure(work + "echo invalid >$WAYLINE_FOLLOW_UPS_FILE'", 2, "line 1");
+    shell.assertFailure("wayline state get failing", 83, "NOT_FOUND");
+    assertThat(shell.runScript(work + "echo $WAYLINE_ATTEMPT'; wayline state get failing"))
+        .isEqualTo("3\nnew");
+  }
+
+  @Test
+  void doesNotCompleteATaskWhoseCommandWasInterrupted() throws Exception {
+    Shell.Script worker =
+        shell.startScript(
+            """
+            wayline queue enqueue stopped body --key stopped
+            exec wayline work stopped --ttl 1h -- \\
+              sh -c 'trap "echo terminated; exit 0" TERM; sleep 600 & echo started; wait'
+            """);
+    worker.awaitOutput("started");
+
+    shell.sendSignal(worker, "INT");
+
+    assertThat(worker.awaitResult().status()).isEqualTo(130);
+    worker.awaitOutput("terminated");
+    assertThat(shell.runScript("wayline queue dequeue stopped --wait 1m")).contains("attempt: 2");
+  }
+}
