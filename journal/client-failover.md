@@ -35,6 +35,14 @@ version doubled an endpoint's timeout after each expiry, for a minute. Reading i
 reconnections to a frozen server also expire, so a second freeze of that server could have taken 32 s to detect. Now the
 doubling belongs to the call that suffered the timeout, and a streamed transfer's progress counts as a sign of life.
 
+## Pings behind a backlog
+
+The overload scenario found a second flaw. The client offered about 70 MB/s, faster than two busy servers read, and the slow
+store delayed every response. The ping joined the end of gRPC's send buffer, so the client closed two healthy connections and
+1,120 calls became unknown. Batches now wait in the connection's own queue until the stream is ready, and pings skip that
+queue. Counting the stream's readiness as a sign of life was rejected: a frozen server's socket accepts data until the
+flow-control window is full, so a trickle of medium requests would hide the freeze.
+
 ## Isolated servers
 
 An isolated server answers pings and fails calls. But a healthy server also fails calls when a key's owner dies, and moving on

@@ -17,9 +17,11 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,10 @@ final class Connection {
   private final ManagedChannel channel;
   private final ClientCall<RequestBatch, ResponseBatch> stream;
   private final Map<Long, RetryingCall> openCalls = new HashMap<>();
+
+  /** A backlog stays here instead of in gRPC's buffer, so that a ping can overtake it. */
+  private final Queue<RequestBatch> unsentBatches = new ArrayDeque<>();
+
   private Phase phase = Phase.CONNECTING;
   private RequestBatch.@Nullable Builder batch;
   private int batchBytes;
@@ -141,11 +147,14 @@ final class Connection {
   }
 
   private void flushBatch() {
-    if (batch != null && phase != Phase.CLOSED) {
-      stream.sendMessage(batch.build());
+    if (batch != null) {
+      unsentBatches.add(batch.build());
+      batch = null;
+      batchBytes = 0;
     }
-    batch = null;
-    batchBytes = 0;
+    while (!unsentBatches.isEmpty() && phase != Phase.CLOSED && stream.isReady()) {
+      stream.sendMessage(unsentBatches.remove());
+    }
   }
 
   /** Runs once in each tick. */
@@ -264,6 +273,11 @@ final class Connection {
       } else {
         loop.execute(() -> receiveBatch(responses));
       }
+    }
+
+    @Override
+    public void onReady() {
+      loop.execute(Connection.this::flushBatch);
     }
 
     @Override

@@ -5,8 +5,10 @@ import static dev.wayline.client.FakeServer.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.Request;
 import dev.wayline.client.FakeServer.OpenCall;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -114,14 +116,25 @@ final class FailoverTest extends ClientTestBase {
   @Test
   void callWhoseResponseDelaysPingsSucceedsOnLaterAttempt() throws Exception {
     server.answersPings = false;
-    server.setHandler(
-        ACQUIRE,
-        request -> {
-          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2_600));
-          return createGrant(60_000);
-        });
+    server.delayPerBatch = Duration.ofMillis(2_600);
+    server.setHandler(ACQUIRE, request -> createGrant(60_000));
 
     assertThat(createClient().call(createAcquireRequest(0))).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void pingOvertakesBacklogOfUnsentRequests() throws Exception {
+    server.delayPerBatch = Duration.ofMillis(30);
+    ExchangeClient client = createFailoverClient().getExchangeClient();
+    PutStateRequest.Builder write =
+        PutStateRequest.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
+
+    for (int index = 0; index < 120; index++) {
+      client.send(Request.newBuilder().setPutState(write).build(), reply -> {});
+    }
+    waitUntil(() -> server.requests.size() + standby.requests.size() >= 120);
+
+    assertThat(standby.batchCount).hasValue(0);
   }
 
   private void sendUntilPreferredServerAnswers(ExchangeClient client) throws InterruptedException {

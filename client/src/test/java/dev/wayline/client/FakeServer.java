@@ -2,6 +2,7 @@ package dev.wayline.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
@@ -26,6 +27,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +63,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   final AtomicInteger batchCount = new AtomicInteger();
   volatile boolean answersHandshakes = true;
   volatile boolean answersPings = true;
+  volatile Duration delayPerBatch = Duration.ZERO;
   volatile String expectedAuthorization;
   volatile Function<StreamObserver<PutStateResponse>, StreamObserver<PutStateRequest>> putHandler;
   volatile Consumer<StreamObserver<State>> getHandler;
@@ -173,6 +176,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
       return;
     }
     batchCount.incrementAndGet();
+    Uninterruptibles.sleepUninterruptibly(delayPerBatch);
     cancelledCallIds.addAll(batch.getCancelledCallIdsList());
     for (Request request : batch.getRequestsList()) {
       requests.add(request);
