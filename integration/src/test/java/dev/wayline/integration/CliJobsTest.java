@@ -46,6 +46,8 @@ class CliJobsTest extends CliFixture {
     shell.sendSignal(holder, signal);
 
     assertThat(successor.awaitResult()).isEqualTo(new Shell.Result(0, "", ""));
+    // The watchdog deletes the job's directory once the CLI has ended.
+    holder.process().destroyForcibly().waitFor();
   }
 
   @Test
