@@ -47,6 +47,7 @@ final class LoopService implements Service {
     } else if (request.hasGetClusterStatus()) {
       handlers.status.getClusterStatus(
           request.getGetClusterStatus().getLocalOnly(),
+          request.getTimeoutMs(),
           status -> callback.accept(Response.newBuilder().setGetClusterStatus(status).build()));
     } else {
       return handlers.frontend.call(request, callback);

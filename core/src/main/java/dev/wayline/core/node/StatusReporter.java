@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 
 /** Gathers the cluster status for one loop, from the server's other loops and from its peers. */
 final class StatusReporter {
-  private static final long PEER_TIMEOUT_MILLIS = 2000;
+  private static final int PEER_TIMEOUT_MILLIS = 2000;
 
   private final Storage storage;
   private final Router router;
@@ -49,7 +49,12 @@ final class StatusReporter {
     this.startMillis = storage.loop().getMonotonicMillis();
   }
 
-  void getClusterStatus(boolean isLocalOnly, Consumer<ClusterStatus> callback) {
+  void getClusterStatus(
+      boolean isLocalOnly, int requestedTimeoutMillis, Consumer<ClusterStatus> callback) {
+    int timeoutMillis =
+        requestedTimeoutMillis > 0
+            ? Math.min(requestedTimeoutMillis, PEER_TIMEOUT_MILLIS)
+            : PEER_TIMEOUT_MILLIS;
     String ownAddress = storage.config().address();
     Set<String> addresses = new TreeSet<>(Set.of(ownAddress));
     if (!isLocalOnly) {
@@ -62,7 +67,7 @@ final class StatusReporter {
           if (address.equals(ownAddress)) {
             getServerStatus(onStatus);
           } else {
-            new PeerQuery(address, onStatus).start();
+            new PeerQuery(address, onStatus).start(timeoutMillis);
           }
         },
         servers ->
@@ -118,13 +123,13 @@ final class StatusReporter {
       this.callback = callback;
     }
 
-    void start() {
+    void start(int timeoutMillis) {
       Cancellable call = transport.call(address, statusRequest, this);
       timer =
           storage
               .loop()
               .schedule(
-                  PEER_TIMEOUT_MILLIS,
+                  timeoutMillis,
                   () -> {
                     call.cancel();
                     onConnectionFailure(true);
