@@ -10,11 +10,13 @@ import dev.wayline.api.v1.AcquireResponse;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.checker.HistoryRecorder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -68,6 +70,24 @@ final class Audit {
         }
       }
     }
+  }
+
+  /** Verifies that a release wakes a consumer whose only task waits for that key. */
+  void awaitWakeUp(String queue, String key) {
+    var acquire = AcquireRequest.newBuilder().setKey(key).setWaitMs(Limits.MAX_WAIT_MILLIS);
+    long token = clients.createCall(acquire).awaitSuccess().getAcquire().getToken();
+    ByteString body = clients.createPayload(HistoryRecorder.BODY_ID_BYTES);
+    EnqueueRequest.Builder enqueue = EnqueueRequest.newBuilder().setQueue(queue).setPartition(0);
+    enqueue.addMessagesBuilder().setKey(key).setBody(body);
+    var release = ReleaseRequest.newBuilder().setKey(key).setToken(token);
+    scheduler.scheduleMillis(500, () -> clients.createCall(enqueue).start(_ -> {}));
+    scheduler.scheduleMillis(
+        scheduler.getRandom().nextInt(1_000), () -> clients.createCall(release).start(_ -> {}));
+    verify(
+        consumeMessages(queue, 0, 5_000).contains(body),
+        "No progress: a waiting consumer of %s did not get the task of the released key %s",
+        queue,
+        key);
   }
 
   /** Acquires each key, and reads its state. */

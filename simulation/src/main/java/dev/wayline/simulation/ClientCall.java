@@ -62,8 +62,11 @@ final class ClientCall {
     this.cluster = cluster;
     this.clients = clients;
     this.requestId = requestId;
-    this.retryRequest = buildRequest(operation, "request_id", requestId);
-    this.firstRequest = buildRequest(operation, "first_attempt", random.drawBoolean(0.8));
+    this.retryRequest = buildRequest(operation, "request_id", requestId).build();
+    this.firstRequest =
+        buildRequest(operation, "first_attempt", random.drawBoolean(0.8))
+            .setTimeoutMs(clients.drawEarlyRetry() ? random.drawLogUniform(10, 3_000) : 0)
+            .build();
   }
 
   /** Names the deliveries of the request's receipts. */
@@ -163,6 +166,7 @@ final class ClientCall {
               request.getOperationCase()
                   + (response.hasFailure() ? " " + response.getFailure().getCode() : " OK"));
           clients.addOpenAttempts(-1);
+          verify(isPlausible(response), "A valid request was refused: %s %s", request, response);
           attempt.end(response);
           clients.checkHistory();
           handler.accept(response);
@@ -182,7 +186,7 @@ final class ClientCall {
     server.<Response>serveCall(
         loop,
         request,
-        isStreamed ? StateStreams.TIMEOUT_MILLIS : getTimeoutMillis(request),
+        isStreamed ? StateStreams.TIMEOUT : new ServerProcess.Timeout(getTimeoutMillis(request), 0),
         (service, respond) -> invokeService(loop, service, request, respond),
         response ->
             cluster
@@ -211,6 +215,15 @@ final class ClientCall {
     }
   }
 
+  private boolean isPlausible(Response response) {
+    return switch (response.getFailure().getCode()) {
+      case INVALID_ARGUMENT -> retryRequest.hasConfigureQueue();
+      case DATA_CORRUPTED -> scheduler.getCounters().contains(StoreConnection.CORRUPT_READ_COUNTER);
+      case REQUEST_ID_CONFLICT, TOO_LARGE -> false;
+      default -> true;
+    };
+  }
+
   private HistoryRecorder.Attempt beginAttempt(Request request) {
     if (firstAttempt != null) {
       return firstAttempt.retry(request);
@@ -224,16 +237,20 @@ final class ClientCall {
   }
 
   /** Sets the field, if the operation has it, and wraps the operation in a request. */
-  private static Request buildRequest(Message.Builder operation, String fieldName, Object value) {
+  private static Request.Builder buildRequest(
+      Message.Builder operation, String fieldName, Object value) {
     Descriptor type = operation.getDescriptorForType();
     FieldDescriptor field = type.findFieldByName(fieldName);
     if (field != null) {
       operation.setField(field, value);
     }
-    return Request.newBuilder().setField(OPERATION_FIELDS.get(type), operation.build()).build();
+    return Request.newBuilder().setField(OPERATION_FIELDS.get(type), operation.build());
   }
 
   private static long getTimeoutMillis(Request request) {
+    if (request.getTimeoutMs() > 0) {
+      return request.getTimeoutMs();
+    }
     return (long) Limits.ATTEMPT_TIMEOUT_MILLIS
         + request.getAcquire().getWaitMs()
         + request.getDequeue().getWaitMs();

@@ -25,6 +25,7 @@ final class Cluster {
   private final Map<String, ServerProcess> processesByAddress = new HashMap<>();
   private BiPredicate<ServerProcess, StoreRequest> storeRequestFilter = (_, _) -> true;
   private double wrongListingFraction;
+  private double corruptReadFraction;
 
   Cluster(VirtualScheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -93,6 +94,14 @@ final class Cluster {
 
   void setWrongListingFraction(double wrongListingFraction) {
     this.wrongListingFraction = wrongListingFraction;
+  }
+
+  double getCorruptReadFraction() {
+    return corruptReadFraction;
+  }
+
+  void setCorruptReadFraction(double corruptReadFraction) {
+    this.corruptReadFraction = corruptReadFraction;
   }
 
   Scenario getScenario() {

@@ -21,6 +21,7 @@ final class FaultInjector {
     CRASH,
     HAND_OVER,
     PAUSE,
+    LOOP_STALL,
     LONG_PAUSE,
     ONE_WAY_PARTITION,
     /** The server still reaches clients and the store, so its roots have two owners. */
@@ -61,8 +62,20 @@ final class FaultInjector {
         .getNetwork()
         .setFaults(
             random.drawOptionalFraction(0.1),
-            random.drawOptionalFraction(0.2),
+            random.drawOptionalFraction(0.4),
             random.drawOptionalFraction(0.3));
+    cluster.setCorruptReadFraction(random.drawBoolean(0.1) ? random.drawOptionalFraction(0.2) : 0);
+    double writeFaultFraction = random.drawOptionalFraction(0.03);
+    cluster.setStoreRequestFilter(
+        (writer, request) -> {
+          if (request.isWrite() && random.drawBoolean(writeFaultFraction)) {
+            injectFault(random.nextBoolean() ? Fault.CRASH : Fault.PAUSE, writer);
+          }
+          return true;
+        });
+    if (random.drawBoolean(0.15)) {
+      cluster.getProcesses().forEach(process -> isolateFromPeers(process, durationMillis));
+    }
     long remainingMillis = durationMillis;
     while (remainingMillis > 0) {
       long intervalMillis = random.nextLong(2L * meanIntervalMillis);
@@ -78,6 +91,8 @@ final class FaultInjector {
   void runUntilRecovered() {
     cluster.getStore().setFaults(Faults.NONE);
     cluster.setWrongListingFraction(0);
+    cluster.setCorruptReadFraction(0);
+    cluster.setStoreRequestFilter((_, _) -> true);
     cluster.getNetwork().setFaults(0, 0, 0);
     cluster.getProcesses().forEach(process -> process.setWallOffsetMillis(0));
     long delayMillis = Math.max(lateWriteMillis, Network.MAX_DELAY_MILLIS);
@@ -105,18 +120,14 @@ final class FaultInjector {
         }
       }
       case PAUSE -> process.pauseForMillis(durationMillis);
+      case LOOP_STALL -> process.pauseLoops(List.of(process.drawLoop()), durationMillis);
       case LONG_PAUSE -> {
         enabledFaults.remove(fault);
         process.pauseForMillis(BEYOND_WINDOW_MILLIS);
         lastRecoveryMillis = scheduler.getMillis() + BEYOND_WINDOW_MILLIS;
       }
       case ONE_WAY_PARTITION -> blockLink(process, cluster.drawProcess(), durationMillis);
-      case PEER_ISOLATION -> {
-        for (ServerProcess peer : cluster.getProcesses()) {
-          blockLink(process, peer, MAX_FAULT_MILLIS - durationMillis);
-          blockLink(peer, process, MAX_FAULT_MILLIS - durationMillis);
-        }
-      }
+      case PEER_ISOLATION -> isolateFromPeers(process, random.nextInt(MAX_FAULT_MILLIS));
       case STORE_DISCONNECTION -> {
         store.setCallerConnected(address, false);
         scheduler.scheduleMillis(durationMillis, () -> store.setCallerConnected(address, true));
@@ -143,6 +154,13 @@ final class FaultInjector {
   private void restartServer(ServerProcess process, long downtimeMillis) {
     process.kill();
     scheduler.scheduleMillis(downtimeMillis, () -> cluster.startServer(process.getAddress()));
+  }
+
+  private void isolateFromPeers(ServerProcess process, long durationMillis) {
+    for (ServerProcess peer : cluster.getProcesses()) {
+      blockLink(process, peer, durationMillis);
+      blockLink(peer, process, durationMillis);
+    }
   }
 
   private void blockLink(ServerProcess source, ServerProcess destination, long durationMillis) {

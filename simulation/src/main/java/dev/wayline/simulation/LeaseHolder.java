@@ -64,6 +64,10 @@ final class LeaseHolder {
                       .setToken(token)
                       .setTtlMs(random.nextBoolean() ? 0 : workload.drawTtlMillis()))
               .start(onStep);
+      case 10 -> {
+        writer.putState(false, _ -> {});
+        sendNextCall(key, token, writer);
+      }
       default -> writer.putState(false, onStep);
     }
   }

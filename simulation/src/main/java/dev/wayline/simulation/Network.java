@@ -13,6 +13,7 @@ final class Network {
   private double lossFraction;
   private double delayFraction;
   private double duplicateFraction;
+  private boolean sparesHeartbeats;
 
   /** One direction between two addresses. */
   record Link(String source, String destination) {}
@@ -26,6 +27,8 @@ final class Network {
     this.lossFraction = lossFraction;
     this.delayFraction = delayFraction;
     this.duplicateFraction = duplicateFraction;
+    // Lost heartbeats move roots before a slow call between two owners can race with anything.
+    this.sparesHeartbeats = random.nextBoolean();
   }
 
   void blockLink(Link link, long durationMillis) {
@@ -36,13 +39,20 @@ final class Network {
 
   /** Runs one of the two tasks, after a delay. */
   void sendMessage(String source, String destination, Runnable onArrival, Runnable onLoss) {
+    sendMessage(source, destination, false, onArrival, onLoss);
+  }
+
+  void sendMessage(
+      String source, String destination, boolean isHeartbeat, Runnable onArrival, Runnable onLoss) {
+    boolean hasFaults = !(isHeartbeat && sparesHeartbeats);
     long delayMicros = random.nextInt(100, 1000);
-    if (random.drawBoolean(delayFraction)) {
+    if (hasFaults && random.drawBoolean(delayFraction)) {
       delayMicros += 1000L * random.drawLogUniform(10, MAX_DELAY_MILLIS);
     }
     boolean isBlocked = blockedLinks.contains(new Link(source, destination));
     scheduler.schedule(
-        delayMicros, isBlocked || random.drawBoolean(lossFraction) ? onLoss : onArrival);
+        delayMicros,
+        isBlocked || (hasFaults && random.drawBoolean(lossFraction)) ? onLoss : onArrival);
   }
 
   /** Returns whether a proxy sends a client's request a second time. */

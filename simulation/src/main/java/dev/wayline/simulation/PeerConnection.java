@@ -54,14 +54,15 @@ final class PeerConnection implements PeerTransport {
 
     void sendRequest() {
       Runnable onArrival = peer.isAlive() ? this::serveRequest : () -> failConnection(false);
-      network.sendMessage(source, peer.getAddress(), onArrival, this::loseMessage);
+      network.sendMessage(
+          source, peer.getAddress(), request.hasHeartbeat(), onArrival, this::loseMessage);
     }
 
     private void serveRequest() {
       peer.<Optional<PeerResponse>>serveCall(
           peerLoop,
           request,
-          MAX_CALL_MILLIS,
+          new ServerProcess.Timeout(MAX_CALL_MILLIS, 0),
           (service, respond) -> {
             if (scheduler.getMillis() - sendMillis > MAX_TRANSIT_MILLIS) {
               respond.accept(Optional.empty());
@@ -81,7 +82,12 @@ final class PeerConnection implements PeerTransport {
             traceForward(loop, "response from", peer.getAddress(), response);
             callback.onResponse(response);
           };
-      network.sendMessage(peer.getAddress(), source, () -> finishCall(delivery), this::loseMessage);
+      network.sendMessage(
+          peer.getAddress(),
+          source,
+          request.hasHeartbeat(),
+          () -> finishCall(delivery),
+          this::loseMessage);
     }
 
     /** The caller gets a connection reset, or nothing at all. */

@@ -34,7 +34,8 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
   protected void append(ILoggingEvent event) {
     VirtualScheduler scheduler = Objects.requireNonNull(SCHEDULER.get());
     scheduler.traceEvent("log", event);
-    if (event.getLevel().equals(Level.ERROR)) {
+    boolean isExpected = scheduler.getCounters().contains(StoreConnection.CORRUPT_READ_COUNTER);
+    if (event.getLevel().equals(Level.ERROR) && !isExpected) {
       Throwable cause =
           event.getThrowableProxy() instanceof ThrowableProxy proxy ? proxy.getThrowable() : null;
       // As an event of its own, because the logging library swallows an appender's exceptions.

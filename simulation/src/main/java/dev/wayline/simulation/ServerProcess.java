@@ -35,6 +35,9 @@ final class ServerProcess {
   private boolean isAlive = true;
   private @Nullable VirtualLoop runningLoop;
 
+  /** How long a call may take, and how much longer after a pause that outlasted that time. */
+  record Timeout(long totalMillis, long afterPauseMillis) {}
+
   ServerProcess(VirtualScheduler scheduler, NodeConfig config, Cluster cluster) {
     RandomSource random = scheduler.getRandom();
     this.scheduler = scheduler;
@@ -68,20 +71,26 @@ final class ServerProcess {
   }
 
   void pauseForMillis(long durationMillis) {
-    scheduler.traceEvent(address, "pauses for", durationMillis, "ms");
-    pausedUntilMicros = Math.max(pausedUntilMicros, scheduler.getMicros() + 1000 * durationMillis);
+    pauseLoops(loops, durationMillis);
+  }
+
+  void pauseLoops(List<VirtualLoop> pausedLoops, long durationMillis) {
+    scheduler.traceEvent(address, "pauses", pausedLoops, "for", durationMillis, "ms");
+    long endMicros = scheduler.getMicros() + 1000 * durationMillis;
+    pausedLoops.forEach(loop -> loop.pauseUntil(endMicros));
+    pausedUntilMicros = Math.max(pausedUntilMicros, endMicros);
   }
 
   /**
    * Runs one incoming call on {@code loop}, and verifies that its callback runs exactly once, on
-   * that loop, within {@code timeoutMillis} of running time.
+   * that loop, within {@code timeout}.
    *
    * @param onReset runs instead of {@code onResponse} if the process terminates first
    */
   <T> void serveCall(
       VirtualLoop loop,
       Message request,
-      long timeoutMillis,
+      Timeout timeout,
       BiConsumer<Service, Consumer<T>> invocation,
       Consumer<T> onResponse,
       Runnable onReset) {
@@ -99,18 +108,21 @@ final class ServerProcess {
                 verify(connectionResets.remove(onReset), "%s answered twice: %s", loop, request);
                 onResponse.accept(response);
               });
-          verifyDeadline(request, timeoutMillis, onReset);
+          verifyDeadline(request, timeout, onReset);
         });
   }
 
-  private void verifyDeadline(Message request, long timeoutMillis, Runnable connection) {
+  private void verifyDeadline(Message request, Timeout timeout, Runnable connection) {
     long startMicros = Math.max(scheduler.getMicros(), pausedUntilMicros);
     scheduler.schedule(
-        getRemainingPauseMicros() + toRealMicros(timeoutMillis + DEADLINE_SLACK_MILLIS),
+        startMicros
+            - scheduler.getMicros()
+            + toRealMicros(timeout.totalMillis() + DEADLINE_SLACK_MILLIS),
         () -> {
           if (isAlive && connectionResets.contains(connection)) {
             verify(pausedUntilMicros > startMicros, "%s missed a deadline: %s", address, request);
-            verifyDeadline(request, 0, connection);
+            long remainingMillis = timeout.afterPauseMillis();
+            verifyDeadline(request, new Timeout(remainingMillis, remainingMillis), connection);
           }
         });
   }
@@ -139,10 +151,6 @@ final class ServerProcess {
 
   boolean isAlive() {
     return isAlive;
-  }
-
-  long getRemainingPauseMicros() {
-    return Math.max(0, pausedUntilMicros - scheduler.getMicros());
   }
 
   long getMonotonicMillis() {

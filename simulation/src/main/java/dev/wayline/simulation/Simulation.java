@@ -77,6 +77,7 @@ final class Simulation {
     // Before the keys are acquired, because that ends their tokens and so helps the cleanup.
     audit.awaitCleanup();
     audit.readKeys(keys);
+    audit.awaitWakeUp(queues.getFirst(), keys.getFirst());
     clients.checkFinalHistory();
   }
 }

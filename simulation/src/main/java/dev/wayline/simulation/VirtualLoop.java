@@ -19,6 +19,7 @@ final class VirtualLoop implements Loop {
   private final int index;
   private final RandomGenerator random;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private long pausedUntilMicros;
 
   VirtualLoop(VirtualScheduler scheduler, ServerProcess process, int index) {
     this.scheduler = scheduler;
@@ -35,16 +36,24 @@ final class VirtualLoop implements Loop {
     }
   }
 
+  void pauseUntil(long endMicros) {
+    pausedUntilMicros = Math.max(pausedUntilMicros, endMicros);
+  }
+
+  private long getRemainingPauseMicros() {
+    return Math.max(0, pausedUntilMicros - scheduler.getMicros());
+  }
+
   private void scheduleNextTask() {
     long delayMicros = scheduler.getRandom().nextInt(MAX_TASK_DELAY_MICROS);
-    scheduler.schedule(process.getRemainingPauseMicros() + delayMicros, this::runNextTask);
+    scheduler.schedule(getRemainingPauseMicros() + delayMicros, this::runNextTask);
   }
 
   private void runNextTask() {
     if (!process.isAlive()) {
       return;
     }
-    if (process.getRemainingPauseMicros() == 0) {
+    if (getRemainingPauseMicros() == 0) {
       // The task stays queued while it runs, so that execute does not schedule a second event.
       process.runTask(this, tasks.element());
       tasks.remove();

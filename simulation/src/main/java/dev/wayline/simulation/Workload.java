@@ -38,9 +38,9 @@ final class Workload {
     this.clients = clients;
     this.keys = createNames("k", random.drawLogUniform(1, 12));
     this.queues = createNames("q", random.drawLogUniform(1, 3));
-    this.maxIdleMillis = random.drawLogUniform(300, 3_000);
+    this.maxIdleMillis = random.drawLogUniform(100, 3_000);
     this.maxTtlMillis = random.drawLogUniform(1_000, 15_000);
-    this.taskFraction = random.drawElement(List.of(0.0, 0.3, 0.7, 1.0));
+    this.taskFraction = random.drawElement(List.of(0.0, 0.3, 0.7, 1.0, 1.0));
     this.delayFraction = random.drawOptionalFraction(0.5);
     this.largePayloadFraction = random.drawOptionalFraction(1);
     this.stallFraction = random.drawOptionalFraction(0.2);
@@ -137,6 +137,9 @@ final class Workload {
   }
 
   ByteString drawStateValue() {
+    if (random.drawBoolean(0.02)) {
+      return ByteString.EMPTY;
+    }
     return clients.createPayload(
         random.drawBoolean(largePayloadFraction)
             ? random.drawLogUniform(1_000, 2 * Limits.MAX_INLINE_STATE_BYTES)
