@@ -1,0 +1,54 @@
+package dev.wayline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.cluster.LocalCluster;
+import dev.wayline.simulator.model.Faults;
+import dev.wayline.simulator.model.TagKind;
+import dev.wayline.store.DoctorCommand;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import picocli.CommandLine;
+
+/** {@code wayline doctor} on the store simulator. */
+@Timeout(600)
+final class DoctorTest {
+  @AutoClose
+  private static final LocalCluster cluster =
+      LocalCluster.newBuilder().setServerCount(0).setTagKind(TagKind.OPAQUE).start();
+
+  @Test
+  void acceptsAStoreWithStaleReadsAndConflicts() {
+    Faults faults = Faults.NONE.withFixedReadLag(30_000).withListLag(30_000).withConflicts(0.02);
+
+    assertThat(runDoctor(faults, 0)).contains("is safe", "tags are opaque");
+  }
+
+  @Test
+  void reportsAnOperationThatAlwaysFails() {
+    assertThat(runDoctor(Faults.NONE.withListingsDisabled(true), 1))
+        .contains("is safe", "An operation never succeeded")
+        .containsPattern("list +0 +4 .*last failure: HTTP");
+  }
+
+  @Test
+  void reportsAnOutageAsUnreachable() {
+    assertThat(runDoctor(Faults.NONE.withOutage(true), 1)).contains("is unreachable");
+  }
+
+  private static String runDoctor(Faults faults, int expectedExitCode) {
+    cluster.getStore().setFaults(faults);
+    StringWriter output = new StringWriter();
+    int exitCode =
+        new CommandLine(new DoctorCommand())
+            .setOut(new PrintWriter(output))
+            .execute(
+                "--store=" + cluster.getStoreAccess().url(),
+                "--store-endpoint=" + cluster.getStoreAccess().endpoints().getFirst());
+    assertThat(exitCode).as(output.toString()).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+}
