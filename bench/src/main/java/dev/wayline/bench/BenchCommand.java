@@ -14,6 +14,7 @@ import dev.wayline.bench.target.Target;
 import dev.wayline.bench.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -50,6 +52,7 @@ public final class BenchCommand implements Callable<Integer> {
   static final int EXIT_VIOLATION = 1;
   static final int EXIT_BEHIND_SCHEDULE = 3;
   private static final int EXIT_FAILED = 4;
+  private static final int MAX_CARRIER_THREAD_COUNT = 6;
 
   @Mixin(name = "run")
   RunOptions runOptions = new RunOptions();
@@ -128,6 +131,7 @@ public final class BenchCommand implements Callable<Integer> {
       if (target instanceof LocalTarget local) {
         local.vacateServerCores();
       }
+      limitCarrierThreads();
       List<HostAndPort> addresses =
           generatorAddresses.stream().map(HostAndPort::fromString).toList();
       int processCount =
@@ -145,6 +149,14 @@ public final class BenchCommand implements Callable<Integer> {
         return supervisor.runMain(() -> run.runPhases(directory));
       }
     }
+  }
+
+  /** Logical clients run for microseconds at a time, so more carriers only add wake-ups. */
+  private static void limitCarrierThreads() {
+    ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
+        .setParallelism(
+            Math.clamp(
+                Runtime.getRuntime().availableProcessors() / 2, 2, MAX_CARRIER_THREAD_COUNT));
   }
 
   private void validateFlags() {

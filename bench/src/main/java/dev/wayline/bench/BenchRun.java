@@ -129,6 +129,7 @@ final class BenchRun {
         preload.runPreload();
       }
       restartServers(target::restartForTrials);
+      report.put("cold_start_ms", (clock.getMicros() - coldStartMicros) / 1000);
       runTrials();
       audit = runAudit();
     }

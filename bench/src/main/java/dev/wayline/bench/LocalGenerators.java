@@ -43,6 +43,7 @@ final class LocalGenerators implements AutoCloseable {
               "--enable-native-access=ALL-UNNAMED",
               "--sun-misc-unsafe-memory-access=allow",
               "-XX:+UseCompactObjectHeaders",
+              "-XX:MaxNewSize=2g",
               "-XX:+ExitOnOutOfMemoryError",
               BenchCommand.class.getName(),
               "--generator-index=" + index,
