@@ -7,11 +7,18 @@ final class RateSearch {
   private static final double MIN_FACTOR = 1.0 / 64;
   private static final double MAX_FACTOR = 1024;
 
+  private boolean isWarm;
   private double highestPassed;
   private double lowestFailed = Double.POSITIVE_INFINITY;
 
   /** Records a trial, and returns the next factor to try, or 0 when the search has ended. */
   double chooseNextFactor(double factor, boolean hasPassed) {
+    // Only the first trial starts cold, so its failure is no bound for the others.
+    boolean hasFailedCold = !isWarm && !hasPassed;
+    isWarm = true;
+    if (hasFailedCold) {
+      return factor;
+    }
     if (hasPassed) {
       highestPassed = factor;
     } else {

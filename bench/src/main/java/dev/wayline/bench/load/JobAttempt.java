@@ -86,6 +86,7 @@ abstract class JobAttempt {
     long startMicros = generator.clock.getMicros();
     waitMicros =
         computeDequeueMicros(Math.max(idleSinceMicros, taskEntry.getReadyMicros()), startMicros);
+    long waitStartMicros = startMicros - waitMicros;
     if (taskEntry.recordDelivery()) {
       long scheduledMicros = header.scheduledMicros();
       measurements.recordDelivery(
@@ -94,7 +95,7 @@ abstract class JobAttempt {
     measurements.addCount(Counter.ATTEMPTS_STARTED, 1);
     planSteps(dequeueReply);
     boolean isFinished = runSteps(startMicros < measurements.getWindow().getEndMicros());
-    recordResult(startMicros, isFinished);
+    recordResult(waitStartMicros, isFinished);
     renewers.forEach(Renewer::awaitTermination);
   }
 

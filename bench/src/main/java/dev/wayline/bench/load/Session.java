@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** One connection. Every call blocks its virtual thread, and is recorded and measured. */
 final class Session {
@@ -70,10 +71,17 @@ final class Session {
     }
 
     Reply awaitReply() {
+      return awaitReply(() -> false);
+    }
+
+    private Reply awaitReply(BooleanSupplier isCancelled) {
       Reply reply = future.join();
       boolean mayBlock = request.hasDequeue() || request.getAcquire().getWaitMs() > 0;
       String operation = requireNonNull(OPERATION_NAMES.get(request.getOperationCase()));
-      measureCall(operation, startMicros, mayBlock, reply);
+      // A cancelled call is not retried, so its failure is not the cluster's.
+      if (!isCancelled.getAsBoolean()) {
+        measureCall(operation, startMicros, mayBlock, reply);
+      }
       countMessages(request, reply.response());
       attempt.end(reply.response());
       return reply;
@@ -103,7 +111,7 @@ final class Session {
   Reply runLongPoll(Request request, StopSignal stop) {
     PendingCall pending = startCall(request);
     stop.addCall(pending.call);
-    Reply reply = pending.awaitReply();
+    Reply reply = pending.awaitReply(stop::isRaised);
     stop.removeCall(pending.call);
     return reply;
   }

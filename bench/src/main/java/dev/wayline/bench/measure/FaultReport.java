@@ -35,14 +35,22 @@ record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain) {
   private void addFault(ObjectNode report, Fault fault) {
     report.put("kind", fault.kind().toString());
     report.put("at_second", fault.atSecond());
-    putFigure(report, "recovery_ms", computeRecoveryMillis(fault.atSecond()));
+    double recoveryMillis = computeRecoveryMillis(fault.atSecond());
+    putFigure(report, "recovery_ms", recoveryMillis);
     putFigure(report, "recovery_after_end_ms", computeRecoveryMillis(fault.getEndSecond()));
 
     int settledSecond = fault.getEndSecond() + Fault.SETTLING_SECONDS;
     double lostCount =
         rowsWithDrain.selectRange(fault.atSecond(), settledSecond).getSum(Counter.LOST_LEASES);
+    int recoveredSecond =
+        Double.isNaN(recoveryMillis)
+            ? settledSecond
+            : fault.atSecond() + (int) (recoveryMillis / 1000);
     double holderCount =
-        rowsWithDrain.getValue(Timeline.BUSY_WORKERS, Math.max(0, fault.atSecond() - 1));
+        rowsWithDrain.getValue(Timeline.BUSY_WORKERS, Math.max(0, fault.atSecond() - 1))
+            + rowsWithDrain
+                .selectRange(fault.atSecond(), recoveredSecond)
+                .getSum(Counter.ATTEMPTS_STARTED);
     putFigure(report, "lost_leases", lostCount);
     putFigure(report, "lost_lease_fraction", lostCount / holderCount);
 

@@ -46,6 +46,7 @@ public final class LocalTarget implements Target {
   private final LocalCluster cluster;
   private final ServerMonitor monitor = new ServerMonitor();
   private final Map<String, String> watchedObjectsByLabel = new ConcurrentHashMap<>();
+  private int crashedServerCount;
 
   /** Starts the cluster. Its logs, and a durable store's data, go in {@code outputDirectory}. */
   public LocalTarget(LocalOptions options, Workload workload, Path outputDirectory) {
@@ -174,6 +175,10 @@ public final class LocalTarget implements Target {
   }
 
   private void restartServers(Profile profile, Faults faults) {
+    // Every fault has been undone by now, so a server that is down has exited by itself.
+    for (int server = 0; server < cluster.getServerCount(); server++) {
+      crashedServerCount += cluster.isServerRunning(server) ? 0 : 1;
+    }
     cluster.killServers();
     if (options.usesSimulator()) {
       cluster.getStore().setProfile(profile);
@@ -245,6 +250,7 @@ public final class LocalTarget implements Target {
     report.put("store_profile", options.usesSimulator() ? store.profile() : "external");
     report.put("durable_store", options.isStoreDurable);
     report.put("restarts_and_faults_applied", true);
+    report.put("crashed_servers", crashedServerCount);
   }
 
   @Override
