@@ -16,7 +16,7 @@ from typing import Protocol, TypeVar
 
 from ._errors import InvalidRequestError, OutcomeUnknownError, UnavailableError, WaylineError
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
-from ._transport import AttemptError, Endpoint, Response
+from ._transport import CHUNK_BYTES, AttemptError, Endpoint, Response
 
 # Nothing is sent later than this after the start of an attempt whose outcome is unknown.
 MAX_RETRY_DURATION = DEDUPLICATION_WINDOW / 2
@@ -216,7 +216,9 @@ def _encode_request(request: Request, fields: Json) -> tuple[str, dict[str, str]
         if len(data) > MAX_FRAME_BYTES:
             message = f"the request has {len(data)} bytes, the limit is {MAX_FRAME_BYTES}: split it"
             raise InvalidRequestError(message, "TOO_LARGE")
-        return request.path, _create_headers("application/json", len(data)), [data]
+        # A socket's timeout covers a whole send, so one large send would fail on a slow link.
+        chunks = (data[start : start + CHUNK_BYTES] for start in range(0, len(data), CHUNK_BYTES))
+        return request.path, _create_headers("application/json", len(data)), chunks
     query = {
         name: json.dumps(value) if isinstance(value, bool) else value
         for name, value in fields.items()
