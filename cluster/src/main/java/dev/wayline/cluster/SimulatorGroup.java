@@ -23,7 +23,8 @@ final class SimulatorGroup {
       List<String> jvmFlags = new ArrayList<>();
       // Bodies are outside the heap, where the default limit is the heap's size.
       jvmFlags.add("-XX:MaxDirectMemorySize=1t");
-      jvmFlags.add("-Xmn128m");
+      // While objects are created, G1's pauses exceed the simulated latency.
+      jvmFlags.add("-XX:+UseZGC");
       jvmFlags.addAll(options.storeJvmFlags);
       processes.add(
           new ChildProcess(

@@ -103,7 +103,9 @@ class PausedHolderTest extends ClusterFixture {
 
   private void assertHolderIsRejected() throws IOException {
     holder.getOutputStream().close();
-    assertThat(holder.inputReader().lines().toList())
+    List<String> results = holder.inputReader().lines().toList();
+    assertThat(holder.onExit().join().exitValue()).as("exit status after %s", results).isZero();
+    assertThat(results)
         .containsExactlyInAnyOrderElementsOf(
             Iterables.concat(Collections.nCopies(SERVER_COUNT, RESULTS_PER_SERVER)));
   }
