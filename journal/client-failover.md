@@ -43,6 +43,13 @@ store delayed every response. The ping joined the end of gRPC's send buffer, so 
 queue. Counting the stream's readiness as a sign of life was rejected: a frozen server's socket accepts data until the
 flow-control window is full, so a trickle of medium requests would hide the freeze.
 
+## Connection storms
+
+With 6,000 clients connecting at once on an oversubscribed machine, some had no connection after 30 s. The first guess was the
+1.75 s handshake timeout, which discarded half-finished handshakes. An overdue handshake now continues for 15 s while calls try
+other endpoints, but that alone did not fix it. Thread dumps then showed the event loops waking gRPC's name resolver threads,
+so IP addresses now skip the resolver.
+
 ## Isolated servers
 
 An isolated server answers pings and fails calls. But a healthy server also fails calls when a key's owner dies, and moving on

@@ -6,6 +6,7 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettySslContextChannelCredentials;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,7 +24,7 @@ public final class ClientOptions {
       Duration.ofMillis(Limits.DEDUPLICATION_WINDOW_MILLIS - Limits.MAX_WAIT_MILLIS).dividedBy(2);
 
   private static final Pattern ENDPOINT =
-      Pattern.compile("(?:[\\w.-]+|\\[[0-9a-fA-F:.]+]):([1-9]\\d{0,4})");
+      Pattern.compile("(?:[\\w.-]+|\\[(?<ipv6>[0-9a-fA-F:.]+)]):(?<port>[1-9]\\d{0,4})");
 
   final List<String> endpoints;
   final @Nullable String preferredEndpoint;
@@ -66,7 +67,9 @@ public final class ClientOptions {
 
   private static String checkEndpoint(String endpoint) {
     Matcher matcher = ENDPOINT.matcher(endpoint);
-    if (!matcher.matches() || Integer.parseInt(matcher.group(1)) > 65_535) {
+    if (!matcher.matches()
+        || Integer.parseInt(matcher.group("port")) > 65_535
+        || (matcher.group("ipv6") != null && !NetUtil.isValidIpV6Address(matcher.group("ipv6")))) {
       throw new IllegalArgumentException("endpoint \"" + endpoint + "\" is not a valid host:port");
     }
     return endpoint;

@@ -8,6 +8,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.api.v1.WaylineGrpc;
 import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
@@ -17,6 +18,9 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -39,12 +43,12 @@ final class Connection {
     CLOSED
   }
 
-  static final int MAX_SILENT_TICKS = 7;
-
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final int TARGET_BATCH_BYTES = 1 << 20;
   private static final int SILENT_TICKS_BEFORE_PING = 3;
+  private static final int MAX_SILENT_TICKS = 7;
+  private static final int HANDSHAKE_TIMEOUT_TICKS = 60;
 
   private final Dispatcher dispatcher;
   private final Endpoint endpoint;
@@ -68,8 +72,7 @@ final class Connection {
     this.endpoint = endpoint;
     loop = dispatcher.loop;
     NettyChannelBuilder builder =
-        NettyChannelBuilder.forTarget(
-                "dns:///" + escapeBrackets(endpoint.address), dispatcher.options.credentials)
+        createChannelBuilder(endpoint.address, dispatcher.options.credentials)
             .eventLoopGroup(loop)
             .channelType(NioSocketChannel.class)
             .directExecutor()
@@ -89,9 +92,16 @@ final class Connection {
     stream.sendMessage(RequestBatch.getDefaultInstance());
   }
 
-  /** The brackets of an IPv6 address are not valid in the path of a target URI. */
-  private static String escapeBrackets(String address) {
-    return address.replace("[", "%5B").replace("]", "%5D");
+  /** An IP address skips the name resolver, which would wake a thread for every connection. */
+  private static NettyChannelBuilder createChannelBuilder(
+      String address, ChannelCredentials credentials) {
+    int colonIndex = address.lastIndexOf(':');
+    String host = address.substring(0, colonIndex);
+    int port = Integer.parseInt(address.substring(colonIndex + 1));
+    InetAddress ipAddress = NetUtil.createInetAddressFromIpAddressString(host);
+    return ipAddress == null
+        ? NettyChannelBuilder.forAddress(host, port, credentials)
+        : NettyChannelBuilder.forAddress(new InetSocketAddress(ipAddress, port), credentials);
   }
 
   String getAddress() {
@@ -100,6 +110,11 @@ final class Connection {
 
   boolean isReady() {
     return phase == Phase.READY;
+  }
+
+  /** An overdue handshake continues: restarting it would add to the load of a busy server. */
+  boolean isHandshakeOverdue() {
+    return phase == Phase.CONNECTING && silentTickCount >= MAX_SILENT_TICKS;
   }
 
   int getOpenCallCount() {
@@ -183,7 +198,7 @@ final class Connection {
 
   private boolean isUnresponsive(long nowNanos) {
     if (phase == Phase.CONNECTING) {
-      return silentTickCount >= endpoint.getHandshakeTimeoutTicks();
+      return silentTickCount >= HANDSHAKE_TIMEOUT_TICKS;
     }
     return silentTickCount >= MAX_SILENT_TICKS
         && openCalls.values().stream().noneMatch(call -> call.isInGracePeriod(nowNanos));

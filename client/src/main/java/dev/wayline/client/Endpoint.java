@@ -34,25 +34,20 @@ final class Endpoint {
   /** Returns the connection if it is ready. Otherwise starts one, unless the backoff forbids it. */
   @Nullable Connection acquireConnection(long nowNanos) {
     lastUsedNanos = nowNanos;
-    if (connection == null && (!hasFailed() || nowNanos - reconnectAtNanos >= 0)) {
+    if (connection == null && (disconnectionCount == 0 || nowNanos - reconnectAtNanos >= 0)) {
       connection = dispatcher.openConnection(this);
     }
     return connection != null && connection.isReady() ? connection : null;
   }
 
-  /** Returns whether the last connection ended, and no later one has become ready. */
+  /** Returns whether calls should use other endpoints instead of waiting for this one. */
   boolean hasFailed() {
-    return disconnectionCount > 0;
+    return disconnectionCount > 0 || (connection != null && connection.isHandshakeOverdue());
   }
 
   /** Returns whether the server answers but fails every call, as an isolated server does. */
   boolean isEjected(long nowNanos) {
     return consecutiveFailureCount >= FAILURES_BEFORE_EJECTION && nowNanos - ejectedUntilNanos < 0;
-  }
-
-  /** Grows with each failed handshake, so that a slow link or a busy server still connects. */
-  int getHandshakeTimeoutTicks() {
-    return Connection.MAX_SILENT_TICKS << Math.min(disconnectionCount, 3);
   }
 
   String describeError() {
@@ -86,6 +81,7 @@ final class Endpoint {
   void disconnectIfIdle(long nowNanos) {
     Connection idle = connection;
     if (idle != null
+        && idle.isReady()
         && idle.getOpenCallCount() == 0
         && nowNanos - lastUsedNanos >= IDLE_TIMEOUT_NANOS) {
       connection = null;

@@ -26,7 +26,16 @@ final class ClientOptionsTest extends ClientTestBase {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"", "host", "host:0", "host:65536", "http://host:1", "a:1,,b:2", "::1:7400"})
+      strings = {
+        "",
+        "host",
+        "host:0",
+        "host:65536",
+        "http://host:1",
+        "a:1,,b:2",
+        "::1:7400",
+        "[1]:2"
+      })
   void malformedEndpointIsRejected(String endpoints) {
     assertThatThrownBy(() -> ClientOptions.newBuilder(endpoints))
         .hasMessageEndingWith("is not a valid host:port");
@@ -36,6 +45,14 @@ final class ClientOptionsTest extends ClientTestBase {
   void endpointsMayHaveSpacesAndDuplicates() {
     assertThat(ClientOptions.newBuilder("a:1, [::1]:2 ,a:1\n").build().endpoints)
         .containsExactly("a:1", "[::1]:2");
+  }
+
+  @Test
+  void hostNameIsResolved() throws Exception {
+    server.setHandler(ACQUIRE, request -> createGrant(1_000));
+
+    assertThat(sendCall(ClientOptions.newBuilder("localhost:" + server.getPort())))
+        .isInstanceOf(Outcome.Applied.class);
   }
 
   @Test
