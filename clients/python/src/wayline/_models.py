@@ -1,6 +1,6 @@
 """Arguments and results. Durations are in seconds."""
 
-import base64
+import binascii
 import time
 from dataclasses import KW_ONLY, dataclass, field
 
@@ -57,7 +57,7 @@ class FollowUp:
     delay: float = 0
 
 
-@dataclass
+@dataclass(slots=True)
 class Message:
     """One delivery of a message. `Queue.extend` moves `expires_at`, a `time.monotonic` value."""
 
@@ -103,7 +103,7 @@ class QueueStatus:
 
 
 def encode_message(message: bytes | NewMessage | FollowUp) -> Json:
-    if not isinstance(message, NewMessage | FollowUp):
+    if not isinstance(message, (NewMessage, FollowUp)):
         return {"body": encode_bytes(message)}
     fields: Json = {"body": encode_bytes(message.body)}
     if message.key == "":
@@ -123,7 +123,7 @@ def encode_message(message: bytes | NewMessage | FollowUp) -> Json:
 def parse_message(fields: Json, sent_at: float) -> Message:
     return Message(
         message_id=fields["message_id"],
-        body=base64.b64decode(fields.get("body", "")),
+        body=binascii.a2b_base64(fields.get("body", "")),
         receipt=fields["receipt"],
         attempt=fields["attempt"],
         expires_at=compute_expiry(sent_at, fields),

@@ -1,6 +1,6 @@
 """Limits of the public interface and conversions to its JSON mapping."""
 
-import base64
+import binascii
 import math
 import time
 from typing import Any
@@ -35,7 +35,7 @@ def encode_ttl(name: str, seconds: float) -> int:
 
 
 def encode_bytes(data: bytes) -> str:
-    return base64.b64encode(data).decode("ascii")
+    return binascii.b2a_base64(data, newline=False).decode("ascii")
 
 
 def compute_wait_deadline(wait: float | None) -> float:

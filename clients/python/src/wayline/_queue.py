@@ -88,7 +88,8 @@ class Queue:
             raise ValueError(f"max_messages must be at least 1, not {max_messages}")
         for deliveries, sent_at in self._poll(max_messages, visibility, wait):
             messages = [parse_message(delivery, sent_at) for delivery in deliveries]
-            if valid_messages := [message for message in messages if message.is_valid]:
+            now = time.monotonic()
+            if valid_messages := [message for message in messages if now < message.expires_at]:
                 return valid_messages
         return []
 

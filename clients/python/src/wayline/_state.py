@@ -1,6 +1,6 @@
 """Transfers of state to and from memory and files, verified with SHA-256."""
 
-import base64
+import binascii
 import contextlib
 import hashlib
 import io
@@ -118,7 +118,7 @@ def parse_granted_state(key: str, grant: Json) -> StateInfo | None:
     version, size, sha256 = int(fields["version"]), int(fields.get("size", 0)), fields["sha256"]
     if fields.get("data") is None:
         return StateInfo(version, size, sha256)
-    data = base64.b64decode(fields["data"])
+    data = binascii.a2b_base64(fields["data"])
     _verify_sha256(key, hashlib.sha256(data).hexdigest(), sha256)
     return State(version, size, sha256, data)
 
