@@ -7,7 +7,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
@@ -18,10 +17,12 @@ final class NettyLoop implements Loop {
   private static final int SEED_BYTES = 64;
 
   private final EventLoop eventLoop;
+  private final TimerBuckets timers;
   private final RandomGenerator random;
 
   private NettyLoop(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
+    this.timers = new TimerBuckets(eventLoop, this::getMonotonicMillis);
     // Commit IDs and object names must never recur, so a 64-bit seed is too small.
     byte[] seed = new byte[SEED_BYTES];
     new SecureRandom().nextBytes(seed);
@@ -43,8 +44,7 @@ final class NettyLoop implements Loop {
 
   @Override
   public Cancellable schedule(long delayMillis, Runnable task) {
-    Future<?> timer = eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
-    return () -> timer.cancel(false);
+    return timers.schedule(delayMillis, task);
   }
 
   @Override
