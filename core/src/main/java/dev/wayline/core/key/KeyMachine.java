@@ -196,7 +196,15 @@ public final class KeyMachine implements StateMachine {
       root.confirm(call, reply.setState(state).setBlob(key.getValue().getBlob()).build());
       return;
     }
-    Runnable finish = Join.afterTwoCalls(() -> call.finish(reply.setState(state).build()));
+    Runnable finish =
+        Join.afterTwoCalls(
+            () -> {
+              if (reply.hasFailure()) {
+                call.fail(reply.getFailure());
+              } else {
+                call.finish(reply.setState(state).build());
+              }
+            });
     root.confirm(call, finish);
     root.read(
         entry.getPayload(),
@@ -205,10 +213,8 @@ public final class KeyMachine implements StateMachine {
           finish.run();
         },
         failure -> {
-          // A grant stands without the value, which its holder then reads separately.
-          if (call.getCommand().hasGetState()) {
-            reply.setFailure(failure);
-          }
+          // A holder could take a grant without the value for an empty checkpoint.
+          reply.setFailure(failure);
           finish.run();
         });
   }
