@@ -89,6 +89,7 @@ final class RunCursor {
   private List<Entry> readMessages(OpenRun open, ByteString data, Entry entry, int maxCount) {
     Run run = entry.getRun();
     Payload payload = entry.getPayload();
+    partition.root.getStorage().reader().keepInCache(payload, data);
     int count = Math.min(maxCount, run.getRemainingCount());
     Runs.Reader reader = new Runs.Reader(data, run.getOffset());
     List<Entry> messages = new ArrayList<>(count);

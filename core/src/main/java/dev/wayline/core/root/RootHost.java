@@ -37,7 +37,7 @@ public final class RootHost {
     this.machineFactory = machineFactory;
     this.rerouter = rerouter;
     this.clockMemory =
-        new ClockMemory(Math.clamp(storage.config().cacheBytes() >> 12, 16, 1 << 19));
+        new ClockMemory(Math.clamp(storage.config().cacheBytes() >> 12, 16, 1 << 18));
   }
 
   public void submit(Call call) {

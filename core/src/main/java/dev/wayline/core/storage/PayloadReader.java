@@ -96,6 +96,13 @@ public final class PayloadReader {
     cache.put(object.getNonce(), new CachedRange(0, body));
   }
 
+  /** Caches verified bytes again, before their parts are read one by one. */
+  public void keepInCache(Payload payload, ByteString data) {
+    if (payload.hasObject() && cache.get(payload) == null) {
+      cache.put(payload.getObject().getNonce(), new CachedRange(payload.getOffset(), data));
+    }
+  }
+
   public void removeFromCache(DataObject object) {
     cache.remove(object.getNonce());
   }
