@@ -47,6 +47,7 @@ install_debian() {
   [[ -d $root/install/$1 ]] && return
   local apt=$data/apt mirror
   mkdir -p "$apt"/{lists/partial,cache,empty}
+  # shellcheck disable=SC2016 # apt-get expands $(REPO_URI) itself.
   mirror=$(apt-get indextargets --format '$(REPO_URI)' 'Label: Debian' | sed -n 1p)
   echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror trixie main" \
     >"$apt/sources.list"
