@@ -107,6 +107,10 @@ final class Backlog {
    * Estimates the number of messages that {@link #take} would return, up to about {@code limit}.
    */
   int countReady(int limit) {
+    while (!readySequences.isEmpty()
+        && partition.findMessage(readySequences.element(), Status.QUEUED) == null) {
+      readySequences.remove();
+    }
     return readySequences.size() + (isFull() ? 0 : cursor.countMessages(limit));
   }
 
