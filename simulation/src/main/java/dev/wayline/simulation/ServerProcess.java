@@ -106,7 +106,10 @@ final class ServerProcess {
               response -> {
                 loop.verifyCurrentLoop();
                 verify(connectionResets.remove(onReset), "%s answered twice: %s", loop, request);
-                onResponse.accept(response);
+                // A fault can kill the process in the middle of a task.
+                if (isAlive) {
+                  onResponse.accept(response);
+                }
               });
           verifyDeadline(request, timeout, onReset);
         });

@@ -13,6 +13,7 @@ import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.root.CommandSender;
+import dev.wayline.core.root.Outcomes;
 import dev.wayline.core.storage.Digests;
 import dev.wayline.core.storage.Digests.Digest;
 import dev.wayline.core.storage.RootId;
@@ -34,6 +35,7 @@ final class Attempt implements Cancellable {
   private @Nullable RequestKey requestKey;
   private Cancellable openWait = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
+  private boolean mayOutlastRecord;
   private boolean isFinished;
 
   Attempt(
@@ -71,6 +73,11 @@ final class Attempt implements Cancellable {
 
   /** Lets the timeout count from now, because a streamed request has only now arrived in full. */
   void restartTimeout() {
+    // Records are kept for the deduplication window plus the longest wait and one timeout.
+    mayOutlastRecord =
+        loop.getMonotonicMillis() - arrivalMillis > Limits.MAX_WAIT_MILLIS
+            && requestKey != null
+            && !requestKey.getFirstAttempt();
     arrivalMillis = loop.getMonotonicMillis();
   }
 
@@ -152,7 +159,14 @@ final class Attempt implements Cancellable {
   }
 
   void fail(Failure failure) {
-    respond(Response.newBuilder().setFailure(failure));
+    // A refusal would deny an earlier attempt that was applied, and whose record has expired.
+    boolean isUnknown =
+        mayOutlastRecord
+            && switch (failure.getCode()) {
+              case FENCED, SUPERSEDED, VERSION_MISMATCH -> true;
+              default -> false;
+            };
+    respond(Response.newBuilder().setFailure(isUnknown ? Outcomes.toUnknown(failure) : failure));
   }
 
   @Override

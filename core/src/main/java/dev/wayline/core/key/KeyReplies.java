@@ -41,7 +41,7 @@ final class KeyReplies {
           case SUPERSEDED ->
               "A write to "
                   + subject
-                  + " with a sequence above "
+                  + " with a sequence of at least "
                   + command.getWriteState().getSequence()
                   + " was already accepted";
           default ->

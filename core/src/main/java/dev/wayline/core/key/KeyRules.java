@@ -144,7 +144,7 @@ final class KeyRules {
   private static Change writeState(Entry entry, Command command) {
     Command.WriteState write = command.getWriteState();
     KeyState key = entry.getKey();
-    if (write.getSequence() != 0 && write.getSequence() < key.getLease().getWriteSequence()) {
+    if (write.getSequence() != 0 && write.getSequence() <= key.getLease().getWriteSequence()) {
       return refuse(entry, FailureCode.SUPERSEDED);
     }
     boolean isExpected =

@@ -1,0 +1,55 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Service;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A streamed retry starts inside the deduplication window, and ends after its record expired. */
+final class SlowUploadTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isNeitherAppliedAgainNorDenied(boolean isRelease) {
+    RandomSource random = new RandomSource(1);
+    Simulation simulation = new Simulation(random, Scenario.draw(random), null);
+    Clients clients = simulation.clients;
+    var acquire = AcquireRequest.newBuilder().setKey("k").setTtlMs(Limits.MAX_TTL_MILLIS);
+    long token = clients.createCall(acquire).awaitSuccess().getAcquire().getToken();
+    PutStateRequest put =
+        PutStateRequest.newBuilder()
+            .setKey("k")
+            .setToken(token)
+            .setSequence(1)
+            .setRelease(isRelease)
+            .setRequestId("write")
+            .build();
+    var read = GetStateRequest.newBuilder().setKey("k");
+    VirtualLoop loop = simulation.cluster.drawProcess().drawLoop();
+    Service service = loop.getProcess().getNode().getService(loop.getIndex());
+    List<Response> responses = new ArrayList<>();
+    List<Service.Upload> retries = new ArrayList<>();
+    simulation.scheduler.runForMillis(10_000);
+
+    clients.getRecorder().begin(Request.newBuilder().setPutState(put).build()).endUnknown();
+    loop.execute(() -> service.openUpload(put, responses::add).finish());
+    loop.execute(() -> retries.add(service.openUpload(put, responses::add)));
+    simulation.scheduler.runForMillis(FaultInjector.BEYOND_WINDOW_MILLIS);
+    clients.createCall(read).awaitSuccess(); // Its commit removes the expired record.
+    loop.execute(retries.getFirst()::finish);
+    simulation.scheduler.runForMillis(10_000);
+
+    assertThat(responses.get(0).getPutState().getVersion()).isEqualTo(1);
+    assertThat(responses.get(1).getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    assertThat(clients.createCall(read).awaitSuccess().getGetState().getVersion()).isEqualTo(1);
+  }
+}
