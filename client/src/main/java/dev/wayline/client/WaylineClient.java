@@ -18,9 +18,12 @@ import dev.wayline.api.v1.RevokeResponse;
 import dev.wayline.api.v1.State;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,9 +139,16 @@ public final class WaylineClient implements AutoCloseable {
   public Outcome<State> downloadState(String key, Path file)
       throws IOException, InterruptedException {
     Path temporary = file.resolveSibling(".wayline-" + exchange.createUniqueId());
-    try {
+    try (FileChannel channel =
+        FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      PosixFileAttributeView attributes =
+          Files.getFileAttributeView(temporary, PosixFileAttributeView.class);
+      if (attributes != null && Files.exists(file)) {
+        attributes.setPermissions(Files.getPosixFilePermissions(file));
+      }
       Reply reply = exchange.getState(key, () -> Files.newOutputStream(temporary));
       if (reply.response().hasGetState()) {
+        channel.force(/* metaData= */ true);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
       }
       return reply.toOutcome().map(Response::getGetState);

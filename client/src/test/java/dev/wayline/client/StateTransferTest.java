@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -94,10 +95,13 @@ final class StateTransferTest extends ClientTestBase {
           }
         };
     WaylineClient client = createClient();
-    Path file = directory.resolve("state");
+    var permissions = PosixFilePermissions.fromString("rw-------");
+    Path file =
+        Files.setPosixFilePermissions(Files.createFile(directory.resolve("state")), permissions);
 
     assertThat(client.downloadState("key", file).getOrThrow()).isEqualTo(createHeader().build());
     assertThat(file).hasBinaryContent(VALUE.toByteArray());
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(permissions);
     assertThat(client.getState("key").getOrThrow().getData().toByteArray())
         .isEqualTo(VALUE.toByteArray());
   }
