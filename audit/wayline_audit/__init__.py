@@ -1,0 +1,1 @@
+"""An independent check of the promises in the documentation of Wayline."""

@@ -1,0 +1,68 @@
+"""Checks a history against each promise."""
+
+import json
+from collections import Counter
+from dataclasses import asdict
+from pathlib import Path
+
+from ..history import Attempt, group_by, group_calls, read_json_lines
+from . import leases, outcomes, queues, state, tasks
+from .model import Model
+
+CHECKS = (
+    leases.check_exclusion,
+    leases.check_token_order,
+    leases.check_fencing,
+    leases.check_ended_grants,
+    leases.check_validity,
+    leases.check_lease_reads,
+    leases.check_expiry,
+    leases.check_waiter_order,
+    state.check_state_contents,
+    state.check_inline_state,
+    state.check_version_identity,
+    state.check_freshness,
+    state.check_write_order,
+    state.check_preconditions,
+    queues.check_message_origin,
+    queues.check_message_identity,
+    queues.check_visibility,
+    queues.check_removal,
+    queues.check_purges,
+    queues.check_no_loss,
+    queues.check_drained,
+    tasks.check_atomic_completion,
+    tasks.check_completion_counts,
+    tasks.check_unknown_completions,
+    outcomes.check_replays,
+    outcomes.check_request_id_conflicts,
+    outcomes.check_error_replies,
+    outcomes.check_store_outages,
+    outcomes.check_coverage,
+)
+
+
+def check_directory(directory: Path) -> bool:
+    """Prints a summary and writes violations.jsonl. Returns whether every check passed."""
+    attempts = [Attempt(**line) for line in read_json_lines(directory / "history.jsonl")]
+    faults_path = directory / "faults.jsonl"
+    model = Model(
+        group_calls(attempts), read_json_lines(faults_path) if faults_path.exists() else []
+    )
+    for operation, group in sorted(group_by(attempts, lambda each: each.operation).items()):
+        counts = Counter(attempt.code for attempt in group).most_common()
+        print(f"{operation:16}", ", ".join(f"{code} {count}" for code, count in counts))
+    violation_count = 0
+    with (directory / "violations.jsonl").open("w") as report:
+        for check in CHECKS:
+            violations = list(check(model))
+            violation_count += len(violations)
+            if violations:
+                print(f"FAILED {check.__name__} ({len(violations)}): {violations[0].message}")
+            for violation in violations:
+                print(json.dumps({"check": check.__name__} | asdict(violation)), file=report)
+    print(
+        f"{directory}: {len(model.http_calls)} calls, {len(attempts)} attempts, "
+        f"{len(model.faults)} recorded faults, {violation_count} violations"
+    )
+    return violation_count == 0

@@ -1,0 +1,89 @@
+"""Retries, error replies and store outages."""
+
+from collections.abc import Iterator
+
+from ..history import Attempt, group_by
+from .model import Model, Violation
+
+# The codes that this load can legitimately get. DATA_CORRUPTED is absent: no fault alters bytes.
+HTTP_STATUSES = {
+    "OK": 200,
+    "NOT_FOUND": 404,
+    "LEASE_HELD": 409,
+    "FENCED": 409,
+    "VERSION_MISMATCH": 409,
+    "SUPERSEDED": 409,
+    "REQUEST_ID_CONFLICT": 409,
+    "OVERLOADED": 429,
+    "UNAVAILABLE": 503,
+    "OUTCOME_UNKNOWN": 504,
+}
+# A replay computes these anew. The checks of leases, state and queues cover them.
+RECOMPUTED_FIELDS = ("valid_for_ms", "state", "messages", "hint_partition")
+REQUIRED_OPERATIONS = ("acquire", "put_state", "get_state", "enqueue", "ack", "complete")
+
+
+def get_stable_result(attempt: Attempt) -> object:
+    if attempt.code != "OK":
+        return attempt.code
+    return {
+        name: value for name, value in attempt.response.items() if name not in RECOMPUTED_FIELDS
+    }
+
+
+def get_receipts(attempt: Attempt) -> set[str]:
+    return {message["receipt"] for message in attempt.response.get("messages", [])}
+
+
+def check_replays(model: Model) -> Iterator[Violation]:
+    for call in model.calls:
+        for attempt in call.attempts:
+            if attempt.is_settled and (
+                get_stable_result(attempt) != get_stable_result(call.result)
+                or not get_receipts(attempt) <= get_receipts(call.result)
+            ):
+                yield Violation(
+                    f"{call.operation} got {call.result.code}, then a different {attempt.code}",
+                    [call],
+                )
+
+
+def check_request_id_conflicts(model: Model) -> Iterator[Violation]:
+    mutations = [call for call in model.http_calls if "request_id" in call.request]
+    for first, *others in group_by(mutations, lambda call: call.request["request_id"]).values():
+        if first.result.code == "REQUEST_ID_CONFLICT":
+            yield Violation("a new request_id was reported as a conflict", [first])
+        for other in others:
+            if other.result.is_settled and other.result.code != "REQUEST_ID_CONFLICT":
+                yield Violation(f"a reused request_id got {other.result.code}", [first, other])
+
+
+def check_error_replies(model: Model) -> Iterator[Violation]:
+    for call in model.http_calls:
+        for attempt in call.attempts:
+            status, code = attempt.http_status, attempt.code
+            expected_outcome = "unknown" if code == "OUTCOME_UNKNOWN" else "not_applied"
+            if status and (
+                HTTP_STATUSES.get(code) != status
+                or (code == "NOT_FOUND" and call.operation != "get_state")
+                or (code != "OK" and attempt.response.get("outcome") != expected_outcome)
+            ):
+                yield Violation(f"unexpected reply {status} {code} to {call.operation}", [call])
+
+
+def check_store_outages(model: Model) -> Iterator[Violation]:
+    """Every result takes a store write, except an empty dequeue."""
+    outages = [fault for fault in model.faults if fault["is_store_outage"]]
+    for call in model.calls:
+        for attempt in call.attempts:
+            if attempt.is_settled and attempt.response.get("messages") != []:
+                for outage in outages:
+                    if outage["start"] < attempt.start and attempt.end < outage["end"]:
+                        yield Violation(f"{call.operation} was answered during {outage}", [call])
+
+
+def check_coverage(model: Model) -> Iterator[Violation]:
+    """A history without successful calls would pass every other check."""
+    for operation in REQUIRED_OPERATIONS:
+        if not any(call.is_applied for call in model.get_calls(operation)):
+            yield Violation(f"the history has no successful {operation}", [])

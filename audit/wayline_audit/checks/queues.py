@@ -1,0 +1,119 @@
+"""Delivery of messages."""
+
+import itertools
+from collections.abc import Iterator
+
+from ..history import Call, group_by
+from ..load.queues import count_messages
+from .model import Model, Violation
+
+REMOVING_OPERATIONS = ("ack", "complete")
+
+
+def check_message_origin(model: Model) -> Iterator[Violation]:
+    for body, deliveries in model.deliveries_by_body.items():
+        if body not in model.senders_by_body:
+            yield Violation(f"no client sent the body {body}", [deliveries[0].call])
+            continue
+        sender, message = model.senders_by_body[body]
+        for delivery in deliveries:
+            evidence = [sender, delivery.call]
+            if not sender.may_be_applied:
+                yield Violation(f"body {body} was reported as not enqueued", evidence)
+            expected = (message["queue"], message.get("key", ""))
+            if (delivery.call.request["queue"], delivery.key) != expected:
+                yield Violation(f"body {body} does not have the queue and key {expected}", evidence)
+
+
+def check_message_identity(model: Model) -> Iterator[Violation]:
+    calls = {
+        (body, (delivery.call.request["queue"], delivery.fields["message_id"])): delivery.call
+        for body, deliveries in model.deliveries_by_body.items()
+        for delivery in deliveries
+    }
+    for call in model.get_calls("enqueue"):
+        for attempt in call.successes:
+            pairs = zip(call.request["messages"], attempt.response["message_ids"], strict=True)
+            for message, message_id in pairs:
+                calls[message["body"]["sha256"], (call.request["queue"], message_id)] = call
+    for description, groups in (
+        ("one message was enqueued twice", group_by(calls, lambda pair: pair[0]).values()),
+        ("two messages have one message_id", group_by(calls, lambda pair: pair[1]).values()),
+    ):
+        for group in groups:
+            if len(group) > 1:
+                yield Violation(f"{description}: {group}", [calls[pair] for pair in group])
+
+
+def check_visibility(model: Model) -> Iterator[Violation]:
+    for body, deliveries in model.deliveries_by_body.items():
+        for first, second in itertools.permutations(deliveries, 2):
+            evidence = [first.call, *first.uses, second.call]
+            # Replies can overtake each other, so the order of receipt alone proves nothing.
+            is_later = first.received_at < max(second.call.start, second.valid_until)
+            if not is_later:
+                continue
+            if second.received_at < first.valid_until:
+                yield Violation(f"body {body} was delivered while it was hidden", evidence)
+            elif first.fields["receipt"] == second.fields["receipt"]:
+                yield Violation(f"two deliveries of body {body} have one receipt", evidence)
+            elif any(use.is_applied and use.start > second.received_at for use in first.uses):
+                yield Violation(f"an old receipt of body {body} was accepted", evidence)
+
+
+def check_removal(model: Model) -> Iterator[Violation]:
+    for body, deliveries in model.deliveries_by_body.items():
+        removals = [
+            (delivery, use)
+            for delivery in deliveries
+            for use in delivery.uses
+            if use.operation in REMOVING_OPERATIONS and use.is_applied
+        ]
+        if len(removals) > 1:
+            yield Violation(f"body {body} was removed twice", [use for _, use in removals])
+        for (last, removal), other in itertools.product(removals, deliveries):
+            if other is not last and last.received_at < max(other.call.start, other.valid_until):
+                yield Violation(
+                    f"body {body} was delivered after the delivery that removed it",
+                    [last.call, removal, other.call],
+                )
+
+
+def group_purges(model: Model) -> dict[str, list[Call]]:
+    return group_by(model.get_calls("purge", "delete_queue"), lambda call: call.request["queue"])
+
+
+def check_purges(model: Model) -> Iterator[Violation]:
+    purges = group_purges(model)
+    for body, (sender, message) in model.senders_by_body.items():
+        for purge in purges[message["queue"]]:
+            for delivery in model.deliveries_by_body.get(body, []):
+                if purge.is_applied and sender.end < purge.start < purge.end < delivery.call.start:
+                    yield Violation(f"body {body} was not purged", [sender, purge, delivery.call])
+
+
+def check_no_loss(model: Model) -> Iterator[Violation]:
+    purges = group_purges(model)
+    for body, (sender, message) in model.senders_by_body.items():
+        if any(
+            each.may_be_applied and sender.start < each.end for each in purges[message["queue"]]
+        ):
+            continue
+        deliveries = model.deliveries_by_body.get(body, [])
+        last_start = max((delivery.call.start for delivery in deliveries), default=0)
+        may_be_removed = any(
+            use.operation in REMOVING_OPERATIONS and use.may_be_applied
+            for delivery in deliveries
+            if delivery.received_at > last_start
+            for use in delivery.uses
+        )
+        if (sender.is_applied or deliveries) and not may_be_removed:
+            calls = [call for each in deliveries for call in (each.call, *each.uses)]
+            yield Violation(f"body {body} was not delivered until its ack", [sender, *calls])
+
+
+def check_drained(model: Model) -> Iterator[Violation]:
+    last_reads = {call.request["queue"]: call for call in model.get_calls("get_queue")}
+    for queue, call in last_reads.items():
+        if not call.is_applied or count_messages(call.result.response):
+            yield Violation(f"queue {queue} did not drain", [call])

@@ -1,0 +1,145 @@
+"""A durable store and three servers on loopback, with a proxy on every link between them."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from .history import Json
+from .proxy import HOST, Proxy
+
+SERVER_COUNT = 3
+START_TIMEOUT_SECONDS = 180
+ENVIRONMENT = {
+    "AWS_ACCESS_KEY_ID": "audit",
+    "AWS_SECRET_ACCESS_KEY": "audit",
+    "AWS_EC2_METADATA_DISABLED": "true",
+    # Processes are short-lived, so optimizing compilation would take most of their CPU time.
+    "WAYLINE_JAVA_OPTS": "-Xmx2g -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1",
+}
+
+
+def reserve_port() -> socket.socket:
+    """Binds without listening, so that no other program is assigned the port during a restart."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind((HOST, 0))
+    return reservation
+
+
+class Process:
+    def __init__(self, launcher: Path, subcommand: str, log_path: Path) -> None:
+        self._reservation = reserve_port()
+        self.port: int = self._reservation.getsockname()[1]
+        self.address = f"{HOST}:{self.port}"
+        self.command = [str(launcher), subcommand, f"--listen={self.address}", "--threads=2"]
+        self.environment = ENVIRONMENT | {
+            name: value
+            for name, value in os.environ.items()
+            if not name.startswith(("AWS_", "WAYLINE_"))
+        }
+        self.log_path = log_path
+        # Held by the fault that stops or freezes this process.
+        self.lock = threading.Lock()
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def start_process(self, *arguments: str) -> None:
+        with self.log_path.open("a") as log:
+            self._child = subprocess.Popen(
+                [*self.command, *arguments], env=self.environment, stdout=log, stderr=log
+            )
+
+    def get_child(self) -> subprocess.Popen[bytes]:
+        if self._child is None or self._child.poll() is not None:
+            raise RuntimeError(f"a process exited by itself; see {self.log_path}")
+        return self._child
+
+    def kill_process(self) -> None:
+        if self._child:
+            self._child.kill()
+            self._child.wait()
+
+    def wait_until_listening(self) -> None:
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            self.get_child()
+            with contextlib.suppress(OSError), socket.create_connection((HOST, self.port), 1):
+                return
+            time.sleep(0.1)
+        raise TimeoutError(f"{self.address} is not listening; see {self.log_path}")
+
+
+class Server(Process):
+    def __init__(self, launcher: Path, log_path: Path, store: Process, libfaketime: str) -> None:
+        super().__init__(launcher, "server", log_path)
+        self.peer_proxy = Proxy(self.port)
+        self.store_proxy = Proxy(store.port)
+        self._clock_path = log_path.with_suffix(".clock")
+        self.set_clock_offset(0)
+        self.command += [
+            "--store=s3://wayline/local",
+            f"--store-endpoint=http://{self.store_proxy.address}",
+            f"--advertise={self.peer_proxy.address}",
+            "--cleanup-interval-ms=3000",
+        ]
+        self.environment |= {
+            "LD_PRELOAD": libfaketime,
+            "FAKETIME_TIMESTAMP_FILE": str(self._clock_path),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            # With this workaround on, the JVM's timed waits return at once.
+            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+            "NO_FAKE_STAT": "1",
+        }
+
+    def set_clock_offset(self, seconds: int) -> None:
+        temporary_path = self._clock_path.with_suffix(f".{threading.get_ident()}")
+        temporary_path.write_text(f"{seconds:+}\n")
+        temporary_path.replace(self._clock_path)
+
+
+class Cluster:
+    def __init__(self, launcher: Path, layout: str, directory: Path, libfaketime: str) -> None:
+        self.store = Process(launcher, "store-simulator", directory / "store.log")
+        self.store.command.append(f"--data-dir={directory / 'store'}")
+        self.servers = [
+            Server(launcher, directory / f"server-{index}.log", self.store, libfaketime)
+            for index in range(SERVER_COUNT)
+        ]
+        for server in self.servers:
+            server.command += [f"--layout={layout}", "--shards=4"]
+        # One server evicts constantly, so that it reads from the stale store more often.
+        self.servers[0].command.append("--cache-bytes=1048576")
+        self.processes = [*self.servers, self.store]
+
+    def start_store(self, faults: Json) -> None:
+        self.store.start_process(
+            f"--faults={json.dumps(faults)}", f"--seed={random.getrandbits(31)}"
+        )
+        self.store.wait_until_listening()
+
+    def set_store_faults(self, faults: Json) -> None:
+        with contextlib.closing(http.client.HTTPConnection(self.store.address)) as connection:
+            connection.request("POST", "/_control/set_faults", json.dumps(faults))
+            response = connection.getresponse()
+            if response.status != 200:
+                raise RuntimeError(f"set_faults({faults}) failed: {response.read()!r}")
+
+    def start_servers(self) -> None:
+        for server in self.servers:
+            server.start_process()
+        self.wait_until_listening()
+
+    def wait_until_listening(self) -> None:
+        for process in self.processes:
+            process.wait_until_listening()
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.kill_process()

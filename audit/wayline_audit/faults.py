@@ -1,0 +1,163 @@
+"""Injects faults into a `Cluster`. Each fault is a context manager that yields its description."""
+
+import json
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from random import Random
+
+from .cluster import Cluster, Server
+from .history import Json
+from .proxy import PARTITION_MODES
+
+MILD_STORE_FAULTS: Json = {
+    "stale_read_fraction": 0.3,
+    "read_lag_millis": 3000,
+    "list_lag_millis": 5000,
+    "delete_lag_millis": 2000,
+    "slow_fraction": 0.005,
+    "slow_millis": 1000,
+    "error_fraction": 0.005,
+    "unknown_write_fraction": 0.005,
+    "late_write_millis": 10_000,
+    "history_millis": 20_000,
+}
+SEVERE_STORE_FAULTS: list[Json] = [
+    {},
+    {"stale_read_fraction": 0.9, "not_found_cache_millis": 1000},
+    {"stale_read_fraction": 0.5, "unbounded_read_lag": True},
+    {"unknown_write_fraction": 0.05, "error_fraction": 0.05},
+    {"conflict_fraction": 0.05, "throttle_fraction": 0.1},
+    {"read_error_fraction": 0.2, "read_not_found_fraction": 0.2},
+]
+# Servers can make little or no progress under these, so they must end before the drain.
+TEMPORARY_STORE_FAULTS: list[Json] = [
+    {"stale_read_fraction": 1, "unbounded_read_lag": True},
+    {"stale_read_fraction": 1, "min_read_lag_millis": 5000, "read_lag_millis": 15_000},
+    {"unknown_write_fraction": 0.3, "late_write_millis": 30_000},
+    {"error_fraction": 0.3},
+    {"slow_fraction": 0.3, "slow_millis": 3500},
+    {"read_not_found_fraction": 1, "listings_disabled": True},
+    {"outage": True},
+]
+CLOCK_OFFSETS_SECONDS = [-31_536_000, -3600, -400, -5, 5, 400, 3600, 31_536_000]
+
+
+@contextmanager
+def restart_servers(servers: list[Server], stop_signal: signal.Signals) -> Iterator[str]:
+    with ExitStack() as locks:
+        for server in servers:
+            locks.enter_context(server.lock)
+        for server in servers:
+            child = server.get_child()
+            child.send_signal(stop_signal)
+            child.wait(timeout=60)
+        yield ", ".join(server.address for server in servers)
+        for server in servers:
+            server.start_process()
+    for server in servers:
+        with server.lock:
+            server.wait_until_listening()
+
+
+@contextmanager
+def kill_server(cluster: Cluster, random: Random) -> Iterator[str]:
+    with restart_servers([random.choice(cluster.servers)], signal.SIGKILL) as description:
+        yield description
+
+
+@contextmanager
+def terminate_server(cluster: Cluster, random: Random) -> Iterator[str]:
+    with restart_servers([random.choice(cluster.servers)], signal.SIGTERM) as description:
+        yield description
+
+
+@contextmanager
+def kill_all_servers(cluster: Cluster, _: Random) -> Iterator[str]:
+    with restart_servers(cluster.servers, signal.SIGKILL) as description:
+        yield description
+
+
+@contextmanager
+def freeze_server(cluster: Cluster, random: Random) -> Iterator[str]:
+    server = random.choice(cluster.servers)
+    with server.lock:
+        server.get_child().send_signal(signal.SIGSTOP)
+        yield server.address
+        server.get_child().send_signal(signal.SIGCONT)
+
+
+@contextmanager
+def partition_peers(cluster: Cluster, random: Random) -> Iterator[str]:
+    """Blocks the connections to some servers, or to all, so that each owns every root."""
+    servers = random.sample(cluster.servers, random.choice([1, 2, 3, 3]))
+    mode = random.choice(PARTITION_MODES)
+    with ExitStack() as partitions:
+        for server in servers:
+            partitions.enter_context(server.peer_proxy.partition_link(mode))
+        yield f"{mode}: {[server.address for server in servers]}"
+
+
+@contextmanager
+def partition_store(cluster: Cluster, random: Random) -> Iterator[str]:
+    servers = random.sample(cluster.servers, random.choice([1, 1, 2, 3]))
+    mode = random.choice(PARTITION_MODES)
+    with ExitStack() as partitions:
+        for server in servers:
+            partitions.enter_context(server.store_proxy.partition_link(mode))
+        yield f"{mode}: {[server.address for server in servers]}"
+
+
+@contextmanager
+def kill_store(cluster: Cluster, random: Random) -> Iterator[str]:
+    next_faults = random.choice(SEVERE_STORE_FAULTS)
+    with cluster.store.lock:
+        cluster.store.get_child()
+        cluster.store.kill_process()
+        yield f"restarts with {next_faults}"
+        cluster.start_store(MILD_STORE_FAULTS | next_faults)
+
+
+@contextmanager
+def degrade_store(cluster: Cluster, random: Random) -> Iterator[str]:
+    faults = random.choice(TEMPORARY_STORE_FAULTS)
+    with cluster.store.lock:
+        cluster.set_store_faults(MILD_STORE_FAULTS | faults)
+        yield str(faults)
+        cluster.set_store_faults(MILD_STORE_FAULTS)
+
+
+FAULTS = [
+    kill_server,
+    terminate_server,
+    kill_all_servers,
+    kill_store,
+    *[freeze_server, partition_store] * 2,
+    *[partition_peers, degrade_store] * 4,
+]
+
+
+def inject_faults(cluster: Cluster, seed: int, stop: threading.Event, log_path: Path) -> None:
+    """Runs one fault at a time until `stop` is set. A wall clock jumps before each."""
+    random = Random(seed)
+    while True:
+        for fault in random.sample(FAULTS, len(FAULTS)):
+            if stop.wait(random.uniform(1, 6)):
+                return
+            random.choice(cluster.servers).set_clock_offset(random.choice(CLOCK_OFFSETS_SECONDS))
+            with fault(cluster, random) as description:
+                start = time.monotonic()
+                stop.wait(random.choice([0.3, 1, 2, 2, 4, 4, 12]))
+                end = time.monotonic()
+            entry = {
+                "fault": fault.__name__,
+                "description": description,
+                "start": start,
+                "end": end,
+                "is_store_outage": fault is kill_store,
+            }
+            with log_path.open("a") as log:
+                log.write(json.dumps(entry) + "\n")

@@ -1,0 +1,66 @@
+"""Runs the workers, drains the queues and reads the final state."""
+
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+from ..client import Client
+from . import leases, queues
+from .context import Context
+
+Worker = Callable[[Context], None]
+
+PRODUCER_THREAD_COUNTS: dict[Worker, int] = {
+    leases.hold_lease: 14,
+    leases.hold_task_key: 2,
+    leases.read_key: 8,
+    queues.produce_messages: 5,
+    queues.clear_queue: 2,
+    lambda context: context.client.send_due_replay(): 10,
+}
+CONSUMER_THREAD_COUNTS: dict[Worker, int] = {
+    queues.consume_messages: 8,
+    queues.consume_tasks: 16,
+    queues.redrive_dead_letters: 1,
+}
+DRAIN_TIMEOUT_SECONDS = 180
+
+
+def run_load(endpoints: list[str], duration_seconds: float, history_path: Path) -> None:
+    """Faults must end within `duration_seconds`, so that the queues can drain afterwards."""
+    with history_path.open("x") as history_file, ThreadPoolExecutor(100) as executor:
+        context = Context(Client(endpoints, history_file))
+        drained = threading.Event()
+
+        def repeat_worker(worker: Worker, stop: threading.Event) -> None:
+            while not stop.wait(random.uniform(0, 0.1)):
+                worker(context)
+
+        def start_workers(counts: dict[Worker, int], stop: threading.Event) -> list[Future[None]]:
+            workers = [worker for worker, count in counts.items() for _ in range(count)]
+            return [executor.submit(repeat_worker, worker, stop) for worker in workers]
+
+        for queue, settings in context.queues.items():
+            reply = context.client.call("configure_queue", queue=queue, settings=settings)
+            if reply.code != "OK":
+                raise RuntimeError(f"configure_queue failed on {endpoints}: {reply.response}")
+        try:
+            producers = start_workers(PRODUCER_THREAD_COUNTS, context.draining)
+            consumers = start_workers(CONSUMER_THREAD_COUNTS, drained)
+            time.sleep(duration_seconds)
+            context.draining.set()
+            for producer in producers:
+                producer.result()
+            queues.wait_until_drained(context, DRAIN_TIMEOUT_SECONDS)
+        finally:
+            context.draining.set()
+            drained.set()
+        for consumer in consumers:
+            consumer.result()
+        leases.queue_waiters(context)
+        for key in context.lease_keys + context.task_keys:
+            context.client.call("acquire", is_unreliable=False, key=key, wait_ms=60_000)
+            context.client.call("get_state", key=key)

@@ -1,0 +1,63 @@
+"""What the workers of one load share."""
+
+import random
+import threading
+import time
+import uuid
+
+from ..client import Client
+from ..history import Attempt
+
+
+class Context:
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        # Set when the duration ends. Workers then create no work, and no longer misbehave.
+        self.draining = threading.Event()
+        # Names are new for each load, and need percent-encoding.
+        self.prefix = f"audit {uuid.uuid4().hex[:6]}/é+%/"
+        self.lease_keys = [f"{self.prefix}lease-{index}" for index in range(8)]
+        self.task_keys = [f"{self.prefix}task-{index}" for index in range(24)]
+        self.message_queues = {
+            self.prefix + "messages": {"partitions": 4},
+            self.prefix + "single": {
+                "partitions": 1,
+                "max_attempts": 2,
+                "max_messages_per_item": 1,
+            },
+        }
+        self.task_queues = {
+            self.prefix + "tasks": {"partitions": 3},
+            self.prefix + "limited-tasks": {"partitions": 2, "max_attempts": 2},
+        }
+        self.queues = self.message_queues | self.task_queues
+
+    def should_misbehave(self, probability: float) -> bool:
+        return not self.draining.is_set() and random.random() < probability
+
+    def pause_randomly(self, ttl_ms: int) -> None:
+        """Usually works briefly; sometimes pauses until about the end of `ttl_ms`, or beyond."""
+        is_paused = self.should_misbehave(0.03)
+        time.sleep(ttl_ms / 1000 * random.uniform(0.8, 2) if is_paused else random.uniform(0, 0.02))
+
+    def call_with_optional_retry(self, operation: str, **fields: object) -> Attempt:
+        if self.should_misbehave(0.2):
+            return self.client.call_once(operation, **fields)
+        return self.client.call(operation, is_unreliable=True, **fields)
+
+
+def choose_ttl_ms() -> int:
+    return random.choice([150, 500, 1000, 1000, 2000, 4000])
+
+
+def create_state(completion_count: int = 0) -> bytes:
+    """Returns a unique value. Sizes straddle the 64 KiB inline limit and the 4 MiB chunk size."""
+    sizes = [50, 2000, 65_536, 65_537, 300_000, 4_194_305, 9_000_000]
+    [size] = random.choices(sizes, [600, 300, 30, 50, 30, 2, 1])
+    label = f"{completion_count} {uuid.uuid4().hex}\n".encode()
+    return label + random.randbytes(size - len(label))
+
+
+def create_body() -> bytes:
+    [size] = random.choices([33, 1000, 100_000, 1_048_576], [1600, 400, 10, 1])
+    return f"{uuid.uuid4().hex}\n".encode() + random.randbytes(size - 33)

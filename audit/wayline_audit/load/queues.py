@@ -1,0 +1,153 @@
+"""Workers that use queues and tasks. Each function is one iteration."""
+
+import random
+import time
+import uuid
+
+from ..client import Request
+from ..history import Json
+from .context import Context, choose_ttl_ms, create_body, create_state
+
+MAX_BACKLOG = 60
+
+
+def create_message(context: Context, queue: str) -> Json:
+    if queue in context.task_queues:
+        return {"body": create_body(), "key": random.choice(context.task_keys)}
+    return {"body": create_body()}
+
+
+def produce_messages(context: Context) -> None:
+    queue = random.choice(list(context.queues))
+    status = context.client.call_once("get_queue", queue=queue).response
+    if status.get("ready_count", 0) + status.get("delayed_count", 0) > MAX_BACKLOG:
+        return
+    for _ in range(3):
+        messages = [create_message(context, queue) for _ in range(random.randint(1, 5))]
+        fields: Json = {"queue": queue, "messages": messages}
+        if random.random() < 0.3:
+            fields["partition"] = random.randrange(context.queues[queue]["partitions"])
+        reply = context.call_with_optional_retry("enqueue", **fields)
+        if reply.code == "OK" and context.should_misbehave(0.02):
+            conflicting_fields: Json = reply.request | {
+                "messages": [create_message(context, queue)]
+            }
+            context.client.call("enqueue", **conflicting_fields)
+
+
+def dequeue_messages(context: Context, queue: str, max_messages: int) -> tuple[list[Json], int]:
+    """Returns the deliveries and their `visibility_ms`."""
+    visibility_ms = 5000 if context.draining.is_set() else choose_ttl_ms()
+    fields: Json = {
+        "queue": queue,
+        "max_messages": random.randint(1, max_messages),
+        "visibility_ms": visibility_ms,
+        "wait_ms": random.choice([0, 1000, 1000]),
+        "is_unreliable": not context.draining.is_set(),
+    }
+    response = context.client.call("dequeue", **fields).response
+    if not response.get("messages") and "hint_partition" in response:
+        fields["partition"] = response["hint_partition"]
+        response = context.client.call("dequeue", **fields).response
+    return response.get("messages", []), visibility_ms
+
+
+def consume_messages(context: Context) -> None:
+    queue = random.choice(list(context.message_queues))
+    messages, visibility_ms = dequeue_messages(context, queue, max_messages=10)
+    receipts = [message["receipt"] for message in messages]
+    if not receipts or context.should_misbehave(0.05):
+        return
+    context.pause_randomly(visibility_ms)
+    if random.random() < 0.2:
+        context.client.call("extend", queue=queue, receipts=receipts, visibility_ms=visibility_ms)
+        context.pause_randomly(visibility_ms)
+    operation = "nack" if context.should_misbehave(0.1) else "ack"
+    context.client.call(operation, queue=queue, receipts=receipts)
+    if context.should_misbehave(0.1):
+        context.client.call("ack", queue=queue, receipts=receipts)
+
+
+def consume_tasks(context: Context) -> None:
+    queue = random.choice(list(context.task_queues))
+    tasks, visibility_ms = dequeue_messages(context, queue, max_messages=2)
+    for task in tasks:
+        fields: Json = {"queue": queue, "receipts": [task["receipt"]]}
+        if random.random() < 0.2:
+            context.client.call("extend", **fields, visibility_ms=visibility_ms)
+        context.pause_randomly(visibility_ms)
+        if context.should_misbehave(0.08):
+            context.client.call(random.choice(["nack", "nack", "ack"]), **fields)
+        elif not context.should_misbehave(0.03):
+            complete_task(context, queue, task)
+        if context.should_misbehave(0.05):
+            complete_task(context, queue, task)
+
+
+def complete_task(context: Context, queue: str, task: Json) -> None:
+    """Increments the completion count in the key's checkpoint."""
+    client = context.client
+    state = task.get("state", {"data": b"0"})
+    data = state.get("data") or client.call("get_state", key=task["key"]).response.get("data")
+    if not data:
+        return
+    completion_count = int(data.split(maxsplit=1)[0])
+    lease: Json = {"key": task["key"], "token": task["token"]}
+    if random.random() < 0.1:
+        context.call_with_optional_retry("put_state", **lease, data=create_state(completion_count))
+
+    follow_up_count = 0 if context.draining.is_set() else random.randint(0, 3)
+    follow_ups = [
+        create_message(context, destination) | {"queue": destination}
+        for destination in random.choices(list(context.queues), [2, 2, 1, 1], k=follow_up_count)
+    ]
+    fields: Json = {"state": create_state(completion_count + 1), "follow_ups": follow_ups}
+    if len(fields["state"]) > 8 << 20 or random.random() < 0.1:
+        staged = client.call("put_state", **lease, data=fields.pop("state"), stage=True)
+        if staged.code != "OK":
+            return
+        fields["staged_state"] = staged.response["staged_state"]
+    context.call_with_optional_retry("complete", queue=queue, receipt=task["receipt"], **fields)
+
+
+def clear_queue(context: Context) -> None:
+    """Purges or deletes a new queue. A replay of that must not remove a later message."""
+    client, queue = context.client, f"{context.prefix}cleared-{uuid.uuid4().hex[:8]}"
+    client.call("configure_queue", queue=queue, settings={"partitions": 2})
+    client.call("enqueue", queue=queue, messages=[create_message(context, queue)])
+    reply = client.call(random.choice(["purge", "delete_queue"]), queue=queue)
+    client.call("enqueue", queue=queue, messages=[create_message(context, queue)])
+    replay = Request(reply.call_id, reply.operation, reply.request)
+    client.send(replay, random.choice(client.endpoints))
+    remaining_poll_count = 60
+    while remaining_poll_count:
+        if context.draining.wait(0.2):
+            remaining_poll_count -= 1
+        for message in dequeue_messages(context, queue, max_messages=1)[0]:
+            ack = client.call("ack", queue=queue, receipts=[message["receipt"]])
+            if ack.code == "OK" and ack.response["results"][0]["ok"]:
+                return
+
+
+def redrive_dead_letters(context: Context) -> None:
+    for queue, settings in context.queues.items():
+        if "max_attempts" in settings:
+            context.client.call("redrive", queue=queue)
+    time.sleep(1)
+
+
+def wait_until_drained(context: Context, timeout_seconds: float) -> None:
+    """Needs several empty rounds, since a follow-up can move between the reads of one round."""
+    deadline = time.monotonic() + timeout_seconds
+    empty_round_count = 0
+    while empty_round_count < 3 and time.monotonic() < deadline:
+        time.sleep(0.5)
+        replies = [context.client.call("get_queue", queue=queue) for queue in context.queues]
+        is_empty = all(
+            reply.code == "OK" and not count_messages(reply.response) for reply in replies
+        )
+        empty_round_count = empty_round_count + 1 if is_empty else 0
+
+
+def count_messages(status: Json) -> int:
+    return sum(count for name, count in status.items() if name.endswith("_count"))
