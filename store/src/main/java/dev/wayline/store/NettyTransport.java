@@ -18,10 +18,11 @@ public final class NettyTransport {
   private NettyTransport() {}
 
   public static EventLoopGroup createEventLoopGroup(int threadCount, String threadNamePrefix) {
+    var transport = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(threadNamePrefix),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        executor -> new ModeratedIoHandler(transport.newHandler(executor)));
   }
 
   public static Class<? extends SocketChannel> getSocketChannelClass() {
