@@ -54,6 +54,9 @@ final class ChildProcess {
     commandPrefix.add("-XX:+AlwaysActAsServerClassMachine");
     commandPrefix.add("-XX:+ExitOnOutOfMemoryError");
     commandPrefix.add("-XX:+UseCompactObjectHeaders");
+    if (System.getProperty("os.name").equals("Linux")) {
+      commandPrefix.add("-XX:+UseTransparentHugePages");
+    }
     if (processorCount > 0) {
       commandPrefix.add("-XX:ActiveProcessorCount=" + processorCount);
     }

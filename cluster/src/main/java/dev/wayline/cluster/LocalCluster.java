@@ -3,6 +3,7 @@ package dev.wayline.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.wayline.cluster.ChildProcess.appendEnvironmentFlags;
 
+import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.simulator.control.StoreControl;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -286,8 +288,21 @@ public final class LocalCluster implements AutoCloseable {
             logDirectory,
             cores.allocateCores(options.coresPerServer),
             options.coresPerServer,
-            appendEnvironmentFlags(options.serverJvmFlags, "WAYLINE_SERVER_JVM_FLAGS")));
+            appendEnvironmentFlags(getServerJvmFlags(), "WAYLINE_SERVER_JVM_FLAGS")));
     return index;
+  }
+
+  private List<String> getServerJvmFlags() {
+    try {
+      List<String> flags =
+          Resources.readLines(
+              Resources.getResource(LocalCluster.class, "server.options"), StandardCharsets.UTF_8);
+      flags.removeIf(line -> !line.startsWith("-"));
+      flags.addAll(options.serverJvmFlags);
+      return flags;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void sendPeerCommand(ChildProcess server, String command, ChildProcess isolated) {

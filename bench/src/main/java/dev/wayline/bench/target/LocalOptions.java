@@ -113,6 +113,10 @@ public final class LocalOptions {
             .setStoreCount(storeCount)
             .setSeed(workload.seed())
             .setTagKind(Profile.parse(workload.store().profile()).getTagKind());
+    if (coresPerServer > 0 || sharedCoreCount > 0) {
+      // As the launcher does for a server that has a machine of its own.
+      cluster.addServerJvmFlags("-Xms" + serverHeapMebibytes + "m", "-XX:+AlwaysPreTouch");
+    }
     if (!usesSimulator()) {
       checkWithoutSimulator(workload);
       return cluster.setExternalStore(
