@@ -43,9 +43,12 @@ final class StateOperations {
   }
 
   void put(Attempt attempt, PutStateRequest request) {
-    ValueWriter writer =
-        createWriter(attempt, request.getKey(), request.getToken(), preparePut(attempt, request));
-    writeWhole(attempt, request.getStage() ? writer.requireBlob() : writer, request.getData());
+    stageValue(
+        attempt,
+        request.getKey(),
+        request.getToken(),
+        request.getData(),
+        preparePut(attempt, request));
   }
 
   Service.Upload openUpload(Attempt attempt, PutStateRequest header) {
@@ -59,17 +62,14 @@ final class StateOperations {
               attempt.restartTimeout();
               publish.accept(state);
             });
-    (header.getStage() ? writer.requireBlob() : writer).write(header.getData(), () -> {});
+    writer.write(header.getData(), () -> {});
     return writer;
   }
 
   /** Stages a value that has arrived whole. */
   void stageValue(
       Attempt attempt, String key, long token, ByteString data, Consumer<NewState> onStaged) {
-    writeWhole(attempt, createWriter(attempt, key, token, onStaged), data);
-  }
-
-  private static void writeWhole(Attempt attempt, ValueWriter writer, ByteString data) {
+    ValueWriter writer = createWriter(attempt, key, token, onStaged);
     Validation.checkSize(
         "byte count of a state that is not streamed",
         data.size(),

@@ -37,7 +37,7 @@ final class ValueWriter implements Service.Upload {
   private final Blob.Builder blob;
   private final Queue<Runnable> readyListeners = new ArrayDeque<>(0);
   private ByteString buffered = ByteString.EMPTY;
-  private long maxInlineBytes;
+  private final long maxInlineBytes;
   private long byteCount;
   private int inFlightCount;
   private boolean isInputComplete;
@@ -99,12 +99,6 @@ final class ValueWriter implements Service.Upload {
   /** Returns whether the bytes so far fit in the root. */
   boolean isInline() {
     return byteCount <= maxInlineBytes;
-  }
-
-  /** Makes any value but the empty one a blob. */
-  ValueWriter requireBlob() {
-    maxInlineBytes = 0;
-    return this;
   }
 
   private void advance() {

@@ -9,7 +9,6 @@ import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reservation;
-import dev.wayline.core.proto.StateValue;
 import dev.wayline.core.root.Outcomes;
 import dev.wayline.core.storage.Digests;
 import dev.wayline.core.storage.Payloads;
@@ -107,13 +106,12 @@ final class KeyRules {
               withLease(entry, entry.getKey().getLease().toBuilder().setRevoked(true)),
               Outcomes.ACCEPTED);
       case WRITE_STATE -> writeState(entry, command);
-      case STAGE_STATE ->
-          new Change(stageValue(entry, command.getNewState().getValue()), Outcomes.ACCEPTED);
+      case STAGE_STATE -> new Change(stageValue(entry, command.getNewState()), Outcomes.ACCEPTED);
       default -> complete(entry, command);
     };
   }
 
-  private static Entry stageValue(Entry entry, StateValue value) {
+  private static Entry stageValue(Entry entry, NewState value) {
     Lease.Builder lease = entry.getKey().getLease().toBuilder().addStagedValues(value);
     return withLease(
         entry,
@@ -126,10 +124,9 @@ final class KeyRules {
       return acceptVersion(
           endLease(command.hasNewState() ? withNextVersion(entry, command.getNewState()) : entry));
     }
-    for (StateValue value : entry.getKey().getLease().getStagedValuesList()) {
-      if (Digests.formatHex(value.getSha256()).equals(stagedSha256)) {
-        return acceptVersion(
-            endLease(withNextVersion(entry, NewState.newBuilder().setValue(value).build())));
+    for (NewState value : entry.getKey().getLease().getStagedValuesList()) {
+      if (Digests.formatHex(value.getValue().getSha256()).equals(stagedSha256)) {
+        return acceptVersion(endLease(withNextVersion(entry, value)));
       }
     }
     return refuse(entry, FailureCode.INVALID_ARGUMENT);
