@@ -21,6 +21,8 @@ CONCURRENT_FAULT_COUNT = 2
 
 
 def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
+    # In a checkout this builds, which must not count towards the first process's start timeout.
+    subprocess.run([options.launcher, "--version"], check=True)
     with closing(
         Cluster(options.launcher, options.layout, directory, options.libfaketime)
     ) as cluster:
