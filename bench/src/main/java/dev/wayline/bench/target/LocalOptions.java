@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags of a cluster that the bench starts itself. */
@@ -64,8 +65,8 @@ public final class LocalOptions {
   @Option(
       names = "--stores",
       paramLabel = "N",
-      description = "Simulator processes. Default: ${DEFAULT-VALUE}.")
-  int storeCount = 1;
+      description = "Simulator processes. Default: 4 when servers have their own cores, else 1.")
+  @Nullable Integer storeCount;
 
   @Option(
       names = "--store-endpoint",
@@ -110,7 +111,11 @@ public final class LocalOptions {
             .setServerHeapMebibytes(serverHeapMebibytes)
             .setCoresPerServer(coresPerServer)
             .setSharedCores(cores.subList(cores.size() - sharedCoreCount, cores.size()))
-            .setStoreCount(storeCount)
+            // One process spends half of its time on its lock at 30,000 requests/s.
+            .setStoreCount(
+                storeCount != null
+                    ? storeCount
+                    : coresPerServer > 0 && sharedCoreCount == 0 ? 4 : 1)
             .setSeed(workload.seed())
             .setTagKind(Profile.parse(workload.store().profile()).getTagKind());
     if (coresPerServer > 0 || sharedCoreCount > 0) {

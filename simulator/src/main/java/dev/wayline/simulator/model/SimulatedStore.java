@@ -9,11 +9,11 @@ import dev.wayline.simulator.model.StoreRequest.ListPage;
 import dev.wayline.simulator.model.StoreRequest.Put;
 import dev.wayline.simulator.model.WriteRule.Action;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +29,11 @@ public final class SimulatedStore {
   private final String prefix;
   private final RandomGenerator random;
   private final Bucket bucket;
-  private final Set<String> disconnectedCallers = new HashSet<>();
+  private final Set<String> disconnectedCallers = ConcurrentHashMap.newKeySet();
   private final Map<WriteRule, ActiveRule> rules = new LinkedHashMap<>();
   private final Map<String, Long> watchedRequestCounts = new HashMap<>();
   private Planner planner;
-  private Faults faults = Faults.NONE;
+  private volatile Faults faults = Faults.NONE;
 
   private long readCount;
   private long writeCount;
@@ -195,7 +195,7 @@ public final class SimulatedStore {
     return active;
   }
 
-  private synchronized boolean isReachable(String caller) {
+  private boolean isReachable(String caller) {
     return !faults.unresponsive && !disconnectedCallers.contains(caller);
   }
 
