@@ -251,8 +251,7 @@ public final class Membership {
             owners.add(new View.Owner(peerAddress, nextHop));
           }
         });
-    View newView =
-        new View(owners, reachableAddresses, storeMonitor.getStatus() == StoreStatus.SILENT);
+    View newView = new View(owners, reachableAddresses, storeMonitor.isDown());
     if (!newView.equals(view)) {
       view = newView;
       logger.info(

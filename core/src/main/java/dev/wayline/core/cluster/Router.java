@@ -123,7 +123,7 @@ public final class Router implements CommandSender {
 
   // A local call always passes through a task, so a state machine is never entered recursively.
   private void route(Call call) {
-    View.Owner owner = view.findOwner(call.getRootId());
+    View.Owner owner = view.placement().findOwner(call.getRootId());
     if (!call.isLive()) {
       call.startDeadlineTimer();
     } else if (owner != null && owner.address().equals(address)) {
@@ -149,7 +149,7 @@ public final class Router implements CommandSender {
   private void submit(Call call) {
     if (!call.isLive() || !view.isOwner(address, call.getRootId())) {
       route(call);
-    } else if (view.isStoreSilent()) {
+    } else if (view.isStoreDown()) {
       call.fail(FailureCode.UNAVAILABLE, "needs the store, which does not answer");
     } else {
       host.submit(call);

@@ -16,6 +16,7 @@ import dev.wayline.core.storage.Storage;
  */
 final class StoreMonitor {
   private static final int SILENT_TICK_COUNT = 6;
+  private static final int DOWN_TICK_COUNT = 18;
 
   private final Storage storage;
   private final ByteString formatBody;
@@ -27,6 +28,11 @@ final class StoreMonitor {
   StoreMonitor(Storage storage, Format format) {
     this.storage = storage;
     this.formatBody = Envelope.encode(Envelope.Kind.FORMAT, format);
+  }
+
+  /** Returns whether calls should be refused. Until then the store may only be slow. */
+  boolean isDown() {
+    return unansweredTickCount >= DOWN_TICK_COUNT;
   }
 
   StoreStatus getStatus() {

@@ -48,7 +48,7 @@ final class Sweeper {
   }
 
   private void sweepPage(int prefixIndex, @Nullable String pageToken, Runnable onDone) {
-    View.Owner owner = router.getView().findOwner(prefixIndex);
+    View.Owner owner = router.getView().placement().findOwner(prefixIndex);
     if (owner == null || !owner.address().equals(storage.config().address())) {
       onDone.run();
       return;

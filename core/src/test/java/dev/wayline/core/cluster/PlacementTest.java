@@ -1,0 +1,42 @@
+package dev.wayline.core.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.core.storage.RootId;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private static final List<RootId> PARTITIONS =
+      IntStream.range(0, 120).mapToObj(index -> RootId.forPartition("jobs", index)).toList();
+  private static final List<View.Owner> OWNERS =
+      IntStream.range(0, 6).mapToObj(index -> new View.Owner("server-" + index, "")).toList();
+
+  @Test
+  void spreadsPartitionsEvenly() {
+    List<View.Owner> assigned = assign(OWNERS);
+    assertThat(OWNERS)
+        .allSatisfy(
+            owner -> assertThat(Collections.frequency(assigned, owner)).isLessThanOrEqualTo(21));
+  }
+
+  @Test
+  void doesNotDependOnTheOrderOfOwners() {
+    assertThat(assign(OWNERS.reversed())).isEqualTo(assign(OWNERS));
+  }
+
+  @Test
+  void movesFewPartitionsWhenAServerIsLost() {
+    List<View.Owner> before = assign(OWNERS);
+    List<View.Owner> after = assign(OWNERS.subList(1, 6));
+    assertThat(IntStream.range(0, 120).filter(index -> !before.get(index).equals(after.get(index))))
+        .hasSizeLessThan(50);
+  }
+
+  private static List<View.Owner> assign(List<View.Owner> owners) {
+    Placement placement = new Placement(owners);
+    return PARTITIONS.stream().map(placement::findOwner).toList();
+  }
+}
