@@ -18,6 +18,7 @@ import java.util.SequencedSet;
 final class Balancer {
   private static final long ROUND_MILLIS = 20;
   private static final int MIN_ANSWER_COUNT = 4;
+  private static final int MAX_REPORTED_SURPLUS = 1000;
 
   private final Partition partition;
   private final Dispatcher dispatcher;
@@ -49,7 +50,7 @@ final class Balancer {
           index = watchedPartitions.nextClearBit(index)) {
         watch(index);
       }
-    } else if (!isRoundScheduled && !watchers.isEmpty() && dispatcher.getSurplus() > 0) {
+    } else if (!isRoundScheduled && !watchers.isEmpty() && dispatcher.countSurplus(1) > 0) {
       // The delay lets this partition's own consumers return first.
       isRoundScheduled = true;
       partition.root.schedule(ROUND_MILLIS, this::answerWatchers);
@@ -58,7 +59,7 @@ final class Balancer {
 
   private void answerWatchers() {
     isRoundScheduled = false;
-    int surplus = dispatcher.getSurplus();
+    int surplus = dispatcher.countSurplus(MAX_REPORTED_SURPLUS);
     int answerCount =
         surplus == 0 ? 0 : Math.min(watchers.size(), Math.max(MIN_ANSWER_COUNT, surplus));
     for (int count = 0; count < answerCount; count++) {

@@ -21,8 +21,6 @@ final class Dispatcher implements Backlog.Listener {
   /** Gives the other partitions time to report messages, before an empty reply. */
   private static final long HINT_WAIT_MILLIS = 100;
 
-  private static final int MAX_REPORTED_SURPLUS = 10_000;
-
   private final Partition partition;
   private final Root root;
   private final Backlog backlog;
@@ -151,8 +149,8 @@ final class Dispatcher implements Backlog.Listener {
   }
 
   /** Returns about how many ready messages no consumer is waiting for. */
-  int getSurplus() {
-    return waiters.isEmpty() ? backlog.countReady(MAX_REPORTED_SURPLUS) : 0;
+  int countSurplus(int limit) {
+    return waiters.isEmpty() ? backlog.countReady(limit) : 0;
   }
 
   /** Sends enough idle consumers to another partition to take {@code messageCount} messages. */

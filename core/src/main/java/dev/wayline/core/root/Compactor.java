@@ -62,7 +62,7 @@ final class Compactor {
         commitCount >= MIN_COMMITS_PER_FLUSH
             && committedBytes >= MIN_COMMITS_PER_FLUSH * flushBytes
             && rootBytes >= minRootBytes;
-    if (isWorthwhile || rootBytes >= 8 * flushBytes || readyEvacuation != null) {
+    if (isWorthwhile || rootBytes >= 2 * flushBytes || readyEvacuation != null) {
       flush();
       evacuateIfSparse(BUSY_SPACE_FACTOR, 64 * flushBytes);
     }
