@@ -1,5 +1,7 @@
 package dev.wayline.simulation;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 
@@ -7,9 +9,13 @@ import com.google.common.collect.Multiset;
 final class Network {
   static final int MAX_DELAY_MILLIS = 30_000;
 
+  private static final int MAX_FORWARDS_PER_SECOND = 300;
+
   private final VirtualScheduler scheduler;
   private final RandomSource random;
   private final Multiset<Link> blockedLinks = HashMultiset.create();
+  private final Multiset<Long> forwardedRequests = HashMultiset.create();
+  private long forwardWindow;
   private double lossFraction;
   private double delayFraction;
   private double duplicateFraction;
@@ -53,6 +59,18 @@ final class Network {
     scheduler.schedule(
         delayMicros,
         isBlocked || (hasFaults && random.drawBoolean(lossFraction)) ? onLoss : onArrival);
+  }
+
+  /** Verifies that the servers do not multiply a request. */
+  void countForward(long requestHash) {
+    if (forwardWindow != scheduler.getMillis() / 1000) {
+      forwardWindow = scheduler.getMillis() / 1000;
+      forwardedRequests.clear();
+    }
+    verify(
+        forwardedRequests.add(requestHash, 1) < MAX_FORWARDS_PER_SECOND,
+        "One request was forwarded more than %s times in a second",
+        MAX_FORWARDS_PER_SECOND);
   }
 
   /** Returns whether a proxy sends a client's request a second time. */

@@ -53,6 +53,9 @@ final class PeerConnection implements PeerTransport {
     }
 
     void sendRequest() {
+      if (request.getForward().getCommand().hasRequest()) {
+        network.countForward(request.getForward().getCommand().getRequest().getHigh());
+      }
       Runnable onArrival = peer.isAlive() ? this::serveRequest : () -> failConnection(false);
       network.sendMessage(
           source, peer.getAddress(), request.hasHeartbeat(), onArrival, this::loseMessage);

@@ -83,8 +83,9 @@ public final class Router implements CommandSender {
     view = newView;
     for (Forwarding forwarding : List.copyOf(forwardings)) {
       if (!view.reachableAddresses().contains(forwarding.peerAddress)) {
-        forwarding.abandon(true);
-        route(forwarding.call);
+        if (forwarding.abandonForRetry(true)) {
+          route(forwarding.call);
+        }
       }
     }
     host.retire(root -> !view.isOwner(address, root));
@@ -207,12 +208,26 @@ public final class Router implements CommandSender {
 
     @Override
     public void onConnectionFailure(boolean mayBeDelivered) {
-      abandon(mayBeDelivered);
       onUnreachable.accept(peerAddress);
-      loop.schedule(REROUTE_MILLIS, () -> route(call));
+      if (abandonForRetry(mayBeDelivered)) {
+        loop.schedule(REROUTE_MILLIS, () -> route(call));
+      }
     }
 
-    void abandon(boolean mayBeDelivered) {
+    /**
+     * Returns whether the call may be sent again, and fails it otherwise. Only its first server
+     * repeats a forward that may have arrived: if every hop did, the copies would multiply.
+     */
+    boolean abandonForRetry(boolean mayBeDelivered) {
+      abandon(mayBeDelivered);
+      if (mayBeDelivered && call.isFromPeer()) {
+        call.fail(FailureCode.UNAVAILABLE, "lost the connection to its owner");
+        return false;
+      }
+      return true;
+    }
+
+    private void abandon(boolean mayBeDelivered) {
       close();
       call.markReturned(mayBeDelivered);
     }

@@ -29,6 +29,7 @@ public final class Call {
   private final long arrivalMillis;
   private final Consumer<Reply> callback;
   private int hopCount;
+  private boolean isFromPeer;
   private boolean isAmbiguous;
   private boolean isInFlight;
   private boolean isWaitCancelled;
@@ -50,6 +51,7 @@ public final class Call {
     long arrivalMillis = loop.getMonotonicMillis() - forward.getElapsedMs();
     Call call = new Call(loop, forward.getCommand(), arrivalMillis, callback);
     call.hopCount = forward.getHopCount();
+    call.isFromPeer = true;
     call.isAmbiguous = forward.getAmbiguous();
     return call;
   }
@@ -67,6 +69,7 @@ public final class Call {
   public Call copyTo(Loop otherLoop, Consumer<Reply> otherCallback) {
     Call copy = new Call(otherLoop, command, arrivalMillis, otherCallback);
     copy.hopCount = hopCount;
+    copy.isFromPeer = isFromPeer;
     copy.isAmbiguous = isAmbiguous;
     copy.isWaitCancelled = isWaitCancelled;
     return copy;
@@ -78,6 +81,10 @@ public final class Call {
 
   public RootId getRootId() {
     return rootId;
+  }
+
+  public boolean isFromPeer() {
+    return isFromPeer;
   }
 
   public int getHopCount() {
