@@ -23,6 +23,7 @@ import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -74,6 +75,10 @@ final class WaylineServer {
         NettyServerBuilder.forAddress(
                 config.listenAddress(),
                 new ProtocolSelector(config, gateways, httpApi, metrics).toCredentials())
+            // A busy loop has long iterations, and a lost server's clients all connect at once.
+            .withOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1024))
             .bossEventLoopGroup(group)
             .workerEventLoopGroup(group)
             .channelType(NettyTransport.getServerChannelClass())

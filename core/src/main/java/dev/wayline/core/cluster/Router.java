@@ -34,6 +34,7 @@ public final class Router implements CommandSender {
   private static final int MAX_HOP_COUNT = 3;
 
   private static final long REROUTE_MILLIS = 20;
+  private static final long MAX_LOOP_LAG_MILLIS = 1000;
 
   private final Loop loop;
   private final Storage storage;
@@ -137,21 +138,26 @@ public final class Router implements CommandSender {
   }
 
   private void moveToLoop(Router target, Call call) {
+    long queuedMillis = loop.getMonotonicMillis();
     if (target.equals(this)) {
-      loop.execute(() -> submit(call));
+      loop.execute(() -> submit(call, queuedMillis));
       return;
     }
     Call copy = call.copyTo(target.loop, reply -> loop.execute(() -> call.finish(reply)));
     call.markInFlight();
     call.setCancelListener(() -> target.loop.execute(copy::cancelWait));
-    target.loop.execute(() -> target.submit(copy));
+    target.loop.execute(() -> target.submit(copy, queuedMillis));
   }
 
-  private void submit(Call call) {
+  private void submit(Call call, long queuedMillis) {
     if (!call.isLive() || !view.isOwner(address, call.getRootId())) {
       route(call);
     } else if (view.isStoreDown()) {
       call.fail(FailureCode.UNAVAILABLE, "needs the store, which does not answer");
+    } else if (call.getCommand().hasEnqueue()
+        && loop.getMonotonicMillis() - queuedMillis > MAX_LOOP_LAG_MILLIS) {
+      // Only producers are not slowed down by their replies, so only they need to be refused.
+      call.fail(FailureCode.OVERLOADED, "exceeds what the partition's core can take now");
     } else {
       host.submit(call);
     }
