@@ -33,10 +33,6 @@ final class ObjectCache {
     this.capacityBytes = capacityBytes;
   }
 
-  boolean hasFreeSpace() {
-    return usedBytes < capacityBytes - capacityBytes / 8;
-  }
-
   @Nullable ByteString get(Payload payload) {
     for (CachedRange range : objects.getOrDefault(payload.getObject().getNonce(), List.of())) {
       ByteString data = range.slice(payload);
