@@ -6,11 +6,11 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.core.storage.Digests;
 import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 
 /** Accumulates the observations of concurrent trials until they determine a probe's result. */
@@ -50,7 +50,7 @@ final class ProbeEvidence {
     }
     consecutiveFailureCount = 0;
     if (outcome instanceof Written(String tag)) {
-      hasMd5Tags &= tag.equals(HexFormat.of().formatHex(Checksums.computeMd5(body)));
+      hasMd5Tags &= tag.equals(Digests.computeMd5Hex(body));
     }
   }
 

@@ -7,13 +7,16 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.common.base.CharMatcher;
 import com.google.common.escape.Escaper;
 import com.google.common.net.PercentEscaper;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.storage.Digests;
 import dev.wayline.store.S3Request.Header;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +79,8 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public void put(
       String name, ByteString body, Precondition precondition, Consumer<PutResult> callback) {
-    Header checksum = createBase64Header("x-amz-checksum-crc32c", Checksums.computeCrc32c(body));
+    Header checksum =
+        createBase64Header("x-amz-checksum-crc32c", Ints.toByteArray(Digests.computeCrc32c(body)));
     List<Header> headers =
         switch (precondition) {
           case Unconditional _ -> List.of(checksum);
@@ -142,7 +146,8 @@ final class S3ObjectStore implements ObjectStore {
   private void deleteAtEndpoint(List<String> names, Consumer<DeleteResult> callback) {
     ByteString body = S3Xml.encodeDeleteRequest(storePrefix, names);
     // DeleteObjects requires a checksum, and older stores accept only this one.
-    Header checksum = createBase64Header("content-md5", Checksums.computeMd5(body));
+    Header checksum =
+        createBase64Header("content-md5", HexFormat.of().parseHex(Digests.computeMd5Hex(body)));
     sendRequest(
         names.getFirst(),
         new S3Request("POST", "", "delete=", List.of(checksum), body, names.size()),

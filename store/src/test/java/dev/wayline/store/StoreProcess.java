@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -15,6 +16,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
@@ -51,6 +53,8 @@ public final class StoreProcess implements AutoCloseable {
           "filer.port",
           "filer.port.grpc");
 
+  private static final List<DatagramSocket> reservations = new ArrayList<>();
+
   private final Process process;
   private final int port;
 
@@ -65,7 +69,7 @@ public final class StoreProcess implements AutoCloseable {
     Path executable = Path.of("..", ".tools", kind.executable).toAbsolutePath().normalize();
     assumeTrue(Files.isExecutable(executable), executable + " is missing: run .ci/install-stores");
     Files.createDirectories(directory.resolve("data"));
-    List<Integer> ports = findFreePorts(SEAWEEDFS_PORT_FLAGS.size());
+    List<Integer> ports = reservePorts(SEAWEEDFS_PORT_FLAGS.size());
     ProcessBuilder builder =
         kind == Kind.MINIO
             ? configureMinio(executable, ports.getFirst())
@@ -138,15 +142,28 @@ public final class StoreProcess implements AutoCloseable {
     return builder;
   }
 
-  /** Holds each port until the last is chosen, so that they are distinct. */
-  private static List<Integer> findFreePorts(int count) throws IOException {
-    if (count == 0) {
-      return new ArrayList<>();
-    }
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      List<Integer> ports = findFreePorts(count - 1);
-      ports.add(socket.getLocalPort());
-      return ports;
+  /**
+   * Follows the protocol of {@code dev.wayline.cluster.Ports}, whose module depends on this one.
+   * Ports are below the ephemeral range, so no outgoing connection takes one before the store binds
+   * it, and a bound UDP port reserves the TCP port with its number.
+   */
+  private static synchronized List<Integer> reservePorts(int count) {
+    return ThreadLocalRandom.current()
+        .ints(1000, 20_000, 32_768)
+        .filter(StoreProcess::tryReservePort)
+        .limit(count)
+        .boxed()
+        .toList();
+  }
+
+  private static boolean tryReservePort(int port) {
+    InetAddress address = InetAddress.ofLiteral("127.0.0.1");
+    try {
+      reservations.add(new DatagramSocket(port, address));
+      new ServerSocket(port, 1, address).close();
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 
