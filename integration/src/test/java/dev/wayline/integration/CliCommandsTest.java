@@ -2,6 +2,7 @@ package dev.wayline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.simulator.model.WriteRule;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +55,26 @@ class CliCommandsTest extends CliFixture {
                   sh -c 'echo "$WAYLINE_QUEUE,$WAYLINE_KEY,$(cat),$LC_ALL,$1"' sh 'é --json'
                 """))
         .isEqualTo("größe/ 1,日本 ${sys:user.name},@file,C,é --json");
+  }
+
+  @Test
+  void settlesAnUnknownOutcomeWithThePrintedRequestId() throws Exception {
+    shell.runScript("wayline queue enqueue unknown first");
+    WriteRule rule = WriteRule.of(WriteRule.Action.DROP_REPLY, "/queue/");
+    cluster.getStore().addWriteRule(rule);
+    Shell.Result result;
+    try {
+      result =
+          shell.startScript("wayline queue enqueue unknown second --timeout 15s").awaitResult();
+    } finally {
+      cluster.getStore().removeWriteRule(rule);
+    }
+    assertThat(result.status()).as(result.errors()).isEqualTo(86);
+
+    String option = result.errors().substring(result.errors().lastIndexOf("--request-id="));
+    shell.runScript("wayline queue enqueue unknown second " + option);
+    assertThat(shell.runScript("wayline queue get unknown --json | jq -r .ready_count"))
+        .isEqualTo("2");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.wayline.integration;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
+import static dev.wayline.integration.support.Requests.createRandomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -19,7 +20,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,11 +115,5 @@ final class RealStoreCycleTest {
         .setLayout(layout)
         .setExternalStore(access)
         .start();
-  }
-
-  private static ByteString createRandomBytes(int size, long seed) {
-    byte[] bytes = new byte[size];
-    new SplittableRandom(seed).nextBytes(bytes);
-    return ByteString.copyFrom(bytes);
   }
 }

@@ -1,10 +1,10 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.createAcquire;
-import static dev.wayline.integration.faults.Requests.createGetLease;
-import static dev.wayline.integration.faults.Requests.createGetState;
-import static dev.wayline.integration.faults.Requests.createPutState;
-import static dev.wayline.integration.faults.Requests.createRandomBytes;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createGetLease;
+import static dev.wayline.integration.support.Requests.createGetState;
+import static dev.wayline.integration.support.Requests.createPutState;
+import static dev.wayline.integration.support.Requests.createRandomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +17,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.storage.ObjectNames;
+import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.ObjectSummary;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.cluster.DevCommand;
 import dev.wayline.cluster.Ports;
+import dev.wayline.integration.support.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createEnqueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;

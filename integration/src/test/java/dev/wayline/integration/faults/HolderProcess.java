@@ -1,12 +1,12 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.createAck;
-import static dev.wayline.integration.faults.Requests.createAcquire;
-import static dev.wayline.integration.faults.Requests.createComplete;
-import static dev.wayline.integration.faults.Requests.createPutState;
-import static dev.wayline.integration.faults.Requests.createRandomBytes;
-import static dev.wayline.integration.faults.Requests.createRelease;
-import static dev.wayline.integration.faults.Requests.createRenew;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createComplete;
+import static dev.wayline.integration.support.Requests.createPutState;
+import static dev.wayline.integration.support.Requests.createRandomBytes;
+import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.createRenew;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;

@@ -1,13 +1,13 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.LONG_TTL_MILLIS;
-import static dev.wayline.integration.faults.Requests.createAck;
-import static dev.wayline.integration.faults.Requests.createEnqueue;
-import static dev.wayline.integration.faults.Requests.createGetState;
-import static dev.wayline.integration.faults.Requests.createPutState;
-import static dev.wayline.integration.faults.Requests.createRandomBytes;
-import static dev.wayline.integration.faults.Requests.createRelease;
-import static dev.wayline.integration.faults.Requests.createRenew;
+import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createGetState;
+import static dev.wayline.integration.support.Requests.createPutState;
+import static dev.wayline.integration.support.Requests.createRandomBytes;
+import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.createRenew;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;

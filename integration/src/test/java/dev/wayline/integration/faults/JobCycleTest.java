@@ -1,16 +1,17 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.LONG_TTL_MILLIS;
-import static dev.wayline.integration.faults.Requests.createAck;
-import static dev.wayline.integration.faults.Requests.createAcquire;
-import static dev.wayline.integration.faults.Requests.createEnqueue;
-import static dev.wayline.integration.faults.Requests.createGetQueue;
-import static dev.wayline.integration.faults.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createGetQueue;
+import static dev.wayline.integration.support.Requests.createRelease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.port.Layout;
+import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.Profile;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -1,8 +1,8 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.createAck;
-import static dev.wayline.integration.faults.Requests.createDequeue;
-import static dev.wayline.integration.faults.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createDequeue;
+import static dev.wayline.integration.support.Requests.createEnqueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.Delivery;
@@ -10,6 +10,7 @@ import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.Request;
 import dev.wayline.core.port.Layout;
+import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.Profile;
 import java.util.Queue;

@@ -1,5 +1,6 @@
 package dev.wayline.integration.faults;
 
+import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.protobuf.ByteString;
@@ -64,7 +65,7 @@ final class ServerConnection implements AutoCloseable {
 
   /** Starts a streamed write, and sends the first {@code byteCount} bytes of its value. */
   Upload startUpload(Request request, int byteCount) {
-    Upload upload = new Upload(request.getPutState());
+    Upload upload = new Upload(setRequestIdIfAbsent(request).getPutState());
     upload.sendUpTo(byteCount);
     return upload;
   }

@@ -1,10 +1,10 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.LONG_TTL_MILLIS;
-import static dev.wayline.integration.faults.Requests.createAcquire;
-import static dev.wayline.integration.faults.Requests.createEnqueue;
-import static dev.wayline.integration.faults.Requests.createGetState;
-import static dev.wayline.integration.faults.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createGetState;
+import static dev.wayline.integration.support.Requests.createRelease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.FailureCode;
@@ -12,6 +12,7 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
 import dev.wayline.cluster.ProcessUsage;
 import dev.wayline.core.port.Layout;
+import dev.wayline.integration.support.Waits;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

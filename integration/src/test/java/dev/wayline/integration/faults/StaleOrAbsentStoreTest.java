@@ -1,16 +1,17 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.LONG_TTL_MILLIS;
-import static dev.wayline.integration.faults.Requests.createAck;
-import static dev.wayline.integration.faults.Requests.createAcquire;
-import static dev.wayline.integration.faults.Requests.createDequeue;
-import static dev.wayline.integration.faults.Requests.createEnqueue;
-import static dev.wayline.integration.faults.Requests.createGetLease;
-import static dev.wayline.integration.faults.Requests.createGetQueue;
-import static dev.wayline.integration.faults.Requests.createGetState;
-import static dev.wayline.integration.faults.Requests.createPutState;
-import static dev.wayline.integration.faults.Requests.createRelease;
-import static dev.wayline.integration.faults.Requests.createRenew;
+import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createDequeue;
+import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createGetLease;
+import static dev.wayline.integration.support.Requests.createGetQueue;
+import static dev.wayline.integration.support.Requests.createGetState;
+import static dev.wayline.integration.support.Requests.createPutState;
+import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.createRenew;
+import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -18,6 +19,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
+import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.Faults;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,7 +45,11 @@ class StaleOrAbsentStoreTest extends ClusterFixture {
   }
 
   /** A request, and the only final answer that is right after {@link #writeNewState}. */
-  private record Probe(Request request, Predicate<Response> isRight) {}
+  private record Probe(Request request, Predicate<Response> isCorrect) {
+    Probe {
+      request = setRequestIdIfAbsent(request);
+    }
+  }
 
   private final List<Probe> probes =
       List.of(
@@ -140,7 +146,7 @@ class StaleOrAbsentStoreTest extends ClusterFixture {
           Response response = client.selectServer(index % SERVER_COUNT).sendAttempt(request);
           assertThat(stopwatch.elapsed()).as("%s", request).isLessThan(MAX_CALL_DURATION);
           if (!TestClient.isRetryable(response)) {
-            assertThat(response).as("%s", request).matches(probe.isRight());
+            assertThat(response).as("%s", request).matches(probe.isCorrect());
             answerCount.incrementAndGet();
           }
         });

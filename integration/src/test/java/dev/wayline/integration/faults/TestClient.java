@@ -1,12 +1,13 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.LONG_TTL_MILLIS;
-import static dev.wayline.integration.faults.Requests.createAck;
-import static dev.wayline.integration.faults.Requests.createAcquire;
-import static dev.wayline.integration.faults.Requests.createDequeue;
-import static dev.wayline.integration.faults.Requests.createGetClusterStatus;
-import static dev.wayline.integration.faults.Requests.createGetQueue;
-import static dev.wayline.integration.faults.Requests.createGetState;
+import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createDequeue;
+import static dev.wayline.integration.support.Requests.createGetClusterStatus;
+import static dev.wayline.integration.support.Requests.createGetQueue;
+import static dev.wayline.integration.support.Requests.createGetState;
+import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.Failures;
@@ -16,6 +17,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.api.v1.State;
+import dev.wayline.integration.support.Waits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,12 +57,13 @@ final class TestClient implements AutoCloseable {
   Response sendAttempt(Request request) {
     return connections
         .get(attemptCount.getAndIncrement() % connections.size())
-        .sendAttempt(request);
+        .sendAttempt(setRequestIdIfAbsent(request));
   }
 
   /** Retries {@code request} until its result is final. */
   Response settleRequest(Request request) {
-    return Waits.pollUntil(() -> sendAttempt(request), response -> !isRetryable(response));
+    Request attempt = setRequestIdIfAbsent(request);
+    return Waits.pollUntil(() -> sendAttempt(attempt), response -> !isRetryable(response));
   }
 
   /** Retries {@code request} until its result is final, and asserts that it succeeded. */

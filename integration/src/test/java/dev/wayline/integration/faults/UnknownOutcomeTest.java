@@ -1,13 +1,14 @@
 package dev.wayline.integration.faults;
 
-import static dev.wayline.integration.faults.Requests.LONG_TTL_MILLIS;
-import static dev.wayline.integration.faults.Requests.createAck;
-import static dev.wayline.integration.faults.Requests.createAcquire;
-import static dev.wayline.integration.faults.Requests.createDequeue;
-import static dev.wayline.integration.faults.Requests.createEnqueue;
-import static dev.wayline.integration.faults.Requests.createGetQueue;
-import static dev.wayline.integration.faults.Requests.createPutState;
-import static dev.wayline.integration.faults.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createDequeue;
+import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createGetQueue;
+import static dev.wayline.integration.support.Requests.createPutState;
+import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -18,6 +19,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.port.Layout;
+import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.Profile;
 import dev.wayline.simulator.model.TagKind;
@@ -88,8 +90,9 @@ class UnknownOutcomeTest extends ClusterFixture {
     runWithReplays(createAck(name, message));
   }
 
-  /** Sends {@code request} with a short timeout, and then through every server at once. */
-  private Response runWithReplays(Request request) {
+  /** Sends {@code operation} with a short timeout, and then through every server at once. */
+  private Response runWithReplays(Request operation) {
+    Request request = setRequestIdIfAbsent(operation);
     Set<Response> results = ConcurrentHashMap.newKeySet();
     Response first = sendFirstAttempt(request);
     if (!TestClient.isRetryable(first)) {

@@ -1,10 +1,10 @@
 package dev.wayline.integration.scenarios;
 
-import static dev.wayline.integration.scenarios.Requests.createAcquire;
-import static dev.wayline.integration.scenarios.Requests.createPut;
-import static dev.wayline.integration.scenarios.Requests.createRelease;
-import static dev.wayline.integration.scenarios.Requests.createRenew;
 import static dev.wayline.integration.scenarios.Scenario.waitUntil;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createPutState;
+import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.createRenew;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -51,7 +51,7 @@ final class LeaseScenariosTest {
       scenario.applyRequest(0, createRelease(key, tokenA));
       Reply grantB = waiterB.get();
       long grantNanos = System.nanoTime();
-      scenario.applyRequest(1, createPut(key, grantB.response().getAcquire().getToken(), "B"));
+      scenario.applyRequest(1, createPutState(key, grantB.response().getAcquire().getToken(), "B"));
       NANOSECONDS.sleep(grantNanos + SECONDS.toNanos(1) - System.nanoTime());
 
       scenario.assertRefused(0, createAcquire(key, 3_000, 0), FailureCode.LEASE_HELD);
@@ -88,11 +88,11 @@ final class LeaseScenariosTest {
       String key = "paused-holder";
       long tokenA = scenario.acquireToken(0, key, 5_000);
       long tokenB = scenario.acquireToken(1, key, 600_000);
-      scenario.applyRequest(1, createPut(key, tokenB, "B"));
+      scenario.applyRequest(1, createPutState(key, tokenB, "B"));
       Thread.sleep(30_000);
       GetLeaseResponse before = scenario.getClient(2).getLease(key).getOrThrow();
 
-      scenario.assertRefused(0, createPut(key, tokenA, "A"), FailureCode.FENCED);
+      scenario.assertRefused(0, createPutState(key, tokenA, "A"), FailureCode.FENCED);
       scenario.assertRefused(1, createRenew(key, tokenA), FailureCode.FENCED);
       scenario.assertRefused(2, createRelease(key, tokenA), FailureCode.FENCED);
 
@@ -196,20 +196,24 @@ final class LeaseScenariosTest {
           .get();
       Thread.sleep(5_000);
       int finalRenewalCount = renewalCount.get();
+      AtomicInteger grantCount = new AtomicInteger();
 
       scenario
           .startThreads(
               40,
               thread -> {
                 for (int index = thread; index < 1_000; index += 40) {
-                  assertThat(client.getLease("interrupted/" + index).getOrThrow().getHeld())
-                      .as("key %d is held", index)
-                      .isFalse();
+                  GetLeaseResponse lease = client.getLease("interrupted/" + index).getOrThrow();
+                  assertThat(lease.getHeld()).as("key %d is held", index).isFalse();
+                  grantCount.addAndGet(lease.getToken() > 0 ? 1 : 0);
                 }
               })
           .get();
       assertThat(renewalCount).hasPositiveValue().hasValue(finalRenewalCount);
-      assertThat(handleCount).hasValueBetween(1, 999);
+      assertThat(handleCount).hasValueGreaterThanOrEqualTo(40);
+      assertThat(grantCount.get() - handleCount.get())
+          .as("grants whose caller was interrupted")
+          .isGreaterThanOrEqualTo(250);
     }
   }
 
@@ -267,7 +271,8 @@ final class LeaseScenariosTest {
 
     for (int index = 0; index < grantsA.size(); index++) {
       long tokenA = grantsA.get(index).toOutcome().getOrThrow().getAcquire().getToken();
-      scenario.assertRefused(index, createPut(prefix + index, tokenA, "A"), FailureCode.FENCED);
+      scenario.assertRefused(
+          index, createPutState(prefix + index, tokenA, "A"), FailureCode.FENCED);
     }
   }
 

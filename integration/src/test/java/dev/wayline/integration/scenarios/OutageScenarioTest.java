@@ -1,8 +1,8 @@
 package dev.wayline.integration.scenarios;
 
-import static dev.wayline.integration.scenarios.Requests.createAcquire;
-import static dev.wayline.integration.scenarios.Requests.createRelease;
 import static dev.wayline.integration.scenarios.Scenario.waitUntil;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createRelease;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,12 +28,22 @@ final class OutageScenarioTest {
   /** Two writes for each of 100 cycles, and at most 15 hand-offs of the hot key. */
   private static final double REQUIRED_WRITES_PER_SECOND = 2 * 100 + 15;
 
-  private final AtomicLong hotCycleCount = new AtomicLong();
-  private final AtomicLong otherCycleCount = new AtomicLong();
+  private final Grants hotGrants = new Grants();
+  private final Grants otherGrants = new Grants();
   private final List<Counts> timeline = new ArrayList<>();
   private volatile boolean isRunning = true;
 
-  private record Counts(long nanos, long storeRequests, long hotCycles, long otherCycles) {
+  private static final class Grants {
+    final AtomicLong count = new AtomicLong();
+    final AtomicLong latencyNanos = new AtomicLong();
+  }
+
+  private record Counts(
+      long nanos, long storeRequests, long hotCycles, long otherCycles, long otherLatencyNanos) {
+    double getMeanOtherLatencyNanos() {
+      return (double) otherLatencyNanos / otherCycles;
+    }
+
     double getStoreRequestsPerSecond() {
       return storeRequests * 1e9 / nanos;
     }
@@ -49,11 +59,11 @@ final class OutageScenarioTest {
             scenario.createClient(options).getExchangeClient(),
             "other/" + index,
             1_000,
-            otherCycleCount);
+            otherGrants);
       }
 
       for (int index = 0; index < 3_000; index++) {
-        runCycle(scenario.createClient(options).getExchangeClient(), "hot", 0, hotCycleCount);
+        runCycle(scenario.createClient(options).getExchangeClient(), "hot", 0, hotGrants);
       }
       waitUntil(
           "2,900 waiters",
@@ -74,27 +84,36 @@ final class OutageScenarioTest {
                 index - outageIndex + 1)
             .isLessThanOrEqualTo(1.5 * REQUIRED_WRITES_PER_SECOND);
       }
+      // The budget of the outage would hide a spike that recurs in every window.
+      assertThat(recovered.getStoreRequestsPerSecond())
+          .isLessThan(1.2 * REQUIRED_WRITES_PER_SECOND);
       assertThat(recovered.hotCycles()).isGreaterThan(healthy.hotCycles() / 2);
       assertThat(recovered.otherCycles()).isGreaterThan(healthy.otherCycles() * 2 / 3);
+      // Pacing hides any latency below 1 s from the cycle count.
+      waitUntil(
+          "the other keys' normal latency",
+          () ->
+              recordTimeline(scenario, 1).getMeanOtherLatencyNanos()
+                  < 1.5 * healthy.getMeanOtherLatencyNanos());
     } finally {
       isRunning = false;
     }
   }
 
   /** Acquires and releases {@code key}, at most once in each {@code periodMillis}. */
-  private void runCycle(
-      ExchangeClient client, String key, int periodMillis, AtomicLong cycleCount) {
+  private void runCycle(ExchangeClient client, String key, int periodMillis, Grants grants) {
     if (!isRunning) {
       return;
     }
-    long nextStartNanos = System.nanoTime() + MILLISECONDS.toNanos(periodMillis);
+    long startNanos = System.nanoTime();
+    long nextStartNanos = startNanos + MILLISECONDS.toNanos(periodMillis);
     Runnable scheduleNextCycle =
         () -> {
           var _ =
               client
                   .getEventLoop()
                   .schedule(
-                      () -> runCycle(client, key, periodMillis, cycleCount),
+                      () -> runCycle(client, key, periodMillis, grants),
                       nextStartNanos - System.nanoTime(),
                       NANOSECONDS);
         };
@@ -102,7 +121,8 @@ final class OutageScenarioTest {
         createAcquire(key, 5_000, 60_000),
         grant -> {
           if (grant.response().hasAcquire()) {
-            cycleCount.incrementAndGet();
+            grants.count.incrementAndGet();
+            grants.latencyNanos.addAndGet(System.nanoTime() - startNanos);
             client.send(
                 createRelease(key, grant.response().getAcquire().getToken()),
                 release -> scheduleNextCycle.run());
@@ -120,8 +140,9 @@ final class OutageScenarioTest {
           new Counts(
               System.nanoTime(),
               scenario.store.getCounters().getRequestCount(),
-              hotCycleCount.get(),
-              otherCycleCount.get()));
+              hotGrants.count.get(),
+              otherGrants.count.get(),
+              otherGrants.latencyNanos.get()));
     }
     return getWindow(timeline.size() - 1);
   }
@@ -133,6 +154,7 @@ final class OutageScenarioTest {
         end.nanos() - start.nanos(),
         end.storeRequests() - start.storeRequests(),
         end.hotCycles() - start.hotCycles(),
-        end.otherCycles() - start.otherCycles());
+        end.otherCycles() - start.otherCycles(),
+        end.otherLatencyNanos() - start.otherLatencyNanos());
   }
 }

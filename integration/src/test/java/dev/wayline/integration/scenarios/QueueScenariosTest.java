@@ -1,12 +1,12 @@
 package dev.wayline.integration.scenarios;
 
-import static dev.wayline.integration.scenarios.Requests.createAck;
-import static dev.wayline.integration.scenarios.Requests.createDequeue;
-import static dev.wayline.integration.scenarios.Requests.createEnqueue;
-import static dev.wayline.integration.scenarios.Requests.createExtend;
-import static dev.wayline.integration.scenarios.Requests.createNack;
-import static dev.wayline.integration.scenarios.Requests.createRandomBytes;
 import static dev.wayline.integration.scenarios.Scenario.waitUntil;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createDequeue;
+import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createExtend;
+import static dev.wayline.integration.support.Requests.createNack;
+import static dev.wayline.integration.support.Requests.createRandomBytes;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,15 +112,16 @@ final class QueueScenariosTest {
     try (Scenario scenario = SHARED.startScenario(layout)) {
       String queue = "old-receipt";
       scenario.applyRequest(0, createEnqueue(queue, List.of(BODY)));
-      String receiptA = getDelivery(receiveMessage(scenario, 0, queue, 2_000)).getReceipt();
-      Reply replyB = receiveMessage(scenario, 1, queue, 10_000);
+      Delivery deliveryA = getDelivery(receiveMessage(scenario, 0, queue, 2_000, 0));
+      Reply replyB = receiveMessage(scenario, 1, queue, 10_000, deliveryA.getAttempt());
 
       List<ReceiptsResponse> responses =
           List.of(
-              scenario.applyRequest(0, createAck(queue, receiptA)).getAck(),
-              scenario.applyRequest(1, createExtend(queue, receiptA, 600_000)).getExtend(),
-              scenario.applyRequest(2, createNack(queue, receiptA)).getNack());
-      Delivery redelivery = getDelivery(receiveMessage(scenario, 2, queue, 600_000));
+              scenario.applyRequest(0, createAck(queue, deliveryA)).getAck(),
+              scenario.applyRequest(1, createExtend(queue, deliveryA, 600_000)).getExtend(),
+              scenario.applyRequest(2, createNack(queue, deliveryA)).getNack());
+      Delivery redelivery =
+          getDelivery(scenario.sendRequest(2, createDequeue(queue, 1, 600_000, 60_000)));
 
       assertThat(System.nanoTime())
           .isGreaterThan(replyB.getValidUntilNanos(getDelivery(replyB).getValidForMs()));
@@ -267,7 +268,7 @@ final class QueueScenariosTest {
   private static void checkSlowJob(Scenario scenario, boolean isKilled) throws Exception {
     String queue = "slow-job-killed-" + isKilled;
     scenario.applyRequest(0, createEnqueue(queue, List.of(BODY)));
-    String receipt = getDelivery(receiveMessage(scenario, 0, queue, 5_000)).getReceipt();
+    Delivery delivery = getDelivery(receiveMessage(scenario, 0, queue, 5_000, 0));
     long endNanos = System.nanoTime() + SECONDS.toNanos(isKilled ? 30 : 60);
     List<Long> redeliveryNanos = new CopyOnWriteArrayList<>();
     AtomicBoolean isPolling = new AtomicBoolean(true);
@@ -291,7 +292,7 @@ final class QueueScenariosTest {
     long validUntilNanos = 0;
     for (int server = 1; System.nanoTime() < endNanos; server++) {
       Thread.sleep(1_500);
-      Reply reply = scenario.sendRequest(server, createExtend(queue, receipt, 5_000));
+      Reply reply = scenario.sendRequest(server, createExtend(queue, delivery, 5_000));
       ReceiptResult result = reply.toOutcome().getOrThrow().getExtend().getResults(0);
       assertThat(result).matches(ReceiptResult::getOk);
       validUntilNanos = reply.getValidUntilNanos(result.getValidForMs());
@@ -302,7 +303,7 @@ final class QueueScenariosTest {
       assertThat(redeliveryNanos.getFirst())
           .isBetween(validUntilNanos, validUntilNanos + SECONDS.toNanos(5));
     } else {
-      assertThat(scenario.applyRequest(0, createAck(queue, receipt)).getAck().getResults(0))
+      assertThat(scenario.applyRequest(0, createAck(queue, delivery)).getAck().getResults(0))
           .matches(ReceiptResult::getOk);
     }
     isPolling.set(false);
@@ -338,13 +339,21 @@ final class QueueScenariosTest {
     return status.getReadyCount() + status.getInFlightCount() + status.getDelayedCount() == 0;
   }
 
-  /** Repeats an empty dequeue: a delivery that expires before it is confirmed is not returned. */
+  /**
+   * Repeats an empty dequeue, because a delivery that expires before its commit is not returned.
+   * The attempt number must prove that each empty response had this cause.
+   */
   private static Reply receiveMessage(
-      Scenario scenario, int serverIndex, String queue, int visibilityMillis) {
+      Scenario scenario, int serverIndex, String queue, int visibilityMillis, int previousAttempt) {
     Reply reply;
+    int dequeueCount = 0;
     do {
-      reply = scenario.sendRequest(serverIndex, createDequeue(queue, visibilityMillis));
+      reply = scenario.sendRequest(serverIndex, createDequeue(queue, 1, visibilityMillis, 60_000));
+      dequeueCount++;
     } while (reply.toOutcome().getOrThrow().getDequeue().getMessagesCount() == 0);
+    assertThat(getDelivery(reply).getAttempt())
+        .as("the attempt number after %d dequeues", dequeueCount)
+        .isGreaterThanOrEqualTo(previousAttempt + dequeueCount);
     return reply;
   }
 

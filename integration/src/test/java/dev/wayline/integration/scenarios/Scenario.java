@@ -1,6 +1,6 @@
 package dev.wayline.integration.scenarios;
 
-import static dev.wayline.integration.scenarios.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createAcquire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.FailureCode;

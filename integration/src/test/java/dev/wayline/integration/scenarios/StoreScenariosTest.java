@@ -1,12 +1,14 @@
 package dev.wayline.integration.scenarios;
 
-import static dev.wayline.integration.scenarios.Requests.createAcquire;
-import static dev.wayline.integration.scenarios.Requests.createEnqueue;
-import static dev.wayline.integration.scenarios.Requests.createPut;
-import static dev.wayline.integration.scenarios.Requests.createRandomBytes;
-import static dev.wayline.integration.scenarios.Requests.createRelease;
-import static dev.wayline.integration.scenarios.Requests.createRenew;
 import static dev.wayline.integration.scenarios.Scenario.waitUntil;
+import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
+import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createPutState;
+import static dev.wayline.integration.support.Requests.createRandomBytes;
+import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.createRenew;
+import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
@@ -55,7 +57,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 final class StoreScenariosTest {
   private static final int LARGE_STATE_BYTES = 50_000_000;
-  private static final int LONG_TTL_MILLIS = 3_600_000;
+
   private static final Duration LONG_TTL = Duration.ofMillis(LONG_TTL_MILLIS);
   private static final Duration WAIT = Duration.ofMinutes(1);
   private static final int CLEANUP_INTERVAL_MILLIS = 2_000;
@@ -77,7 +79,7 @@ final class StoreScenariosTest {
       ByteString value = createRandomBytes(LARGE_STATE_BYTES, 1);
       long token = scenario.acquireToken(0, "key", LONG_TTL_MILLIS);
       String oldSha256 =
-          scenario.applyRequest(0, createPut("key", token, "old")).getPutState().getSha256();
+          scenario.applyRequest(0, createPutState("key", token, "old")).getPutState().getSha256();
       String newSha256 = Hashing.sha256().hashBytes(value.asReadOnlyByteBuffer()).toString();
       WriteRule rule = WriteRule.of(WriteRule.Action.HOLD_REQUEST, Scenario.ROOT_PATTERN);
       CountDownLatch ruleInstalled = new CountDownLatch(1);
@@ -156,7 +158,7 @@ final class StoreScenariosTest {
               .getExchangeClient();
       List<CompletableFuture<Reply>> writesA =
           IntStream.range(0, keyCount)
-              .mapToObj(index -> clientA.send(createPut("key" + index, tokensA[index], "A")))
+              .mapToObj(index -> clientA.send(createPutState("key" + index, tokensA[index], "A")))
               .toList();
       scenario.waitUntilIntercepted(rule);
       scenario.cluster.pauseServer(0);
@@ -292,7 +294,7 @@ final class StoreScenariosTest {
     assertThat(releaseIfHeld(client, name)).isEqualTo(lastToken + 1 + interveningCount);
 
     token = scenario.acquireToken(0, name, LONG_TTL_MILLIS);
-    Response write = retryLostResponse(scenario, createPut(name, token, "A"), takeOverKey);
+    Response write = retryLostResponse(scenario, createPutState(name, token, "A"), takeOverKey);
     assertThat(write.getPutState().getVersion()).isEqualTo(2 * interveningCount + 1);
     assertState(
         client.getState(name).getOrThrow(),
@@ -318,7 +320,7 @@ final class StoreScenariosTest {
     assertThat(first.get().toOutcome()).isInstanceOf(Outcome.Unknown.class);
     scenario.store.removeWriteRule(rule);
     beforeRetry.call();
-    return scenario.applyRequest(1, Requests.setRequestId(request, first.get().requestId()));
+    return scenario.applyRequest(1, setRequestIdIfAbsent(request, first.get().requestId()));
   }
 
   /** Returns the key's newest token. */
@@ -336,7 +338,7 @@ final class StoreScenariosTest {
     long firstToken = scenario.acquireToken(0, key, 100);
     long tokenA = scenario.acquireToken(0, key, LONG_TTL_MILLIS);
     for (int version = 1; version <= 7; version++) {
-      scenario.applyRequest(0, createPut(key, tokenA, "A"));
+      scenario.applyRequest(0, createPutState(key, tokenA, "A"));
     }
     // Server 0 starts just before the fault, and server 1 during it.
     scenario.cluster.killServers();
@@ -344,7 +346,7 @@ final class StoreScenariosTest {
     scenario.store.setFaults(faults);
     scenario.cluster.spawnServer(1);
 
-    Request.Builder createState = createPut(key, firstToken, "B").toBuilder();
+    Request.Builder createState = createPutState(key, firstToken, "B").toBuilder();
     createState.getPutStateBuilder().setExpectedVersion(0);
     Request readState =
         Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey(key)).build();
@@ -372,7 +374,8 @@ final class StoreScenariosTest {
         .get();
 
     scenario.store.setFaults(Faults.NONE);
-    assertThat(scenario.applyRequest(0, createPut(key, tokenA, "A")).getPutState().getVersion())
+    assertThat(
+            scenario.applyRequest(0, createPutState(key, tokenA, "A")).getPutState().getVersion())
         .isEqualTo(8);
     scenario.applyRequest(0, createRelease(key, tokenA));
     assertThat(scenario.acquireToken(0, key, 1_000)).isGreaterThan(tokenA);

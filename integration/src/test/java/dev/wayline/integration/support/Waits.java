@@ -1,4 +1,4 @@
-package dev.wayline.integration.faults;
+package dev.wayline.integration.support;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
@@ -11,14 +11,14 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Waits for conditions and for threads. */
-final class Waits {
+public final class Waits {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private Waits() {}
 
   /** Returns the first value of {@code source} that satisfies {@code condition}. */
-  static <T> T pollUntil(Supplier<T> source, Predicate<T> condition) {
+  public static <T> T pollUntil(Supplier<T> source, Predicate<T> condition) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     for (T value = source.get(); ; value = source.get()) {
       if (condition.test(value)) {
@@ -32,7 +32,7 @@ final class Waits {
   }
 
   /** Runs {@code task} for each index below {@code threadCount}, and rethrows a failure. */
-  static void runConcurrently(int threadCount, IntConsumer task) {
+  public static void runConcurrently(int threadCount, IntConsumer task) {
     IntStream.range(0, threadCount)
         .mapToObj(
             index ->

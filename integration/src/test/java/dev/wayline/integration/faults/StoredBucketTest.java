@@ -1,0 +1,82 @@
+package dev.wayline.integration.faults;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.port.Layout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Every version must open the buckets of every release; see "Stored buckets" in CONTRIBUTING.md.
+ */
+class StoredBucketTest extends ClusterFixture {
+  private static final Path RELEASE_DIRECTORY = Path.of("src/test/buckets");
+  private static final Path OUTPUT_DIRECTORY =
+      Boolean.getBoolean("wayline.saveBuckets") ? RELEASE_DIRECTORY : Path.of("target/buckets");
+
+  static List<Path> listArchives() throws IOException {
+    try (Stream<Path> archives = Files.list(RELEASE_DIRECTORY)) {
+      return archives.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void opensReleasedBucket(Path archive) throws Exception {
+    verifyArchive(archive);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void opensNewBucket(Layout layout) throws Exception {
+    startCluster(createOptions(layout).setServerCount(1).addServerFlags("--shards=3"));
+    new SampleBucket(cluster, client).writeContent();
+    cluster.killServers();
+    assertEveryStructureIsStored(layout);
+
+    Path archive =
+        OUTPUT_DIRECTORY.resolve(layout + "-" + System.getProperty("wayline.version") + ".zip");
+    BucketArchive.saveBucket(cluster.getStore(), archive);
+    client.close();
+    cluster.close();
+    verifyArchive(archive);
+  }
+
+  private void verifyArchive(Path archive) throws Exception {
+    Layout layout =
+        archive.getFileName().toString().startsWith("packed-") ? Layout.PACKED : Layout.OBJECTS;
+    startCluster(createOptions(layout).setServerCount(0));
+    BucketArchive.restoreBucket(archive, cluster.getStoreAccess());
+    cluster.addServer();
+    cluster.addServer();
+    client = TestClient.connectTo(cluster.getEndpoints());
+    client.waitForOwningServers(2);
+    new SampleBucket(cluster, client).verifyContent();
+  }
+
+  private void assertEveryStructureIsStored(Layout layout) {
+    Set<String> lines =
+        cluster.getStore().listObjects("").stream()
+            .map(object -> ByteString.copyFrom(cluster.getStore().readObject(object.name())))
+            .flatMap(body -> ObjectInspector.describe(body).lines())
+            .map(String::strip)
+            .filter(line -> line.matches(".* (\\{|[A-Z_]+)"))
+            .collect(toSet());
+    assertThat(lines)
+        .contains("kind: FORMAT", "kind: ROOT", "kind: SEGMENT", "kind: CHUNK")
+        .contains("segments {", "record_logs {", "parts {")
+        .contains("lease {", "blob {", "staged_values {", "task_result {")
+        .contains("run {", "outgoing {", "status: IN_FLIGHT", "status: DEAD");
+    assertThat(lines.contains("kind: ITEM")).isEqualTo(layout == Layout.OBJECTS);
+  }
+}
