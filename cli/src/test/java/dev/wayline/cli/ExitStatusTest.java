@@ -2,6 +2,7 @@ package dev.wayline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
@@ -33,6 +34,11 @@ class ExitStatusTest {
     assertThat(errors.toString()).endsWith(" --request-id=" + receivedRequestId.get() + "\n");
   }
 
+  @Test
+  void repeatThatIsNotAcceptedStaysUnknown() throws IOException {
+    assertThat(enqueueMessage(FailureCode.UNAVAILABLE, "--request-id=sent-before")).isEqualTo(86);
+  }
+
   @ParameterizedTest
   @CsvSource({"UNAVAILABLE,85", "DATA_CORRUPTED,87"})
   void reportsARefusalWithoutARequestId(FailureCode code, int expectedStatus) throws IOException {
@@ -40,7 +46,7 @@ class ExitStatusTest {
     assertThat(errors.toString()).startsWith("wayline: " + code).doesNotContain("--request-id");
   }
 
-  private int enqueueMessage(FailureCode code) throws IOException {
+  private int enqueueMessage(FailureCode code, String... options) throws IOException {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
             .addService(createService(code))
@@ -50,8 +56,11 @@ class ExitStatusTest {
       return Main.runCommand(
           new PrintWriter(Writer.nullWriter()),
           new PrintWriter(errors),
-          ("queue enqueue q body --timeout 8s --endpoints 127.0.0.1:" + server.getPort())
-              .split(" ", -1));
+          ObjectArrays.concat(
+              ("queue enqueue q body --timeout 8s --endpoints 127.0.0.1:" + server.getPort())
+                  .split(" ", -1),
+              options,
+              String.class));
     } finally {
       server.shutdownNow();
     }

@@ -72,6 +72,8 @@ final class RetryingCall implements Call {
     } else {
       requestId = fields.requestId().isEmpty() ? dispatcher.createUniqueId() : fields.requestId();
       waitMillis = Math.max(0, Math.min(fields.waitMillis(), Limits.MAX_WAIT_MILLIS));
+      // Only the caller knows whether an ID of its own was transmitted before.
+      maybeApplied = !fields.requestId().isEmpty() && !fields.firstAttempt();
     }
     deadlineNanos = startNanos + MILLISECONDS.toNanos(waitMillis) + timeout.toNanos();
   }
@@ -97,9 +99,8 @@ final class RetryingCall implements Call {
     if (attemptCount == 0) {
       dispatcher.budget.recordFirstAttempt(connection.getOpenCallCount() + 1, nowNanos);
       if (fields != null) {
-        // Only the caller knows whether an ID of its own was transmitted before.
-        boolean firstAttempt = fields.firstAttempt() || fields.requestId().isEmpty();
-        new RetryFields(requestId, firstAttempt, fields.waitMillis()).writeTo(builder);
+        new RetryFields(requestId, /* firstAttempt= */ !maybeApplied, fields.waitMillis())
+            .writeTo(builder);
       }
     } else if (fields != null) {
       int elapsedMillis = (int) NANOSECONDS.toMillis(nowNanos - startNanos);
@@ -248,7 +249,7 @@ final class RetryingCall implements Call {
       deliverReply(
           Responses.createFailure(
               FailureCode.OUTCOME_UNKNOWN,
-              "request_id \"%s\" may have been applied; the last of %d attempts failed: %s"
+              "request_id \"%s\" may have been applied; no result after %d attempts: %s"
                   .formatted(requestId, attemptCount, failure.getMessage())));
     } else if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
       // A read has no effect that could be unknown.

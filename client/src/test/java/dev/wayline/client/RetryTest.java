@@ -1,6 +1,7 @@
 package dev.wayline.client;
 
 import static dev.wayline.api.v1.Request.OperationCase.ACQUIRE;
+import static dev.wayline.api.v1.Request.OperationCase.ENQUEUE;
 import static dev.wayline.api.v1.Request.OperationCase.GET_LEASE;
 import static dev.wayline.client.FakeServer.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +88,15 @@ final class RetryTest extends ClientTestBase {
     assertThat(server.requests).hasSize(2);
     assertThat(((Outcome.Unknown<Response>) outcome).requestId())
         .isEqualTo(server.requests.element().getAcquire().getRequestId());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNAVAILABLE", "OVERLOADED", "PERMISSION_DENIED", "DATA_CORRUPTED"})
+  void outcomeStaysUnknownWhenCallersRepeatIsNotAccepted(FailureCode code) throws Exception {
+    server.setHandler(ENQUEUE, request -> createFinalFailure(code));
+
+    assertThat(createClient().getQueue("queue").enqueue(List.of(), "sent-before"))
+        .isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test
