@@ -86,5 +86,5 @@ minutes for each row on a busy machine, so a round is now a fixed time.
 |---|---|---|
 | Python's 50 MB upload against curl's | It hashes the file before it sends it: 41 to 53 ms of CPU | Kept. The digest travels in the query, and lets the server refuse damaged bytes. curl sends none. |
 | Python's dequeue of 1,000 against Java's | JSON: curl alone has two thirds of the gap | `binascii` without `base64`'s wrappers, slots and one clock read for the batch. Client CPU went from 3.0, 5.2, 3.0 ms to 4.8, 2.4, 2.6 ms, which is within the noise; `json.loads` is 1.0 to 2.3 ms of it. |
-| Java's 50 MB transfers, at 2.2 to 3 times curl's in both runs | Not profiled | Open |
+| Java's 50 MB transfers, at 2.2 to 3 times curl's in both runs | Over half of the gap is the client's SHA-256 | Kept; [the review](review.md) has the numbers |
 | The CLI, at about 1 s or more for any call | Starting a process and a JVM | Use `wayline work` or a library in loops |

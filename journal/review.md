@@ -1,0 +1,67 @@
+# Review of the fault tests, the adapters and first use
+
+A fault test that is changed after it fails can stop testing its fault. This review, by a model that wrote none of the
+tests, compared each changed test with its scenario. It also read the S3 adapter, the transports and the clients' retry layers.
+
+## Changed fault tests
+
+| Test | The change | Verdict | Now |
+|---|---|---|---|
+| `ExitStatusTest` | A scripted server instead of a frozen store | Exact for the mapping, but weaker: nothing showed that a real unknown outcome gives 86 | `CliCommandsTest` drops the store's replies, expects 86, repeats with the printed ID, and counts one message |
+| `OutageScenarioTest` | Paced keys and an absolute store budget | Sound: unpaced clients made the budget follow the machine. But the outage's budget over 5 s could hide a spike every 5 s | The last window must meet the healthy budget, 1.2 instead of 1.5 times the required writes |
+| `OutageScenarioTest` | Throughput instead of latency | Weaker: pacing hides any cycle below 1 s, several times the normal one | It also waits until the mean latency is below 1.5 times that before the outage |
+| `overloadedQueueKeeps...` | The store slows in steps | As strict. Both the acknowledged and the refused set must be non-empty, and a server exits if its heap runs out | Unchanged |
+| `oldReceiptCannot...`, `slowJobIsNot...` | An empty dequeue is repeated | Weaker: a consumer that was never woken for the redelivery passed on its next poll | The final redelivery gets one dequeue. Elsewhere, the attempt number must show that each empty response was an expired delivery |
+| `interruptedAcquisitions...` | The interrupt's delay follows the latency | Better than a fixed range, but one interrupt in 1,000 passed, even one before the request was sent | At least 250 grants must have an interrupted caller, and at least 40 a handle |
+| `cleanupKeepsCheckpoint...` | Waits until its write rule is installed | As strict. It removes a race in the test's setup | Unchanged |
+
+## A wrong answer in the Java client and the CLI
+
+After `Unknown` or status 86, the documented remedy is a repeat with the same request ID. If the outage was still on, that repeat
+ended as `Refused` or 85, "not applied", although the first call might have been applied. A caller that believed it and used a new
+ID would enqueue twice. The Python client already handled this. `RetryingCall` now treats a caller's ID without `first_attempt` as
+an earlier unknown attempt. `RetryTest` failed before the change.
+
+## The S3 adapter and the transports
+
+No defect was found in the status mapping, paging, bulk-delete results, non-MD5 tags, connection reuse after errors, or resends.
+The S3 documentation of conditional writes and checksums was read again; nothing was run against Amazon S3.
+
+A wrong guess: the SDK's guide says that reloading a credentials file needs `ProfileFileSupplier`, which the adapter does not
+pass. With this SDK version, the default chain returned a rewritten file's key 2.5 s later, with or without it.
+
+## Java's 50 MB transfers
+
+The guess was gRPC's flow control. Variants ran alternately, 9 times each after 3 warm-up rounds, with the client, two
+servers and the store on 4 cores of a busy machine.
+
+| Transfer | Median ms | Range |
+|---|---|---|
+| Upload, curl | 231 | 184 to 346 |
+| Upload, Java | 357 | 294 to 407 |
+| with an on-ready threshold of 2 MiB | 331 | 289 to 387 |
+| with a server window of 4 MiB | 318 | 275 to 401 |
+| with both | 309 | 274 to 385 |
+| Download, discarded, curl | 134 | 110 to 178 |
+| Download, discarded, Java (18 runs) | 235 | 158 to 335 |
+| with a server on-ready threshold of 2 MiB (18 runs) | 236 | 153 to 302 |
+| Download to a file, curl | 162 | 132 to 214 |
+| Download to a file, Java, with fsync | 284 | 210 to 352 |
+| The client's SHA-256 of the file alone | 68 | 54 to 93 |
+
+Over half of the gap is the SHA-256 that Java computes and curl does not. Nothing was changed: the upload gains lie within the
+ranges, and both settings put more data in front of a ping on a slow link. Prefetching failed with "Queue full", because
+`BlockingClientCall` buffers only the message that it has requested.
+
+## First use
+
+A two-stage Python pipeline, with a retried task and a dead letter, gave the correct sum on its first run from a fresh clone.
+The documentation did not say how to tell that a pipeline has finished, that `get_status` raises for an unused queue, that
+`configure` resets omitted limits, or how to use the client without a package index. It now does.
+
+## Stored buckets
+
+The buckets are ZIP files of about 65 KB, because a two-chunk value compresses well. They do not age: leases and request records
+run on logical clocks, and the delayed message is written and read with the wall clock set to 2100. The task result and the
+outgoing follow-ups are kept in the bucket by dropping the writes of their next step. `members` is left out, so that a restored
+server contacts no old port.
