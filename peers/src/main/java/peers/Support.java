@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** Helpers shared by the workloads. */
+/** Utilities shared by the workloads. */
 final class Support {
   private Support() {}
 

@@ -2,11 +2,15 @@ package dev.wayline.api;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import io.grpc.Metadata;
+import io.grpc.protobuf.ProtoUtils;
 
 /** Creates and classifies {@link Failure} messages. */
 public final class Failures {
   /** The gRPC trailer that carries a serialized {@link Failure}. */
-  public static final String TRAILER_NAME = "wayline-failure-bin";
+  public static final Metadata.Key<Failure> TRAILER =
+      Metadata.Key.of(
+          "wayline-failure-bin", ProtoUtils.metadataMarshaller(Failure.getDefaultInstance()));
 
   private static final int RETRY_AFTER_MILLIS = 100;
   private static final int OVERLOADED_RETRY_AFTER_MILLIS = 500;

@@ -48,7 +48,7 @@ final class GuardedCommand implements AutoCloseable {
     script = Resources.toString(Resources.getResource(getClass(), "watchdog.sh"), UTF_8);
     directory = Files.createTempDirectory("wayline-");
     Files.createFile(directory.resolve("permit"));
-    watchdog = startHelper(script, "watch_deadlines", directory.toString());
+    watchdog = startScript(script, "watch_deadlines", directory.toString());
     deadlines = new PrintStream(watchdog.getOutputStream(), /* autoFlush= */ true, UTF_8);
   }
 
@@ -143,10 +143,10 @@ final class GuardedCommand implements AutoCloseable {
   }
 
   private void signalSession(Process leader, String signal) throws IOException {
-    startHelper(script, "signal_session", signal, Long.toString(leader.pid())).onExit().join();
+    startScript(script, "signal_session", signal, Long.toString(leader.pid())).onExit().join();
   }
 
-  private static Process startHelper(String script, String... arguments) throws IOException {
+  private static Process startScript(String script, String... arguments) throws IOException {
     // In its own session, it does not get the signals that are sent to this process's group.
     ProcessBuilder builder = new ProcessBuilder("setsid", "bash", "-c", script, "watchdog");
     builder.command().addAll(List.of(arguments));

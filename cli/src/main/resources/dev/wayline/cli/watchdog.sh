@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# The helper processes of GuardedCommand.java. The arguments are a function and its arguments.
+# The subprocesses of GuardedCommand.java. The arguments are a function and its arguments.
 
 # Signals each process group of a session. Programs such as `timeout` create groups of their own.
 signal_session() {

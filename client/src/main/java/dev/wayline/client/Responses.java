@@ -6,14 +6,10 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.protobuf.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the failure responses that do not arrive in a {@code ResponseBatch}. */
 final class Responses {
-  static final Metadata.Key<Failure> FAILURE_TRAILER =
-      Metadata.Key.of(
-          Failures.TRAILER_NAME, ProtoUtils.metadataMarshaller(Failure.getDefaultInstance()));
 
   private Responses() {}
 
@@ -23,7 +19,7 @@ final class Responses {
 
   /** Converts the end of an RPC. Without the server's trailer, the outcome is unknown. */
   static Response fromStatus(Status status, @Nullable Metadata trailers) {
-    Failure failure = trailers == null ? null : trailers.get(FAILURE_TRAILER);
+    Failure failure = trailers == null ? null : trailers.get(Failures.TRAILER);
     return failure == null
         ? createFailure(FailureCode.OUTCOME_UNKNOWN, describeStatus(status))
         : Response.newBuilder().setFailure(failure).build();

@@ -1,7 +1,6 @@
 package dev.wayline.client;
 
 import dev.wayline.api.v1.Failure;
-import dev.wayline.api.v1.FailureCode;
 
 /** Thrown by {@link Outcome#getOrThrow} for a refused operation or an unknown outcome. */
 public final class WaylineException extends RuntimeException {
@@ -14,10 +13,5 @@ public final class WaylineException extends RuntimeException {
 
   public Failure getFailure() {
     return failure;
-  }
-
-  /** Returns whether the operation may have taken effect. */
-  public boolean isOutcomeUnknown() {
-    return failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
   }
 }

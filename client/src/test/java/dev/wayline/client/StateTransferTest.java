@@ -125,7 +125,7 @@ final class StateTransferTest extends ClientTestBase {
   @Test
   void failureTrailerBecomesRefusal() throws Exception {
     Metadata trailers = new Metadata();
-    trailers.put(Responses.FAILURE_TRAILER, Failures.create(FailureCode.NOT_FOUND, "no state"));
+    trailers.put(Failures.TRAILER, Failures.create(FailureCode.NOT_FOUND, "no state"));
     server.getHandler = stream -> stream.onError(Status.NOT_FOUND.asException(trailers));
 
     assertThat(createClient().getState("key").isRefusedWith(FailureCode.NOT_FOUND)).isTrue();

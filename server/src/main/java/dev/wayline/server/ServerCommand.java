@@ -6,38 +6,18 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.base.CaseFormat;
 import com.google.common.base.Strings;
-import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.wayline.core.node.WaylineNode;
-import dev.wayline.core.port.Node;
-import dev.wayline.core.port.NodeConfig;
-import dev.wayline.server.peer.PeerClient;
 import dev.wayline.server.security.SecurityOptions;
-import dev.wayline.store.NettyTransport;
-import dev.wayline.store.ProbeResult;
-import dev.wayline.store.S3StoreFactory;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreOptions;
-import dev.wayline.store.StoreProbe;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
@@ -59,7 +39,7 @@ import picocli.CommandLine.Spec;
     defaultValueProvider = ServerCommand.OptionRules.class,
     modelTransformer = ServerCommand.OptionRules.class)
 public final class ServerCommand implements Callable<Integer> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ServerCommand.class);
+
   private static final int DEFAULT_MAX_CONNECTION_COUNT = 50_000;
 
   private final ServerHooks hooks;
@@ -129,82 +109,14 @@ public final class ServerCommand implements Callable<Integer> {
     ServerConfig config = validateOptions();
     StoreConfig storeConfig = storeOptions.toConfig();
     Logging.configureServer(logFormat, logLevel);
-    LOGGER
-        .atInfo()
-        .addKeyValue("store", storeConfig.getUrl())
-        .addKeyValue("threads", threadCount)
-        .addKeyValue("max_connections", config.maxConnectionCount())
-        .addKeyValue("tls", config.security().tls() != null)
-        .addKeyValue("authentication", config.security().authenticator().isEnabled())
-        .log("Starting");
-    EventLoopGroup group = NettyTransport.createEventLoopGroup(threadCount, "wayline");
-    try (S3StoreFactory stores = new S3StoreFactory(storeConfig)) {
-      return runServer(config, group, stores);
-    } catch (IOException exception) {
-      LOGGER.error(
-          "Cannot listen on {}: {}",
-          listenAddress,
-          Throwables.getRootCause(exception).getMessage());
-      return ExitCode.SOFTWARE;
-    } finally {
-      group.shutdownGracefully(0, 2, TimeUnit.SECONDS).await(5, TimeUnit.SECONDS);
-    }
-  }
-
-  private int runServer(ServerConfig config, EventLoopGroup group, S3StoreFactory stores)
-      throws IOException, InterruptedException {
-    List<NettyLoop> loops = NettyLoop.wrapGroup(group);
-    List<Node.LoopResources> resources = new ArrayList<>();
-    for (int index = 0; index < loops.size(); index++) {
-      EventLoop eventLoop = loops.get(index).getEventLoop();
-      PeerClient peers = new PeerClient(eventLoop, index, config.security());
-      resources.add(
-          hooks.decorateResources(
-              index,
-              new Node.LoopResources(loops.get(index), stores.createStore(eventLoop), peers)));
-    }
-    ProbeResult probe = probeUntilReachable(resources.getFirst());
-    if (probe instanceof ProbeResult.Unsafe(String reason)) {
-      LOGGER.error("The store is not safe to use: {}", reason);
-      return ExitCode.SOFTWARE;
-    }
-    NodeConfig nodeConfig =
-        nodeOptions.toConfig(listenAddress, ((ProbeResult.Safe) probe).hasMd5Tags());
-    Node node = hooks.decorateNode(new WaylineNode(nodeConfig, resources));
-    return serveUntilSignal(new WaylineServer(config, group, loops, node), nodeConfig);
-  }
-
-  /** Returns when the node refuses the bucket. After a signal, the shutdown hook ends the JVM. */
-  private int serveUntilSignal(WaylineServer server, NodeConfig nodeConfig) throws IOException {
-    CompletableFuture<String> refusal = new CompletableFuture<>();
-    Thread shutdownHook = new Thread(() -> stopAndExit(server), "shutdown");
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
-    try {
-      server.start(
-          () ->
-              LOGGER
-                  .atInfo()
-                  .addKeyValue("listen", listenAddress)
-                  .addKeyValue("advertise", nodeConfig.address())
-                  .log("Ready"),
-          refusal::complete);
-      LOGGER.error("Cannot use the bucket: {}", refusal.join());
-      return ExitCode.SOFTWARE;
-    } finally {
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
-    }
-  }
-
-  private static void stopAndExit(WaylineServer server) {
-    LOGGER.info("Shutting down");
-    try {
-      server.stop();
-      LOGGER.info("Stopped");
-      // The JVM's own status after a signal is 143, which supervisors report as a failure.
-      Runtime.getRuntime().halt(ExitCode.OK);
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    }
+    return new ServerRunner(
+            config,
+            storeConfig,
+            hasMd5Tags -> nodeOptions.toConfig(listenAddress, hasMd5Tags),
+            listenAddress,
+            threadCount,
+            hooks)
+        .runServer();
   }
 
   private ServerConfig validateOptions() {
@@ -241,19 +153,6 @@ public final class ServerCommand implements Callable<Integer> {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
         ? Math.clamp(system.getMaxFileDescriptorCount() / 4 * 3, 1, DEFAULT_MAX_CONNECTION_COUNT)
         : DEFAULT_MAX_CONNECTION_COUNT;
-  }
-
-  private static ProbeResult probeUntilReachable(Node.LoopResources resources)
-      throws InterruptedException {
-    while (true) {
-      ProbeResult result =
-          StoreProbe.start(resources.store(), resources.loop()::execute).awaitResult();
-      if (!(result instanceof ProbeResult.Unreachable(String reason))) {
-        return result;
-      }
-      LOGGER.atWarn().addKeyValue("reason", reason).log("Waiting for the store");
-      Thread.sleep(ThreadLocalRandom.current().nextLong(1_000, 3_000));
-    }
   }
 
   /** Gives every option an environment variable, and accepts enum values in lower case. */

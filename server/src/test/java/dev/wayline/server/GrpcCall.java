@@ -20,8 +20,6 @@ import java.util.concurrent.TimeUnit;
 
 /** A gRPC call of any kind, whose responses a test reads one at a time. */
 final class GrpcCall<I, O> extends ClientCall.Listener<O> {
-  private static final Metadata.Key<byte[]> TRAILER =
-      Metadata.Key.of(Failures.TRAILER_NAME, Metadata.BINARY_BYTE_MARSHALLER);
 
   final ClientCall<I, O> stream;
 
@@ -68,7 +66,7 @@ final class GrpcCall<I, O> extends ClientCall.Listener<O> {
   }
 
   Failure awaitFailure() throws Exception {
-    return Failure.parseFrom(awaitEnd().getTrailers().get(TRAILER));
+    return requireNonNull(awaitEnd().getTrailers().get(Failures.TRAILER));
   }
 
   private StatusException awaitEnd() throws Exception {

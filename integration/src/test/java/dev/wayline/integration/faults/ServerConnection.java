@@ -21,7 +21,6 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -32,9 +31,6 @@ import java.util.function.BiConsumer;
  */
 final class ServerConnection implements AutoCloseable {
   private static final int PART_BYTES = 1 << 20;
-  private static final Metadata.Key<Failure> FAILURE_TRAILER =
-      Metadata.Key.of(
-          Failures.TRAILER_NAME, ProtoUtils.metadataMarshaller(Failure.getDefaultInstance()));
 
   private final ManagedChannel channel;
 
@@ -146,7 +142,7 @@ final class ServerConnection implements AutoCloseable {
     @Override
     public void onError(Throwable error) {
       Metadata trailers = Status.trailersFromThrowable(error);
-      Failure failure = trailers == null ? null : trailers.get(FAILURE_TRAILER);
+      Failure failure = trailers == null ? null : trailers.get(Failures.TRAILER);
       if (failure == null && Status.fromThrowable(error).getCode() == Status.Code.UNAVAILABLE) {
         failure = Failures.create(FailureCode.OUTCOME_UNKNOWN, error.toString());
       }

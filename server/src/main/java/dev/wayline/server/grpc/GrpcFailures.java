@@ -10,8 +10,6 @@ import io.grpc.StatusRuntimeException;
 
 /** Converts a {@link Failure} to a gRPC status and trailer. */
 final class GrpcFailures {
-  private static final Metadata.Key<byte[]> TRAILER =
-      Metadata.Key.of(Failures.TRAILER_NAME, Metadata.BINARY_BYTE_MARSHALLER);
 
   /**
    * Clients refuse over 8 KiB of trailers, which hold the message percent-encoded and in base64.
@@ -25,7 +23,7 @@ final class GrpcFailures {
     String message =
         fullMessage.substring(0, Math.min(fullMessage.size(), MAX_MESSAGE_BYTES)).toStringUtf8();
     Metadata trailers = new Metadata();
-    trailers.put(TRAILER, failure.toBuilder().setMessage(message).build().toByteArray());
+    trailers.put(Failures.TRAILER, failure.toBuilder().setMessage(message).build());
     return getStatus(failure.getCode())
         .withDescription(failure.getCode() + ": " + message)
         .asRuntimeException(trailers);

@@ -1,0 +1,131 @@
+package dev.wayline.server;
+
+import com.google.common.base.Throwables;
+import dev.wayline.core.node.WaylineNode;
+import dev.wayline.core.port.Node;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.server.peer.PeerClient;
+import dev.wayline.store.NettyTransport;
+import dev.wayline.store.ProbeResult;
+import dev.wayline.store.S3StoreFactory;
+import dev.wayline.store.StoreConfig;
+import dev.wayline.store.StoreProbe;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ExitCode;
+
+/**
+ * The life cycle of a server process: event loops, the store probe, the node and the shutdown hook.
+ *
+ * @param createNodeConfig takes whether the store's tags are MD5 digests
+ */
+record ServerRunner(
+    ServerConfig config,
+    StoreConfig storeConfig,
+    Function<Boolean, NodeConfig> createNodeConfig,
+    String listenAddress,
+    int threadCount,
+    ServerHooks hooks) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerRunner.class);
+
+  /** Returns the exit status of a server that cannot run. */
+  int runServer() throws InterruptedException {
+    LOGGER
+        .atInfo()
+        .addKeyValue("store", storeConfig.getUrl())
+        .addKeyValue("threads", threadCount)
+        .addKeyValue("max_connections", config.maxConnectionCount())
+        .addKeyValue("tls", config.security().tls() != null)
+        .addKeyValue("authentication", config.security().authenticator().isEnabled())
+        .log("Starting");
+    EventLoopGroup group = NettyTransport.createEventLoopGroup(threadCount, "wayline");
+    try (S3StoreFactory stores = new S3StoreFactory(storeConfig)) {
+      return startNode(group, stores);
+    } catch (IOException exception) {
+      LOGGER.error(
+          "Cannot listen on {}: {}",
+          listenAddress,
+          Throwables.getRootCause(exception).getMessage());
+      return ExitCode.SOFTWARE;
+    } finally {
+      group.shutdownGracefully(0, 2, TimeUnit.SECONDS).await(5, TimeUnit.SECONDS);
+    }
+  }
+
+  private int startNode(EventLoopGroup group, S3StoreFactory stores)
+      throws IOException, InterruptedException {
+    List<NettyLoop> loops = NettyLoop.wrapGroup(group);
+    List<Node.LoopResources> resources = new ArrayList<>();
+    for (int index = 0; index < loops.size(); index++) {
+      EventLoop eventLoop = loops.get(index).getEventLoop();
+      PeerClient peers = new PeerClient(eventLoop, index, config.security());
+      resources.add(
+          hooks.decorateResources(
+              index,
+              new Node.LoopResources(loops.get(index), stores.createStore(eventLoop), peers)));
+    }
+    ProbeResult probe = probeUntilReachable(resources.getFirst());
+    if (probe instanceof ProbeResult.Unsafe(String reason)) {
+      LOGGER.error("The store is not safe to use: {}", reason);
+      return ExitCode.SOFTWARE;
+    }
+    NodeConfig nodeConfig = createNodeConfig.apply(((ProbeResult.Safe) probe).hasMd5Tags());
+    Node node = hooks.decorateNode(new WaylineNode(nodeConfig, resources));
+    return serveUntilSignal(new WaylineServer(config, group, loops, node), nodeConfig);
+  }
+
+  /** Returns when the node refuses the bucket. After a signal, the shutdown hook ends the JVM. */
+  private int serveUntilSignal(WaylineServer server, NodeConfig nodeConfig) throws IOException {
+    CompletableFuture<String> refusal = new CompletableFuture<>();
+    Thread shutdownHook = new Thread(() -> stopAndExit(server), "shutdown");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try {
+      server.start(
+          () ->
+              LOGGER
+                  .atInfo()
+                  .addKeyValue("listen", listenAddress)
+                  .addKeyValue("advertise", nodeConfig.address())
+                  .log("Ready"),
+          refusal::complete);
+      LOGGER.error("Cannot use the bucket: {}", refusal.join());
+      return ExitCode.SOFTWARE;
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+  }
+
+  private static void stopAndExit(WaylineServer server) {
+    LOGGER.info("Shutting down");
+    try {
+      server.stop();
+      LOGGER.info("Stopped");
+      // The JVM's own status after a signal is 143, which supervisors report as a failure.
+      Runtime.getRuntime().halt(ExitCode.OK);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static ProbeResult probeUntilReachable(Node.LoopResources resources)
+      throws InterruptedException {
+    while (true) {
+      ProbeResult result =
+          StoreProbe.start(resources.store(), resources.loop()::execute).awaitResult();
+      if (!(result instanceof ProbeResult.Unreachable(String reason))) {
+        return result;
+      }
+      LOGGER.atWarn().addKeyValue("reason", reason).log("Waiting for the store");
+      Thread.sleep(ThreadLocalRandom.current().nextLong(1_000, 3_000));
+    }
+  }
+}
