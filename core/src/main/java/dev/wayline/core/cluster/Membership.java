@@ -28,6 +28,8 @@ public final class Membership {
   private static final Logger logger = LoggerFactory.getLogger(Membership.class);
   private static final int UNREACHABLE_TICK_COUNT = 7;
   private static final int MAX_REGISTRATION_TICK_COUNT = 15;
+  private static final int TICKS_PER_SHARE = 8;
+  private static final long WARM_UPTIME_MILLIS = 10_000;
   private static final int ABANDONED_TICK_COUNT = 600;
 
   private final Loop loop;
@@ -44,6 +46,7 @@ public final class Membership {
   private Phase phase = Phase.REGISTERING;
   private long heartbeatCount;
   private long tickCount;
+  private int share = 1;
 
   private enum Phase {
     REGISTERING,
@@ -119,8 +122,9 @@ public final class Membership {
     loop.schedule(TICK_MILLIS, this::tick);
     tickCount++;
     storeMonitor.tick(hasPeerWith(StoreStatus.SILENT));
-    if (phase == Phase.DISCOVERING) {
+    if (phase == Phase.DISCOVERING || phase == Phase.SERVING) {
       phase = Phase.SERVING;
+      raiseShare();
     } else if (phase == Phase.REGISTERING
         && (registry.isRegistered() || tickCount > MAX_REGISTRATION_TICK_COUNT)) {
       phase = Phase.DISCOVERING;
@@ -141,6 +145,20 @@ public final class Membership {
           }
         });
     updateView();
+  }
+
+  /** Takes roots over gradually from warm servers, because this one's code is not compiled yet. */
+  private void raiseShare() {
+    if (peers.values().stream()
+        .noneMatch(
+            peer ->
+                peer.isReachable
+                    && peer.heartbeat.getOwning()
+                    && peer.heartbeat.getUptimeMs() >= WARM_UPTIME_MILLIS)) {
+      share = View.Owner.FULL_SHARE;
+    } else if (share < View.Owner.FULL_SHARE && tickCount % TICKS_PER_SHARE == 0) {
+      share++;
+    }
   }
 
   private void addPeers(List<String> addresses) {
@@ -193,6 +211,7 @@ public final class Membership {
   }
 
   private void acceptHeartbeat(Peer peer, Heartbeat heartbeat) {
+    int previousShare = peer.heartbeat.getShare();
     if (heartbeat.getIncarnation() != peer.heartbeat.getIncarnation()
         || heartbeat.getSequence() > peer.heartbeat.getSequence()) {
       peer.heartbeat = heartbeat;
@@ -200,6 +219,7 @@ public final class Membership {
     addPeers(heartbeat.getReachableOwnersList());
     String peerAddress = heartbeat.getAddress();
     if (peer.isReachable != view.reachableAddresses().contains(peerAddress)
+        || peer.heartbeat.getShare() != previousShare
         || peer.heartbeat.getOwning() != view.isOwning(peerAddress)) {
       updateView();
     }
@@ -212,6 +232,8 @@ public final class Membership {
             .setIncarnation(incarnation)
             .setSequence(++heartbeatCount)
             .setOwning(phase == Phase.SERVING && canOwn())
+            .setShare(share)
+            .setUptimeMs(tickCount * TICK_MILLIS)
             .setStoreStatus(storeMonitor.getStatus());
     peers.forEach(
         (peerAddress, peer) -> {
@@ -239,7 +261,7 @@ public final class Membership {
     List<View.Owner> owners = new ArrayList<>();
     Set<String> reachableAddresses = new LinkedHashSet<>();
     if ((phase == Phase.SERVING || phase == Phase.LEAVING) && canOwn()) {
-      owners.add(new View.Owner(address, address));
+      owners.add(new View.Owner(address, address, share));
     }
     peers.forEach(
         (peerAddress, peer) -> {
@@ -248,7 +270,8 @@ public final class Membership {
           }
           String nextHop = findNextHop(peerAddress, peer);
           if (nextHop != null) {
-            owners.add(new View.Owner(peerAddress, nextHop));
+            int peerShare = peer.isReachable ? peer.heartbeat.getShare() : View.Owner.FULL_SHARE;
+            owners.add(new View.Owner(peerAddress, nextHop, peerShare));
           }
         });
     View newView = new View(owners, reachableAddresses, storeMonitor.isDown());

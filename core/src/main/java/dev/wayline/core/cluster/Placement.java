@@ -43,11 +43,14 @@ public final class Placement {
   private View.Owner[] assignGroup(RootId group, int rootCount) {
     View.Owner[] assigned = new View.Owner[rootCount];
     int[] loads = new int[owners.size()];
+    int totalShare = owners.stream().mapToInt(View.Owner::share).sum();
     for (int index = 0; index < rootCount; index++) {
+      double rootsPerShare = (index + 1.0) / totalShare;
       // Without the slack of 1, a change of owners would move most roots.
-      double maxLoad = (index + 1.0) / owners.size() + 1;
       int selected =
-          selectOwner(group.withIndex(index).getStableHash(), owner -> loads[owner] < maxLoad);
+          selectOwner(
+              group.withIndex(index).getStableHash(),
+              owner -> loads[owner] < rootsPerShare * owners.get(owner).share() + 1);
       loads[selected]++;
       assigned[index] = owners.get(selected);
     }
@@ -58,7 +61,9 @@ public final class Placement {
     int selected = 0;
     long bestScore = Long.MIN_VALUE;
     for (int owner = 0; owner < owners.size(); owner++) {
-      long score = Digests.mixBits(hash ^ owners.get(owner).hash());
+      long mixed = Digests.mixBits(hash ^ owners.get(owner).hash());
+      boolean isInShare = Math.floorMod(mixed, View.Owner.FULL_SHARE) < owners.get(owner).share();
+      long score = (mixed >>> 1) | (isInShare ? 0 : Long.MIN_VALUE);
       if (score >= bestScore && hasCapacity.test(owner)) {
         selected = owner;
         bestScore = score;

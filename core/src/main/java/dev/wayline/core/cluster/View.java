@@ -16,9 +16,12 @@ public record View(
   public static final View EMPTY = new View(List.of(), Set.of(), false);
 
   /** An owning server. Calls for it go to {@code nextHop}, which differs if it is unreachable. */
-  public record Owner(String address, String nextHop, long hash) {
-    Owner(String address, String nextHop) {
-      this(address, nextHop, Digests.hashText(address).high());
+  public record Owner(String address, String nextHop, int share, long hash) {
+    /** The share of a server that takes all the roots that hash to it. */
+    static final int FULL_SHARE = 8;
+
+    Owner(String address, String nextHop, int share) {
+      this(address, nextHop, share, Digests.hashText(address).high());
     }
   }
 

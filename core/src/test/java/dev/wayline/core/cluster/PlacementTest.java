@@ -12,7 +12,9 @@ class PlacementTest {
   private static final List<RootId> PARTITIONS =
       IntStream.range(0, 120).mapToObj(index -> RootId.forPartition("jobs", index)).toList();
   private static final List<View.Owner> OWNERS =
-      IntStream.range(0, 6).mapToObj(index -> new View.Owner("server-" + index, "")).toList();
+      IntStream.range(0, 6)
+          .mapToObj(index -> new View.Owner("server-" + index, "", View.Owner.FULL_SHARE))
+          .toList();
 
   @Test
   void spreadsPartitionsEvenly() {
@@ -33,6 +35,14 @@ class PlacementTest {
     List<View.Owner> after = assign(OWNERS.subList(1, 6));
     assertThat(IntStream.range(0, 120).filter(index -> !before.get(index).equals(after.get(index))))
         .hasSizeLessThan(50);
+  }
+
+  @Test
+  void joiningServerTakesOnlyItsShare() {
+    View.Owner joining = new View.Owner("joining", "", 1);
+    assertThat(
+            Collections.frequency(assign(List.of(OWNERS.get(0), OWNERS.get(1), joining)), joining))
+        .isBetween(1, 9);
   }
 
   private static List<View.Owner> assign(List<View.Owner> owners) {
