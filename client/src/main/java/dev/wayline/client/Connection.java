@@ -239,7 +239,7 @@ final class Connection {
   }
 
   /** Closes the connection once its open calls have ended. */
-  void drain() {
+  void startDrain() {
     phase = Phase.DRAINING;
     closeIfDrained();
   }

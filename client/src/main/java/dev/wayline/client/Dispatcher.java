@@ -65,13 +65,13 @@ final class Dispatcher {
 
   /** Thread-safe. */
   Call startCall(RetryingCall call) {
-    loop.execute(() -> dispatch(call));
+    loop.execute(() -> dispatchCall(call));
     return call;
   }
 
-  void dispatch(RetryingCall call) {
+  void dispatchCall(RetryingCall call) {
     if (closed || call.isExpiredRetry()) {
-      call.abandon(CLOSED_MESSAGE);
+      call.abandonCall(CLOSED_MESSAGE);
       return;
     }
     long nowNanos = System.nanoTime();
@@ -79,7 +79,7 @@ final class Dispatcher {
     if (connection != null) {
       connection.sendAttempt(call, ++lastCallId);
     } else if (call.isExpired(nowNanos)) {
-      call.abandon(
+      call.abandonCall(
           endpoints.stream()
               .map(Endpoint::describeError)
               .collect(Collectors.joining("; ", "no server is reachable (", ")")));
@@ -110,11 +110,11 @@ final class Dispatcher {
   }
 
   void dispatchWaiting() {
-    removeAll(waitingForConnection).forEach(this::dispatch);
+    removeAll(waitingForConnection).forEach(this::dispatchCall);
   }
 
   void failWaiting(Response failure) {
-    removeAll(waitingForConnection).forEach(call -> call.fail(failure));
+    removeAll(waitingForConnection).forEach(call -> call.failCall(failure));
   }
 
   void addDelayed(RetryingCall call) {
@@ -144,7 +144,7 @@ final class Dispatcher {
     closed = true;
     ticker.cancel(false);
     connections.forEach(connection -> connection.close(CLOSED_MESSAGE));
-    removeAll(waitingForRetry).forEach(this::dispatch);
+    removeAll(waitingForRetry).forEach(this::dispatchCall);
     dispatchWaiting();
   }
 

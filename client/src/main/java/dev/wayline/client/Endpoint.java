@@ -85,7 +85,7 @@ final class Endpoint {
         && idle.getOpenCallCount() == 0
         && nowNanos - lastUsedNanos >= IDLE_TIMEOUT_NANOS) {
       connection = null;
-      idle.drain();
+      idle.startDrain();
     }
   }
 

@@ -65,7 +65,7 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
   abstract Request createReleaseRequest();
 
   /** Gives the grant back without waiting for the reply. */
-  final void abandon() {
+  final void abandonGrant() {
     sendRelease(reply -> {});
   }
 

@@ -86,7 +86,7 @@ final class RetryingCall implements Call {
           if (connection != null && waitMillis > 0) {
             connection.cancelWait(Objects.requireNonNull(attempt).request().getCallId());
           } else if (dispatcher.removeUnsent(this)) {
-            abandon("the call was cancelled");
+            abandonCall("the call was cancelled");
           }
         });
   }
@@ -145,7 +145,7 @@ final class RetryingCall implements Call {
     lastFailure = response;
     maybeApplied |= fields != null && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
     if (cancelled || dispatcher.isClosed() || !Failures.isRetryable(failure.getCode())) {
-      fail(response);
+      failCall(response);
       return;
     }
     int jitterMillis = INITIAL_JITTER_MILLIS << Math.min(attemptCount - 1, 10);
@@ -174,14 +174,14 @@ final class RetryingCall implements Call {
         minDelayMillis
             + ThreadLocalRandom.current().nextLong(Math.min(jitterMillis, MAX_JITTER_MILLIS));
     if (isExpired(System.nanoTime() + MILLISECONDS.toNanos(delayMillis))) {
-      fail(failure);
+      failCall(failure);
       return;
     }
     Runnable retry =
         () -> {
           dispatcher.removeUnsent(this);
           if (isFailover || dispatcher.budget.tryAcquireRetry(System.nanoTime())) {
-            dispatcher.dispatch(this);
+            dispatcher.dispatchCall(this);
           } else {
             scheduleRetry(failure, INITIAL_JITTER_MILLIS, MAX_JITTER_MILLIS, false);
           }
@@ -232,15 +232,15 @@ final class RetryingCall implements Call {
   }
 
   /** Ends a call that has no open attempt with its last failure, or else with {@code reason}. */
-  void abandon(String reason) {
-    fail(
+  void abandonCall(String reason) {
+    failCall(
         lastFailure == null
             ? Responses.createFailure(FailureCode.UNAVAILABLE, reason)
             : lastFailure);
   }
 
   /** Ends the call with a failure that says nothing about its earlier attempts. */
-  void fail(Response response) {
+  void failCall(Response response) {
     if (retryTimer != null) {
       retryTimer.cancel(false);
     }

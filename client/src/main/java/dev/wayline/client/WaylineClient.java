@@ -211,7 +211,7 @@ public final class WaylineClient implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       call.cancel();
-      var unused = grants.thenAccept(late -> late.forEach(Grant::abandon));
+      var unused = grants.thenAccept(late -> late.forEach(Grant::abandonGrant));
       throw e;
     }
     List<G> validGrants = new ArrayList<>();
@@ -219,7 +219,7 @@ public final class WaylineClient implements AutoCloseable {
       if (grant.isValid()) {
         validGrants.add(grant);
       } else {
-        grant.abandon();
+        grant.abandonGrant();
       }
     }
     return new Granted<>(reply.join(), validGrants);

@@ -96,7 +96,7 @@ class ServerCommandTest {
                     + Files.writeString(directory.resolve("secret"), "\uFEFF" + SECRET + "\r\n"))
             .toConfig();
     assertThat(security.peerKey()).isEqualTo(SecurityConfig.derivePeerKey(SECRET));
-    assertThat(security.authenticator().authenticate("bearer " + SECRET, false))
+    assertThat(security.authenticator().authenticateCaller("bearer " + SECRET, false))
         .isEqualTo(new Principal("a", Rights.READ, List.of(), List.of()));
   }
 }

@@ -68,7 +68,7 @@ final class OpenDownload implements DownloadSink, Cancellable {
   public void onComplete() {
     onDataSent =
         () -> {
-          finish(Response.getDefaultInstance());
+          finishDownload(Response.getDefaultInstance());
           sink.onComplete();
         };
     sendSlices();
@@ -77,7 +77,7 @@ final class OpenDownload implements DownloadSink, Cancellable {
   @Override
   public void onFailure(Failure failure) {
     if (!finished) {
-      finish(Response.newBuilder().setFailure(failure).build());
+      finishDownload(Response.newBuilder().setFailure(failure).build());
       sink.onFailure(failure);
     }
   }
@@ -86,11 +86,11 @@ final class OpenDownload implements DownloadSink, Cancellable {
   public void cancel() {
     if (!finished) {
       Failure failure = Failures.create(FailureCode.UNAVAILABLE, "The download was cancelled.");
-      finish(Response.newBuilder().setFailure(failure).build());
+      finishDownload(Response.newBuilder().setFailure(failure).build());
     }
   }
 
-  private void finish(Response response) {
+  private void finishDownload(Response response) {
     finished = true;
     reservation.releaseBytes();
     onFinished.accept(response);

@@ -38,7 +38,8 @@ public final class AuthenticationInterceptor implements ServerInterceptor {
       ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
     boolean hasCertificate = Objects.equals(call.getAttributes().get(HAS_CERTIFICATE), true);
     try {
-      Principal caller = authenticator.authenticate(headers.get(AUTHORIZATION), hasCertificate);
+      Principal caller =
+          authenticator.authenticateCaller(headers.get(AUTHORIZATION), hasCertificate);
       return Contexts.interceptCall(
           Context.current().withValue(CALLER, caller), call, headers, next);
     } catch (RefusedException exception) {

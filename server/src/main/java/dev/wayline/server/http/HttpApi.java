@@ -75,7 +75,7 @@ public final class HttpApi {
       }
       originPolicy.checkRequest(request.headers());
       Principal caller =
-          authenticator.authenticate(
+          authenticator.authenticateCaller(
               request.headers().get(HttpHeaderNames.AUTHORIZATION), hasCertificate);
       if (!operatorEndpoints.serveAuthenticated(call, target.path(), caller)) {
         startOperation(call, target, caller);

@@ -57,7 +57,7 @@ final class JsonCodec {
       mergeJson(
           field.toString(),
           parameter.getKey().equals(TIMEOUT_PARAMETER) ? request : operation,
-          "the query parameter '" + RefusedException.abbreviate(parameter.getKey()) + "'");
+          "the query parameter '" + RefusedException.abbreviateText(parameter.getKey()) + "'");
     }
     if (target.queue() != null) {
       FieldDescriptor queueField = operation.getDescriptorForType().findFieldByName("queue");
@@ -106,7 +106,7 @@ final class JsonCodec {
       String reason =
           Throwables.getRootCause(exception).getClass() == IllegalArgumentException.class
               ? "'body' and 'state' must be base64"
-              : RefusedException.abbreviate(String.valueOf(exception.getMessage()));
+              : RefusedException.abbreviateText(String.valueOf(exception.getMessage()));
       throw new RefusedException(
           FailureCode.INVALID_ARGUMENT, "Cannot parse " + source + ": " + reason);
     }

@@ -21,7 +21,7 @@ record OriginPolicy(boolean requiresLocalHost) {
       throw new RefusedException(
           FailureCode.PERMISSION_DENIED,
           "Host '"
-              + RefusedException.abbreviate(host)
+              + RefusedException.abbreviateText(host)
               + "' is refused by a server without authentication. Use localhost or an IP address.");
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);

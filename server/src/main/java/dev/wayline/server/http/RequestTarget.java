@@ -28,7 +28,7 @@ record RequestTarget(String path, @Nullable String queue, Map<String, String> pa
           throw new RefusedException(
               FailureCode.INVALID_ARGUMENT,
               "The query parameter '"
-                  + RefusedException.abbreviate(parameter.getKey())
+                  + RefusedException.abbreviateText(parameter.getKey())
                   + "' is repeated.");
         }
         parameters.put(parameter.getKey(), decodeUtf8(parameter.getValue().getFirst()));

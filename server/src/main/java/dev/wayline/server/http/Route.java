@@ -72,7 +72,7 @@ record Route(HttpMethod method, String path, OperationCase operation, String sum
                 + ".";
     throw new RefusedException(
         FailureCode.INVALID_ARGUMENT,
-        RefusedException.abbreviate(method + " " + path) + " is not a route. " + remedy);
+        RefusedException.abbreviateText(method + " " + path) + " is not a route. " + remedy);
   }
 
   /** Returns the field of {@link Request} that holds this operation. */

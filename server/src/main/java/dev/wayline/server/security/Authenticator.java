@@ -19,7 +19,7 @@ public record Authenticator(@Nullable TokenFile tokens, boolean requiresCertific
   }
 
   /** Returns the caller that the {@code authorization} header identifies. */
-  public Principal authenticate(@Nullable String authorization, boolean hasCertificate)
+  public Principal authenticateCaller(@Nullable String authorization, boolean hasCertificate)
       throws RefusedException {
     if (requiresCertificate && !hasCertificate) {
       throw new RefusedException(

@@ -98,6 +98,6 @@ public final class Authorization {
     return new RefusedException(
         FailureCode.PERMISSION_DENIED,
         "The bearer token named '%s' has no %s right on %s '%s'. Use a token whose rights and %s_prefixes cover it."
-            .formatted(caller.name(), required, kind, RefusedException.abbreviate(name), kind));
+            .formatted(caller.name(), required, kind, RefusedException.abbreviateText(name), kind));
   }
 }

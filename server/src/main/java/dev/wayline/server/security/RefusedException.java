@@ -25,7 +25,7 @@ public final class RefusedException extends Exception {
   }
 
   /** Shortens a caller's {@code text}, whose length nothing has validated yet, for a message. */
-  public static String abbreviate(String text) {
+  public static String abbreviateText(String text) {
     return text.codePointCount(0, text.length()) <= MAX_QUOTED_CODE_POINTS
         ? text
         : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CODE_POINTS)) + "...";
