@@ -78,7 +78,7 @@ def check_freshness(model: Model) -> Iterator[Violation]:
 
 
 def check_write_order(model: Model) -> Iterator[Violation]:
-    """No write lands after a newer token's write, or after the state that came with that token."""
+    """No write is applied after a newer token's write, or after the state of its grant."""
     for key, writes in model.writes_by_key.items():
         # At one version, the write comes before the grants that returned it.
         events = [

@@ -39,7 +39,9 @@ public final class TrialReport {
   public boolean meetsLimits() {
     return isWithinLimit(Measurements.WAIT, 99, Measurements.WAIT_LIMIT_MICROS / 1000)
         && isWithinLimit(Measurements.DELIVERY, 99, Measurements.DELIVERY_LIMIT_MICROS / 1000)
-        && isBacklogFlat();
+        && isBacklogFlat()
+        // When every enqueue fails, there is no latency and no backlog to exceed a limit.
+        && rowsWithDrain.getSum(Counter.FAILED_CALLS) <= 0.01 * rows.getSum(Counter.CALLS);
   }
 
   public boolean isOnSchedule() {

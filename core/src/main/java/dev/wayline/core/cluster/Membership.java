@@ -82,7 +82,7 @@ public final class Membership {
   public void start() {
     addPeers(seedAddresses);
     registry.refresh(0);
-    loop.schedule(TICK_MILLIS, this::tick);
+    loop.schedule(TICK_MILLIS, this::runTick);
   }
 
   public void leave(Runnable onLeft) {
@@ -118,10 +118,10 @@ public final class Membership {
     }
   }
 
-  private void tick() {
-    loop.schedule(TICK_MILLIS, this::tick);
+  private void runTick() {
+    loop.schedule(TICK_MILLIS, this::runTick);
     tickCount++;
-    storeMonitor.tick(hasPeerWith(StoreStatus.SILENT));
+    storeMonitor.updateStatus(hasPeerWith(StoreStatus.SILENT));
     if (phase == Phase.DISCOVERING || phase == Phase.SERVING) {
       phase = Phase.SERVING;
       raiseShare();

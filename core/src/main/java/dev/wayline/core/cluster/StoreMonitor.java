@@ -43,7 +43,7 @@ final class StoreMonitor {
   }
 
   /** Updates the status. With {@code mustProbe}, an idle server also finds out what it is. */
-  void tick(boolean mustProbe) {
+  void updateStatus(boolean mustProbe) {
     Counters counters = storage.counters();
     long newSuccessCount = counters.get(Counter.STORE_SUCCESSES);
     long newRequestCount = counters.get(Counter.STORE_READS) + counters.get(Counter.STORE_WRITES);

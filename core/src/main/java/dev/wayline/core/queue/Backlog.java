@@ -40,7 +40,7 @@ final class Backlog {
               .thenComparingLong(item -> item.id.low()));
   private Cancellable delayTimer = Cancellable.NONE;
 
-  /** Hears when {@link #take} may have a new result. */
+  /** Is notified when {@link #take} may have a new result. */
   interface Listener {
     void onMessagesReady();
 
