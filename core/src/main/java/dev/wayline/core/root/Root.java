@@ -176,7 +176,7 @@ public final class Root {
 
   /** Reads a payload. The callbacks run even if the root has been closed. */
   public void read(Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
-    storage.reader().read(id, payload, Extent.RANGE, onData, onFailure);
+    storage.reader().read(id, payload, Extent.ADAPTIVE, onData, onFailure);
   }
 
   public DataObject createDataObject(int size) {

@@ -33,6 +33,10 @@ final class ObjectCache {
     this.capacityBytes = capacityBytes;
   }
 
+  boolean hasFreeSpace() {
+    return usedBytes < capacityBytes - capacityBytes / 8;
+  }
+
   @Nullable ByteString get(Payload payload) {
     for (CachedRange range : objects.getOrDefault(payload.getObject().getNonce(), List.of())) {
       ByteString data = range.slice(payload);

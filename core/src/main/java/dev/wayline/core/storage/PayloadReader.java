@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * callback runs at once when the bytes are inline or cached.
  */
 public final class PayloadReader {
+  private static final int MAX_READ_AHEAD_BYTES = 2 << 20;
 
   private final StoreClient store;
   private final ObjectCache cache;
@@ -26,7 +27,11 @@ public final class PayloadReader {
   /** How much of a payload's object to fetch after a cache miss. */
   public enum Extent {
     RANGE,
-    OBJECT
+    OBJECT,
+    /**
+     * The whole object if it is small and evicts nothing, since a request costs more than bytes.
+     */
+    ADAPTIVE
   }
 
   private record Fetch(long nonce, @Nullable Range range) {}
@@ -56,7 +61,11 @@ public final class PayloadReader {
       return;
     }
     DataObject object = payload.getObject();
-    boolean isWhole = extent == Extent.OBJECT;
+    boolean isWhole =
+        extent == Extent.OBJECT
+            || (extent == Extent.ADAPTIVE
+                && object.getSize() <= MAX_READ_AHEAD_BYTES
+                && cache.hasFreeSpace());
     Fetch fetch =
         new Fetch(
             object.getNonce(),
