@@ -144,21 +144,6 @@ public final class HistoryRecorder {
       end(NO_RESPONSE);
     }
 
-    /** Ends a streamed read, whose received bytes have the digest {@code actualSha256}. */
-    public void endDownload(Response response, String actualSha256) {
-      if (response.hasGetState() && !response.getGetState().getSha256().equals(actualSha256)) {
-        routeEvent(
-            Events.createViolation(
-                Check.WRONG_CONTENT,
-                "key %s: downloaded bytes have sha256 %s, expected %s"
-                    .formatted(
-                        request.getGetState().getKey(),
-                        actualSha256,
-                        response.getGetState().getSha256())));
-      }
-      end(response);
-    }
-
     /** Compares each effect with its earlier final result, which the checker may have dropped. */
     private synchronized void recordEffects(List<Event> effects) {
       if (settledEffects == null) {

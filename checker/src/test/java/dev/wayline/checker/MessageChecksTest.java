@@ -130,11 +130,28 @@ final class MessageChecksTest {
 
   @Test
   void acceptsUnknownCompleteOfFinishedTask() {
-    Delivery expired = recordTask();
-    calls.advanceMillis(1000);
-    recordAck(recordDelivery(1, "attempt: 2 key: 'k' token: 2"));
-    calls.recordCall(COMPLETE, UNKNOWN, expired);
+    calls.recordCall(COMPLETE, UNKNOWN, recordExpiredDeliveryOfFinishedTask());
     assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsFollowUpFromUnknownCompleteOfFinishedTask() {
+    calls.recordCall(COMPLETE, UNKNOWN, recordExpiredDeliveryOfFinishedTask());
+    recordAck(recordDelivery(2, "attempt: 1"));
+    assertThat(calls.findViolations()).contains(Check.PARTIAL_COMPLETION);
+  }
+
+  @Test
+  void detectsCheckpointFromUnknownCompleteOfFinishedTask() {
+    calls.recordCall(COMPLETE, UNKNOWN, recordExpiredDeliveryOfFinishedTask());
+    recordCheckpointRead();
+    assertThat(calls.findViolations()).isNotEmpty();
+  }
+
+  @Test
+  void detectsConfirmedCompleteOfFinishedTask() {
+    calls.recordCall("complete {}", "complete {}", recordExpiredDeliveryOfFinishedTask());
+    assertThat(calls.findViolations()).contains(Check.STALE_TOKEN);
   }
 
   @Test
@@ -154,6 +171,13 @@ final class MessageChecksTest {
   private Delivery recordTask() {
     recordEnqueue("key: 'k'", ENQUEUED);
     return recordDelivery(1, "attempt: 1 key: 'k' token: 1 valid_for_ms: 1000");
+  }
+
+  private Delivery recordExpiredDeliveryOfFinishedTask() {
+    Delivery expired = recordTask();
+    calls.advanceMillis(1000);
+    recordAck(recordDelivery(1, "attempt: 2 key: 'k' token: 2"));
+    return expired;
   }
 
   private void recordCheckpointRead() {
