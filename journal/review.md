@@ -65,3 +65,23 @@ The buckets are ZIP files of about 65 KB, because a two-chunk value compresses w
 run on logical clocks, and the delayed message is written and read with the wall clock set to 2100. The task result and the
 outgoing follow-ups are kept in the bucket by dropping the writes of their next step. `members` is left out, so that a restored
 server contacts no old port.
+
+## Three corrections to the fault tests
+
+A model that did not write them checked whether each old test was wrong, and whether its replacement is as strict.
+
+| Correction | Was the old test wrong? | Can the new one miss a violation? |
+|---|---|---|
+| 9d1814c: an unknown `complete` of a task whose history was dropped | Yes. A history is dropped only after a confirmed ack, so the late request cannot be what removed the task | No. It now counts as not applied, so any effect contradicts it. New cases in `MessageChecksTest` detect its follow-up, its checkpoint and a success response, with and without dropped history |
+| 808fa98: a stream gets 300 s again after a pause | Yes. It allowed 1 s after a pause, while the simulated client stalls for up to 3 s | Yes: a pause of 1 ms raised the limit from 302 s to 602 s. The deadline now moves only by the duration of the pause. `ServerProcessTest` checks both bounds |
+| 5da04b3: a killed process does not respond | Yes. One attempt ended twice, with a reset and a response, which no connection can do | No. A response sent before the kill is still delivered and checked, and the check for a second response precedes the suppression (`ServerProcessTest`) |
+
+`HistoryRecorder.endDownload` had no caller and was deleted, because both users already verify streamed reads. The simulation
+records all received bytes, and the checker hashes them. In the load generator the client hashes them, does not retry a mismatch,
+and `Session` reports the `DATA_CORRUPTED` as `WRONG_CONTENT`. In both, the checker compares the header's digest with the write's.
+
+`docs/api.md` agrees with `KeyRules` that an equal `sequence` is `SUPERSEDED`.
+
+All 30 planted bugs apply and compile. Four were run again, and are caught within 400 seeds: `complete-ignores-token` (seed 2),
+`no-consult` (143), `reapply-old-epoch` (170) and `no-payload-checksum` (54). The last now fails first on a protobuf parse error
+instead of `WRONG_CONTENT`, so that seed is no evidence for the digest check; `detectsWrongValueAndWrongChecksum` is.

@@ -46,7 +46,8 @@ No seed showed a lost or duplicated message, overlapping leases, a stale read or
 
 - Seed 234: a false positive of the checker; see [history-checker.md](history-checker.md).
 - Seed 1119: after a 600 s pause a streamed read had to end within 1 s, although streams have no deadline and the simulated
-  reader itself stalls for up to 3 s. A stream now gets its 300 s again after a pause. Other calls still get 1 s.
+  reader itself stalls for up to 3 s. A stream then got its 300 s again after a pause, and now gets 300 s of running time
+  in total; see [review.md](review.md). Other calls still get 1 s.
 - Seed 10179: a process that was killed in the middle of a task both reset a connection and answered on it.
 
 ## Planted bugs

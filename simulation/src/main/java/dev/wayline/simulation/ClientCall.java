@@ -186,7 +186,9 @@ final class ClientCall {
     server.<Response>serveCall(
         loop,
         request,
-        isStreamed ? StateStreams.TIMEOUT : new ServerProcess.Timeout(getTimeoutMillis(request), 0),
+        isStreamed
+            ? StateStreams.TIMEOUT
+            : new ServerProcess.Timeout(getTimeoutMillis(request), /* excludesPauses= */ false),
         (service, respond) -> invokeService(loop, service, request, respond),
         response ->
             cluster

@@ -65,7 +65,7 @@ final class PeerConnection implements PeerTransport {
       peer.<Optional<PeerResponse>>serveCall(
           peerLoop,
           request,
-          new ServerProcess.Timeout(MAX_CALL_MILLIS, 0),
+          new ServerProcess.Timeout(MAX_CALL_MILLIS, /* excludesPauses= */ false),
           (service, respond) -> {
             if (scheduler.getMillis() - sendMillis > MAX_TRANSIT_MILLIS) {
               respond.accept(Optional.empty());

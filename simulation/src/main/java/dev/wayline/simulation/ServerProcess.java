@@ -32,11 +32,12 @@ final class ServerProcess {
   private final Node node;
   private long wallOffsetMillis;
   private long pausedUntilMicros;
+  private long totalPauseMicros;
   private boolean isAlive = true;
   private @Nullable VirtualLoop runningLoop;
 
-  /** How long a call may take, and how much longer after a pause that outlasted that time. */
-  record Timeout(long totalMillis, long afterPauseMillis) {}
+  /** A call's maximum duration. With {@code excludesPauses}, only running time counts. */
+  record Timeout(long totalMillis, boolean excludesPauses) {}
 
   ServerProcess(VirtualScheduler scheduler, NodeConfig config, Cluster cluster) {
     RandomSource random = scheduler.getRandom();
@@ -78,7 +79,12 @@ final class ServerProcess {
     scheduler.traceEvent(address, "pauses", pausedLoops, "for", durationMillis, "ms");
     long endMicros = scheduler.getMicros() + 1000 * durationMillis;
     pausedLoops.forEach(loop -> loop.pauseUntil(endMicros));
+    totalPauseMicros += Math.max(0, endMicros - Math.max(scheduler.getMicros(), pausedUntilMicros));
     pausedUntilMicros = Math.max(pausedUntilMicros, endMicros);
+  }
+
+  private long getElapsedPauseMicros() {
+    return totalPauseMicros - Math.max(0, pausedUntilMicros - scheduler.getMicros());
   }
 
   /**
@@ -117,6 +123,7 @@ final class ServerProcess {
 
   private void verifyDeadline(Message request, Timeout timeout, Runnable connection) {
     long startMicros = Math.max(scheduler.getMicros(), pausedUntilMicros);
+    long earlierPauseMicros = totalPauseMicros;
     scheduler.schedule(
         startMicros
             - scheduler.getMicros()
@@ -124,8 +131,10 @@ final class ServerProcess {
         () -> {
           if (isAlive && connectionResets.contains(connection)) {
             verify(pausedUntilMicros > startMicros, "%s missed a deadline: %s", address, request);
-            long remainingMillis = timeout.afterPauseMillis();
-            verifyDeadline(request, new Timeout(remainingMillis, remainingMillis), connection);
+            long pauseMillis = (getElapsedPauseMicros() - earlierPauseMicros) / 1000;
+            long remainingMillis = timeout.excludesPauses() ? (long) (pauseMillis * clockRate) : 0;
+            verifyDeadline(
+                request, new Timeout(remainingMillis, timeout.excludesPauses()), connection);
           }
         });
   }

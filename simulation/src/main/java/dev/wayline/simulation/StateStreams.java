@@ -16,7 +16,8 @@ import java.util.random.RandomGenerator;
 /** Drives streamed state writes and reads as a transport would: in pieces, with stalls. */
 final class StateStreams {
   /** A stream has no deadline of its own, but it must end. */
-  static final ServerProcess.Timeout TIMEOUT = new ServerProcess.Timeout(300_000, 300_000);
+  static final ServerProcess.Timeout TIMEOUT =
+      new ServerProcess.Timeout(300_000, /* excludesPauses= */ true);
 
   private StateStreams() {}
 
