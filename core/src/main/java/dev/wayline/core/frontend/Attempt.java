@@ -1,5 +1,7 @@
 package dev.wayline.core.frontend;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
@@ -61,6 +63,12 @@ final class Attempt implements Cancellable {
             .setFirstAttempt(isFirstAttempt || requestId.isEmpty())
             .build();
     return digest.low() >>> Integer.SIZE;
+  }
+
+  /** Names the object of one of the request's messages; a retry gets the same name. */
+  String getMessageObjectKey(int index) {
+    RequestKey request = requireNonNull(requestKey);
+    return "\0" + new Digest(request.getHigh(), request.getLow()).toHex() + index;
   }
 
   void setWait(int requestedMillis) {

@@ -6,16 +6,21 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CompleteResponse;
+import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.NewRuns;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Receipt;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.StateValue;
 import dev.wayline.core.queue.QueueDirectory;
 import dev.wayline.core.queue.QueueDirectory.CachedQueue;
 import dev.wayline.core.queue.Receipts;
@@ -25,6 +30,7 @@ import dev.wayline.core.storage.RootId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The public operations that add, deliver and complete messages. */
 final class MessageOperations {
@@ -45,10 +51,53 @@ final class MessageOperations {
     long requestHash =
         identify(attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Validation.checkMessages("messages", request.getMessagesList());
+    List<NewMessage> references = new ArrayList<>();
+    for (NewMessage message : request.getMessagesList()) {
+      references.add(
+          NewMessage.newBuilder()
+              .setDelayMs(message.getDelayMs())
+              .setKey(attempt.getMessageObjectKey(references.size()))
+              .build());
+    }
+    Join.<Integer, Reply>runAll(
+        IntStream.range(0, references.size()).boxed().toList(),
+        (index, onReply, _) ->
+            attempt.sendToKey(
+                references.get(index).getKey(),
+                createMessage(request.getMessages(index).getBody()),
+                attempt.onSuccess(onReply)),
+        _ -> addToIndex(attempt, request, requestHash, references),
+        attempt::fail);
+  }
+
+  private static Command.Builder createMessage(ByteString body) {
+    return Command.newBuilder()
+        .setCreateMessage(Empty.getDefaultInstance())
+        .setNewState(
+            NewState.newBuilder()
+                .setValue(StateValue.newBuilder().setSize(body.size()))
+                .setData(body));
+  }
+
+  /** A claim is the lease of the message's own object, and the body is that object's value. */
+  private static DequeueResponse.Builder toPlainMessages(DequeueResponse claims) {
+    DequeueResponse.Builder response = claims.toBuilder().clearMessages();
+    for (Delivery claim : claims.getMessagesList()) {
+      response.addMessages(
+          claim.toBuilder()
+              .setBody(claim.getState().getData())
+              .clearKey()
+              .clearToken()
+              .clearState());
+    }
+    return response;
+  }
+
+  private void addToIndex(
+      Attempt attempt, EnqueueRequest request, long requestHash, List<NewMessage> references) {
     Command.Builder command =
         Command.newBuilder()
-            .setEnqueue(
-                Command.Enqueue.newBuilder().addAllRuns(Runs.encode(request.getMessagesList())));
+            .setEnqueue(Command.Enqueue.newBuilder().addAllRuns(Runs.encode(references)));
     int messageCount = request.getMessagesCount();
     openQueue(
         attempt,
@@ -98,7 +147,8 @@ final class MessageOperations {
                         : requestHash),
                 Command.newBuilder().setDequeue(dequeue).setQueue(queue.entry()),
                 attempt.respondWith(
-                    (response, reply) -> response.setDequeue(reply.getDeliveries()))));
+                    (response, reply) ->
+                        response.setDequeue(toPlainMessages(reply.getDeliveries())))));
   }
 
   void complete(Attempt attempt, CompleteRequest request) {

@@ -55,6 +55,10 @@ public final class KeyMachine implements StateMachine {
       case GET_LEASE ->
           root.confirm(call, Reply.newBuilder().setLease(describeLease(entry)).build());
 
+      case CREATE_MESSAGE -> {
+        root.getTable().put(KeyRules.createMessage(entry, call.getCommand().getNewState()));
+        root.confirm(call, Reply.getDefaultInstance());
+      }
       case GET_STATE -> getState(entry, call);
       case ACQUIRE_TASK -> acquireTask(entry, call);
       case CHECK_TASK -> checkTask(entry, call, call.getCommand().getCheckTask());

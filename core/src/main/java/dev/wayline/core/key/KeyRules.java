@@ -56,6 +56,11 @@ final class KeyRules {
         .build();
   }
 
+  /** A repeated creation changes nothing, also after the acknowledgement. */
+  static Entry createMessage(Entry entry, NewState body) {
+    return entry.getKey().getVersion() == 0 ? withNextVersion(entry, body) : entry;
+  }
+
   static Entry endLease(Entry entry) {
     return entry.toBuilder()
         .setKey(entry.getKey().toBuilder().clearLease())
@@ -121,8 +126,7 @@ final class KeyRules {
   private static Change complete(Entry entry, Command command) {
     String stagedSha256 = command.getComplete().getStagedSha256();
     if (stagedSha256.isEmpty()) {
-      return acceptVersion(
-          endLease(command.hasNewState() ? withNextVersion(entry, command.getNewState()) : entry));
+      return acceptVersion(endLease(withNextVersion(entry, null)));
     }
     for (NewState value : entry.getKey().getLease().getStagedValuesList()) {
       if (Digests.formatHex(value.getValue().getSha256()).equals(stagedSha256)) {

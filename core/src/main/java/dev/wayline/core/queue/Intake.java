@@ -1,7 +1,6 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Lists;
-import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.OpenMode;
 import dev.wayline.core.proto.Entry;
@@ -46,7 +45,7 @@ final class Intake {
     List<NewRun> runs = selectNewRuns(call, relayMark);
     if (!runs.isEmpty() && partition.getQueue().getDeleted()) {
       recreateQueue(call);
-    } else if (!runs.isEmpty() && root.getStorage().config().layout() == Layout.OBJECTS) {
+    } else if (!runs.isEmpty() && !runs.getFirst().getHasTasks()) {
       stager.add(new Arrival(call, runs, relayMark, new ArrayList<>(runs.size())));
     } else {
       publish(call, Lists.transform(runs, run -> new LocatedRun(run, null, 0)));

@@ -10,6 +10,7 @@ import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.root.RootWriter.Committed;
 import dev.wayline.core.root.RootWriter.Lost;
 import dev.wayline.core.root.RootWriter.Predicted;
@@ -86,8 +87,18 @@ final class Committer {
     this.lastReplyMillis = loop.getMonotonicMillis();
   }
 
-  void start(Priority priority) {
-    load(priority);
+  /** Starts with a read, unless the object is new; a wrong guess only loses a CAS. */
+  void start(Priority priority, boolean isNew) {
+    if (isNew) {
+      onLoaded(
+          new RootLoader.Loaded(
+              RootVersion.getDefaultInstance(),
+              List.of(),
+              new IfAbsent(),
+              loop.getMonotonicMillis()));
+    } else {
+      load(priority);
+    }
     idleTimer = loop.schedule(IDLE_CHECK_MILLIS, this::checkIdle);
   }
 

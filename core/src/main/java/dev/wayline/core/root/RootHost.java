@@ -50,7 +50,7 @@ public final class RootHost {
     if (committer == null) {
       committer = new Committer(call.getRootId(), this, storage);
       committers.put(call.getRootId(), committer);
-      committer.start(call.getPriority());
+      committer.start(call.getPriority(), call.getCommand().hasCreateMessage());
     }
     Committer target = committer;
     openBytes += dataBytes + CALL_OVERHEAD_BYTES;

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  * rate, so that retries replace new requests and do not add to them.
  */
 final class StoreGate {
-  private static final int MAX_IN_FLIGHT_COUNT = 1024;
+  private static final int MAX_IN_FLIGHT_COUNT = 2048;
   private static final int MAX_QUEUED_COUNT = 1024;
   private static final int MAX_THROTTLED_QUEUED_COUNT = 64;
   private static final long WINDOW_MILLIS = 500;
