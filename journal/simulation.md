@@ -95,3 +95,7 @@ the design's models; `no-payload-checksum`, `no-revision`, `no-tombstone`, `pred
 - In a first run `fence-by-local-clock` was "caught" as a missed deadline, probably the unfixed `get_cluster_status` bug,
   reached through shifted draws. Plant bugs only in a core that passes, and read the reason.
 - `TaskCrashTest` alone fails all 24 cases with `remove-first` or `no-numbers`, and 8 with `windowed-follow-ups`.
+
+## Long runs
+
+Seeds 1 to 102,000 passed at 0fa5963, in about 4 minutes on six machines of 8 cores.
