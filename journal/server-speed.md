@@ -37,7 +37,7 @@ At 18,000 cycles/s `packed` takes 0.47 ms a cycle. The next steps would be to en
 
 - **Whole-object reads.** A preloaded peak run had waits of 1.5 s with every process half idle. I blamed the read-ahead of whole
   objects after a cache miss and removed it (76a128d). Nothing changed; `vmstat` then showed 45 to 53% steal time. The timeline had
-  already said so: the servers read only 53 MB/s. It is restored (c305b25). Check steal time first.
+  already said so: the servers read only 53 MB/s. It is restored (c305b25): after a cold start on SeaweedFS, `packed` finishes 3,104 cycles/s without it and 7,457 with it. Check steal time first.
 - **`nice` would protect a benchmark** from other work on the machine. With autogroup scheduling it does nothing, and two runs were wasted.
 - **Separate machines would be quieter.** Their steal time was 1 to 170% of their busy time, and one slow machine holds the workers
   and consumers of all the others, because they are closed loops. Ownership ignores how slow a server is, which is a real weakness.

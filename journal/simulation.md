@@ -98,4 +98,4 @@ the design's models; `no-payload-checksum`, `no-revision`, `no-tombstone`, `pred
 
 ## Long runs
 
-Seeds 1 to 102,000 passed at 0fa5963, in about 4 minutes on six machines of 8 cores.
+Seeds 1 to 102,000 passed at 0fa5963 and again at 8c323f1, after the last change to the core, in about 4 minutes on six machines of 8 cores.
