@@ -50,3 +50,7 @@ At 18,000 cycles/s `packed` takes 0.47 ms a cycle. The next steps would be to en
 - A consumer that dequeues and acknowledges in a loop just misses a commit each time, so its round takes four writes, not three.
 - With 3,000 pollers on the same key as 3,000 waiters, the release misses the 10 ms linger, and hand-offs fall to 8 a second. One such
   `packed` run had 8 grants out of order. I did not find the cause; a waiter that is between two calls at its turn is skipped, which would explain it.
+- Failover at the full peak takes 3.2 to 3.4 s after a kill, against 1.9 s at 40% of the peak. Detection is the same in both, so the
+  difference is work: 1,000 new connections, 10,000 repeated long polls and a third of the roots to load, on two servers at once. It was not profiled.
+- A hot lease on the durable simulator changes hands 90 times a second, at one write each. A single call took about 9 ms on the same disk, so the
+  write is the limit there, and only a faster write would help.
