@@ -54,3 +54,5 @@ At 18,000 cycles/s `packed` takes 0.47 ms a cycle. The next steps would be to en
   difference is work: 1,000 new connections, 10,000 repeated long polls and a third of the roots to load, on two servers at once. It was not profiled.
 - A hot lease on the durable simulator changes hands 90 times a second, at one write each. A single call took about 9 ms on the same disk, so the
   write is the limit there, and only a faster write would help.
+- On `peer.json`, the margin over PostgreSQL is small: 10,800 cycles/s in `objects` against its best of 10,241, and about 20,000 in `packed`, outside the
+  delivery limit. Eight cores at 80,000 cycles/s would allow 0.1 ms a cycle; `packed` takes 0.23 ms in the servers and 0.065 ms in the store.
