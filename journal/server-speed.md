@@ -56,3 +56,5 @@ At 18,000 cycles/s `packed` takes 0.47 ms a cycle. The next steps would be to en
   write is the limit there, and only a faster write would help.
 - On `peer.json`, the margin over PostgreSQL is small: 10,800 cycles/s in `objects` against its best of 10,241, and about 20,000 in `packed`, outside the
   delivery limit. Eight cores at 80,000 cycles/s would allow 0.1 ms a cycle; `packed` takes 0.23 ms in the servers and 0.065 ms in the store.
+- A later `packed` run of `peer.json` with a 50 s warm-up, on another machine and beside other work, finished only 12,000 to 16,700 of 18,000 cycles/s
+  in its last 30 s. So about 20,000 is a best case while a backlog drains, not a sustained rate.
