@@ -28,7 +28,7 @@ reservations, staged objects) belongs to one `Root` instance and dies with it.
 
 One mistake found on re-reading: a call was marked "may be applied" when its write was sent. With apply on arrival, a
 call that timed out between the apply and the write would have been reported as not applied and then committed. It is
-now marked in `Root.confirm`.
+now marked in `Root.confirmReply`.
 
 ## Every reply waits for a CAS
 

@@ -81,7 +81,7 @@ final class InspectCommand {
   }
 
   private static void printDescription(ByteString object) {
-    System.out.println(ObjectInspector.describe(object).stripTrailing());
+    System.out.println(ObjectInspector.describeObject(object).stripTrailing());
   }
 
   private static void useStore(StoreOptions options, Consumer<FutureStore> action) {

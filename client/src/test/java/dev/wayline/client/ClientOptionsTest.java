@@ -81,7 +81,7 @@ final class ClientOptionsTest extends ClientTestBase {
     Path certificate = directory.resolve("certificate.pem");
     Path key = directory.resolve("key.pem");
     writeSelfSignedCertificate(certificate, key);
-    server.kill();
+    server.killServer();
     server =
         new FakeServer(
             0,

@@ -40,8 +40,8 @@ abstract class ClientTestBase {
   @AfterEach
   final void stopServers() throws InterruptedException {
     clients.forEach(WaylineClient::close);
-    server.kill();
-    standby.kill();
+    server.killServer();
+    standby.killServer();
   }
 
   final ClientOptions.Builder createOptions() {

@@ -27,7 +27,7 @@ final class FailoverTest extends ClientTestBase {
     Future<Reply> reply = client.send(createAcquireRequest(60_000));
     String requestId = server.takeCall().request().getAcquire().getRequestId();
 
-    server.kill();
+    server.killServer();
 
     assertThat(reply.get().response().hasAcquire()).isTrue();
     assertThat(standby.requests.element().getAcquire().getRequestId()).isEqualTo(requestId);
@@ -55,7 +55,7 @@ final class FailoverTest extends ClientTestBase {
     OpenCall call = server.takeCall();
 
     waitUntil(() -> server.pingCount.get() >= 4);
-    call.respond(createGrant(1_000));
+    call.sendResponse(createGrant(1_000));
 
     assertThat(reply.get().attemptCount()).isEqualTo(1);
     assertThat(standby.pingCount).hasValue(0);
@@ -88,14 +88,14 @@ final class FailoverTest extends ClientTestBase {
 
     assertThat(moved.get().response().hasAcquire()).isTrue();
     assertThat(client.send(createAcquireRequest(0)).get().attemptCount()).isEqualTo(1);
-    finishedCall.respond(createGrant(1_000));
+    finishedCall.sendResponse(createGrant(1_000));
     assertThat(finished.get().attemptCount()).isEqualTo(1);
     assertThat(standby.requests).hasSize(2);
   }
 
   @Test
   void unreachableClusterIsRefusalThatNamesEndpoint() throws Exception {
-    server.kill();
+    server.killServer();
     WaylineClient client = createClient(createOptions().setCallTimeout(Duration.ofMillis(500)));
 
     assertThatThrownBy(client.call(createAcquireRequest(0))::getOrThrow)

@@ -46,13 +46,13 @@ import java.util.function.Function;
 final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInterceptor {
   /** A request that the test answers. */
   record OpenCall(Request request, StreamObserver<ResponseBatch> stream) {
-    void respond(Response.Builder response) {
+    void sendResponse(Response.Builder response) {
       sendBatch(
           stream, ResponseBatch.newBuilder().addResponses(response.setCallId(request.getCallId())));
     }
 
     void fail(FailureCode code) {
-      respond(createFailure(code));
+      sendResponse(createFailure(code));
     }
   }
 
@@ -120,7 +120,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     streams.forEach(stream -> sendBatch(stream, ResponseBatch.newBuilder().setDraining(true)));
   }
 
-  void kill() throws InterruptedException {
+  void killServer() throws InterruptedException {
     server.shutdownNow().awaitTermination();
   }
 
@@ -185,7 +185,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
       if (handler == null) {
         openCalls.add(call);
       } else {
-        call.respond(handler.apply(request));
+        call.sendResponse(handler.apply(request));
       }
     }
   }

@@ -60,7 +60,7 @@ final class LeaseTest extends ClientTestBase {
     OpenCall renewal = server.takeCall();
 
     awaitLoss(lease);
-    renewal.respond(createRenewal(60_000));
+    renewal.sendResponse(createRenewal(60_000));
     // Responses are ordered, so this round trip proves that the renewal's has been processed.
     lease.client.call(createAcquireRequest(0));
 
@@ -105,7 +105,7 @@ final class LeaseTest extends ClientTestBase {
 
     caller.cancel(true);
     waitUntil(() -> server.cancelledCallIds.contains(call.request().getCallId()));
-    call.respond(createGrant(60_000));
+    call.sendResponse(createGrant(60_000));
 
     waitUntil(() -> !server.getRequests(RELEASE).isEmpty());
     assertThat(server.getRequests(RELEASE).get(0).getRelease().getToken()).isEqualTo(7);
@@ -119,7 +119,7 @@ final class LeaseTest extends ClientTestBase {
     OpenCall first = server.takeCall();
     first.fail(FailureCode.LEASE_HELD);
     OpenCall second = server.takeCall();
-    second.respond(createGrant(60_000));
+    second.sendResponse(createGrant(60_000));
     caller.get().getOrThrow().close();
 
     AcquireRequest original = first.request().getAcquire();

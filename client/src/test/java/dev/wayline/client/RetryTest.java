@@ -37,7 +37,7 @@ final class RetryTest extends ClientTestBase {
     OpenCall first = server.takeCall();
     first.fail(FailureCode.OUTCOME_UNKNOWN);
     OpenCall second = server.takeCall();
-    second.respond(createGrant(1_000));
+    second.sendResponse(createGrant(1_000));
 
     AcquireRequest original = first.request().getAcquire();
     AcquireRequest retry = second.request().getAcquire();
@@ -151,7 +151,7 @@ final class RetryTest extends ClientTestBase {
             .getExchangeClient()
             .send(createAcquireRequest(0));
     server.takeCall().fail(FailureCode.OVERLOADED);
-    server.takeCall().respond(createGrant(1_000));
+    server.takeCall().sendResponse(createGrant(1_000));
 
     assertThat(reply.get().getValidUntilNanos(1_000))
         .isEqualTo(sent.get(1).sentNanos() + 980_000_000);

@@ -51,8 +51,8 @@ final class WorkerTest extends ClientTestBase {
                     .addTask("next", "other", ByteString.EMPTY)
                 : new Completion());
 
-    server.takeCall().respond(createDelivery("key", 1, 60_000));
-    server.takeCall().respond(createDelivery("", 1, 60_000));
+    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
+    server.takeCall().sendResponse(createDelivery("", 1, 60_000));
     server.takeCall();
 
     CompleteRequest request = server.getRequests(COMPLETE).get(0).getComplete();
@@ -69,8 +69,8 @@ final class WorkerTest extends ClientTestBase {
           throw new IOException("scripted handler failure");
         });
 
-    server.takeCall().respond(createDelivery("key", 4, 60_000));
-    server.takeCall().respond(createDelivery("key", 1_000, 60_000));
+    server.takeCall().sendResponse(createDelivery("key", 4, 60_000));
+    server.takeCall().sendResponse(createDelivery("key", 1_000, 60_000));
     server.takeCall();
 
     List<Request> nacks = server.getRequests(NACK);
@@ -89,13 +89,14 @@ final class WorkerTest extends ClientTestBase {
           return new Completion();
         });
 
-    server.takeCall().respond(createDelivery("key", 1, 40_000));
+    server.takeCall().sendResponse(createDelivery("key", 1, 40_000));
     started.await();
     ReceiptResult.Builder fenced =
         ReceiptResult.newBuilder().setError(Failures.create(FailureCode.FENCED, "revoked"));
     server
         .takeCall()
-        .respond(Response.newBuilder().setExtend(ReceiptsResponse.newBuilder().addResults(fenced)));
+        .sendResponse(
+            Response.newBuilder().setExtend(ReceiptsResponse.newBuilder().addResults(fenced)));
 
     assertThat(server.takeCall().request().hasDequeue()).isTrue();
     assertThat(server.getRequests(COMPLETE)).isEmpty();
@@ -111,7 +112,7 @@ final class WorkerTest extends ClientTestBase {
           stopped.await();
           return new Completion();
         });
-    server.takeCall().respond(createDelivery("key", 1, 60_000));
+    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
     started.await();
 
     worker.stop();

@@ -44,7 +44,7 @@ final class NettyLoop implements Loop {
 
   @Override
   public Cancellable schedule(long delayMillis, Runnable task) {
-    return timers.schedule(delayMillis, task);
+    return timers.scheduleTask(delayMillis, task);
   }
 
   @Override

@@ -44,7 +44,7 @@ final class TimerBuckets {
     this.monotonicMillis = monotonicMillis;
   }
 
-  Cancellable schedule(long delayMillis, Runnable task) {
+  Cancellable scheduleTask(long delayMillis, Runnable task) {
     long nowMillis = monotonicMillis.getAsLong();
     long granularity = Math.clamp(Long.highestOneBit(delayMillis >> 8), 1, MAX_GRANULARITY_MILLIS);
     long deadlineMillis = Math.ceilDiv(nowMillis + delayMillis, granularity) * granularity;

@@ -223,7 +223,7 @@ class AuthorizationTest {
               new SecurityConfig(
                   Authenticator.DISABLED, SecurityConfig.derivePeerKey(secret), null),
               0)) {
-        assertThat(peer.call(server.getAddress(), ByteString.EMPTY))
+        assertThat(peer.callPeer(server.getAddress(), ByteString.EMPTY))
             .isEqualTo(secret.equals("secret") ? ByteString.EMPTY : TestPeer.Failed.NOT_SENT);
       }
     }

@@ -57,7 +57,7 @@ class DrainTest {
       // Calls that were sent before their client learned of the drain.
       exchange.stream.sendMessage(GrpcTest.createWaitingBatch(2));
       assertThat(exchange.readResponse().getResponses(0).getCallId()).isEqualTo(2);
-      assertThat(peer.call(server.getAddress(), ByteString.EMPTY)).isEqualTo(ByteString.EMPTY);
+      assertThat(peer.callPeer(server.getAddress(), ByteString.EMPTY)).isEqualTo(ByteString.EMPTY);
       idle.sendHeaders("GET /v1/leases?key=k");
       Reply lateReply = idle.readReply();
       assertThat(lateReply.status()).isEqualTo(200);

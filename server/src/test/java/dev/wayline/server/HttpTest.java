@@ -343,7 +343,7 @@ class HttpTest {
                     .awaitStatus())
             .isEqualTo(Status.Code.UNAVAILABLE);
         assertThat(smallServer.callHttp("GET /healthz", "").status()).isEqualTo(200);
-        assertThat(peer.call(smallServer.getAddress(), ByteString.EMPTY))
+        assertThat(peer.callPeer(smallServer.getAddress(), ByteString.EMPTY))
             .isEqualTo(ByteString.EMPTY);
       }
       waitUntil(() -> smallServer.callHttp(ACQUIRE, "").status() == 200);

@@ -41,9 +41,9 @@ class PeerTransportTest {
   void cancellationReachesThePeerAndSuppressesTheCallback() throws Exception {
     TestPeer.PeerCall call = peer.startCall(server.getAddress(), FakeNode.WAITING_PAYLOAD);
     waitUntil(() -> server.node.waitCount.get() == 1);
-    call.cancel();
+    call.cancelCall();
     // Frames are ordered, so the cancelled call's response has arrived before this one.
-    assertThat(peer.call(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
+    assertThat(peer.callPeer(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
     assertThat(server.node.waitCount).hasValue(0);
     assertThat(call.result).isNotDone();
   }
@@ -63,12 +63,12 @@ class PeerTransportTest {
     server.close();
     assertThat(sentCall.awaitResult()).isEqualTo(TestPeer.Failed.MAY_BE_DELIVERED);
     for (int attempt = 0; attempt < 10; attempt++) {
-      assertThat(peer.call(server.getAddress(), FakeNode.WAITING_PAYLOAD))
+      assertThat(peer.callPeer(server.getAddress(), FakeNode.WAITING_PAYLOAD))
           .isEqualTo(TestPeer.Failed.NOT_SENT);
       Thread.sleep(20);
     }
     try (TestServer restarted = new TestServer(SecurityConfig.DISABLED, server.port, 10, 1000)) {
-      waitUntil(() -> peer.call(restarted.getAddress(), PAYLOAD).equals(PAYLOAD));
+      waitUntil(() -> peer.callPeer(restarted.getAddress(), PAYLOAD).equals(PAYLOAD));
       assertThat(restarted.node.waitCount).hasValue(0);
     }
   }
@@ -78,7 +78,7 @@ class PeerTransportTest {
     TestPeer.PeerCall waitingCall = peer.startCall(server.getAddress(), FakeNode.WAITING_PAYLOAD);
     waitUntil(() -> server.node.waitCount.get() == 1);
     try (ServerSocket silentPeer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      assertThat(peer.call("127.0.0.1:" + silentPeer.getLocalPort(), PAYLOAD))
+      assertThat(peer.callPeer("127.0.0.1:" + silentPeer.getLocalPort(), PAYLOAD))
           .isEqualTo(TestPeer.Failed.NOT_SENT);
     }
     assertThat(waitingCall.result).isNotDone();
@@ -86,15 +86,15 @@ class PeerTransportTest {
 
   @Test
   void malformedAddressFailsTheCall() throws Exception {
-    assertThat(peer.call("127.0.0.1", PAYLOAD)).isEqualTo(TestPeer.Failed.NOT_SENT);
-    assertThat(peer.call("127.0.0.1:x", PAYLOAD)).isEqualTo(TestPeer.Failed.NOT_SENT);
+    assertThat(peer.callPeer("127.0.0.1", PAYLOAD)).isEqualTo(TestPeer.Failed.NOT_SENT);
+    assertThat(peer.callPeer("127.0.0.1:x", PAYLOAD)).isEqualTo(TestPeer.Failed.NOT_SENT);
   }
 
   @Test
   void callersLoopIndexSelectsTheServingLoop() throws Exception {
     for (int loopIndex : List.of(0, 2, 0, 4, 1)) {
       try (TestPeer caller = new TestPeer(SecurityConfig.DISABLED, loopIndex)) {
-        assertThat(caller.call(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
+        assertThat(caller.callPeer(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
       }
       assertThat(server.node.peerCallThreads).hasSize(loopIndex == 1 ? 2 : 1);
     }

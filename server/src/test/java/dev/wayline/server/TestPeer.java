@@ -29,7 +29,7 @@ final class TestPeer implements AutoCloseable {
     client = new PeerClient(group.next(), loopIndex, security);
   }
 
-  Object call(String address, ByteString payload) throws Exception {
+  Object callPeer(String address, ByteString payload) throws Exception {
     return startCall(address, payload).awaitResult();
   }
 
@@ -58,7 +58,7 @@ final class TestPeer implements AutoCloseable {
       return result.get(TestServer.TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
-    void cancel() {
+    void cancelCall() {
       group.execute(() -> handle.cancel());
     }
 

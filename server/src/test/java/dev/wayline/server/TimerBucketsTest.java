@@ -17,9 +17,9 @@ class TimerBucketsTest {
   void runsUncancelledTimersInOrderAndNeverEarly() {
     channel.freezeTime();
     TimerBuckets timers = new TimerBuckets(channel.eventLoop(), () -> nowMillis);
-    timers.schedule(10_000, () -> events.add("first"));
-    timers.schedule(10_000, () -> events.add("cancelled")).cancel();
-    timers.schedule(10_001, () -> timers.schedule(0, () -> events.add("nested")));
+    timers.scheduleTask(10_000, () -> events.add("first"));
+    timers.scheduleTask(10_000, () -> events.add("cancelled")).cancel();
+    timers.scheduleTask(10_001, () -> timers.scheduleTask(0, () -> events.add("nested")));
 
     advanceTime(9999);
     assertThat(events).isEmpty();

@@ -146,7 +146,7 @@ class TlsTest {
 
   private static Object callPeer(TestServer server, SecurityConfig security) throws Exception {
     try (TestPeer peer = new TestPeer(security, 1)) {
-      return peer.call(server.getAddress(), ByteString.EMPTY);
+      return peer.callPeer(server.getAddress(), ByteString.EMPTY);
     }
   }
 

@@ -46,7 +46,7 @@ final class BucketInvariants implements Persistence {
   public Body recordPut(ObjectSummary object, Body body, @Nullable Body replaced) {
     String name = object.name();
     ByteString bytes = UnsafeByteOperations.unsafeWrap(body.readBytes(0, body.getSize()));
-    Supplier<String> content = () -> ObjectInspector.describe(bytes);
+    Supplier<String> content = () -> ObjectInspector.describeObject(bytes);
     scheduler.traceEvent("store", "applies", name, object.tag(), content);
     if (ObjectNames.parseDataName(name) == null) {
       Set<String> references = listReferences(name, bytes);

@@ -21,15 +21,15 @@ public final class LoopSelector<T> {
     this.loops = loops;
   }
 
-  T select(RootId root) {
+  T selectLoop(RootId root) {
     if (root.isSingleKey()) {
       return loops.get(Math.floorMod(root.low(), loops.size()));
     }
     T assigned = assignments.get(root);
-    return assigned != null ? assigned : assignments.computeIfAbsent(root, this::assign);
+    return assigned != null ? assigned : assignments.computeIfAbsent(root, this::assignLoop);
   }
 
-  private T assign(RootId root) {
+  private T assignLoop(RootId root) {
     AtomicInteger nextIndex =
         nextIndexByGroup.computeIfAbsent(
             root.withIndex(0), _ -> new AtomicInteger(groupCount.incrementAndGet()));

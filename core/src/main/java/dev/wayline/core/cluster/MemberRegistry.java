@@ -42,17 +42,18 @@ final class MemberRegistry {
     return isRegistered;
   }
 
-  void refresh(int conflictCount) {
+  void refreshMembers(int conflictCount) {
     storage
         .store()
-        .get(
+        .getObject(
             ObjectNames.MEMBERS,
             Priority.NORMAL,
             (result, _) -> {
               if (result instanceof Found found) {
-                update(decodeAddresses(found.body()), new IfMatch(found.tag()), conflictCount);
+                updateMembers(
+                    decodeAddresses(found.body()), new IfMatch(found.tag()), conflictCount);
               } else if (result instanceof NotFound) {
-                update(List.of(), new IfAbsent(), conflictCount);
+                updateMembers(List.of(), new IfAbsent(), conflictCount);
               }
               return !(result instanceof Failed);
             });
@@ -60,7 +61,8 @@ final class MemberRegistry {
 
   private List<String> decodeAddresses(ByteString body) {
     try {
-      return Envelope.decode(body, Envelope.Kind.MEMBERS, Members.parser()).getAddressesList();
+      return Envelope.decodeObject(body, Envelope.Kind.MEMBERS, Members.parser())
+          .getAddressesList();
     } catch (CorruptObjectException e) {
       // The list is a hint, and every server adds itself again.
       storage.store().reportCorruption(ObjectNames.MEMBERS, e.getMessage());
@@ -68,7 +70,7 @@ final class MemberRegistry {
     }
   }
 
-  private void update(List<String> listed, Precondition precondition, int conflictCount) {
+  private void updateMembers(List<String> listed, Precondition precondition, int conflictCount) {
     Set<String> addresses = new TreeSet<>(listed);
     addresses.removeIf(isAbandoned);
     addresses.add(storage.config().address());
@@ -82,10 +84,10 @@ final class MemberRegistry {
             .setCommitId(storage.loop().getRandom().nextLong())
             .addAllAddresses(addresses)
             .build();
-    ByteString body = Envelope.encode(Envelope.Kind.MEMBERS, members);
+    ByteString body = Envelope.encodeObject(Envelope.Kind.MEMBERS, members);
     storage
         .store()
-        .put(
+        .putObject(
             ObjectNames.MEMBERS,
             body,
             precondition,
@@ -95,14 +97,14 @@ final class MemberRegistry {
                 isRegistered = true;
                 scheduleRefresh();
               } else {
-                Backoff.schedule(
-                    storage.loop(), conflictCount + 1, () -> refresh(conflictCount + 1));
+                Backoff.scheduleRetry(
+                    storage.loop(), conflictCount + 1, () -> refreshMembers(conflictCount + 1));
               }
               return true;
             });
   }
 
   private void scheduleRefresh() {
-    storage.loop().schedule(REFRESH_MILLIS, () -> refresh(0));
+    storage.loop().schedule(REFRESH_MILLIS, () -> refreshMembers(0));
   }
 }

@@ -81,11 +81,11 @@ public final class Membership {
 
   public void start() {
     addPeers(seedAddresses);
-    registry.refresh(0);
+    registry.refreshMembers(0);
     loop.schedule(TICK_MILLIS, this::runTick);
   }
 
-  public void leave(Runnable onLeft) {
+  public void leaveCluster(Runnable onLeft) {
     phase = phase == Phase.SERVING ? Phase.LEAVING : Phase.LEFT;
     peers.forEach(this::sendHeartbeat);
     loop.schedule(

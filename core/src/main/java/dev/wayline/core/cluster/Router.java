@@ -61,7 +61,7 @@ public final class Router implements CommandSender {
     this.transport = transport;
     this.routers = routers;
     this.onUnreachable = onUnreachable;
-    this.host = new RootHost(storage, this::createMachine, this::route);
+    this.host = new RootHost(storage, this::createMachine, this::routeCall);
   }
 
   public Loop getLoop() {
@@ -85,11 +85,11 @@ public final class Router implements CommandSender {
     for (Forwarding forwarding : List.copyOf(forwardings)) {
       if (!view.reachableAddresses().contains(forwarding.peerAddress)) {
         if (forwarding.abandonForRetry(true)) {
-          route(forwarding.call);
+          routeCall(forwarding.call);
         }
       }
     }
-    host.retire(root -> !view.isOwner(address, root));
+    host.retireRoots(root -> !view.isOwner(address, root));
   }
 
   @Override
@@ -98,68 +98,68 @@ public final class Router implements CommandSender {
   }
 
   @Override
-  public Cancellable send(RootId root, Command.Builder command, Consumer<Reply> callback) {
+  public Cancellable sendCommand(RootId root, Command.Builder command, Consumer<Reply> callback) {
     if (command.getTimeoutMs() == 0) {
       command.setTimeoutMs(command.getWaitMs() + Limits.ATTEMPT_TIMEOUT_MILLIS);
     }
-    return send(command.setRoot(root.toRef()).build(), loop.getMonotonicMillis(), callback);
+    return sendCommand(command.setRoot(root.toRef()).build(), loop.getMonotonicMillis(), callback);
   }
 
   @Override
-  public Cancellable send(Command command, long arrivalMillis, Consumer<Reply> callback) {
+  public Cancellable sendCommand(Command command, long arrivalMillis, Consumer<Reply> callback) {
     Call call = new Call(loop, command, arrivalMillis, callback);
-    route(call);
+    routeCall(call);
     return call::cancelWait;
   }
 
-  public Cancellable receive(Forward forward, Consumer<Reply> callback) {
+  public Cancellable receiveForward(Forward forward, Consumer<Reply> callback) {
     Call call = Call.fromForward(loop, forward, callback);
     if (forward.getHopCount() > 1 && !view.isOwner(address, call.getRootId())) {
       // Views disagree, and the heartbeat that settles it is probably on its way.
-      loop.schedule(REROUTE_MILLIS, () -> route(call));
+      loop.schedule(REROUTE_MILLIS, () -> routeCall(call));
     } else {
-      route(call);
+      routeCall(call);
     }
     return call::cancelWait;
   }
 
   // A local call always passes through a task, so a state machine is never entered recursively.
-  private void route(Call call) {
+  private void routeCall(Call call) {
     View.Owner owner = view.placement().findOwner(call.getRootId());
     if (!call.isLive()) {
       call.startDeadlineTimer();
     } else if (owner != null && owner.address().equals(address)) {
-      moveToLoop(routers.select(call.getRootId()), call);
+      moveToLoop(routers.selectLoop(call.getRootId()), call);
     } else if (owner != null && call.getHopCount() < MAX_HOP_COUNT) {
       new Forwarding(call, owner.nextHop()).start();
     } else {
-      loop.execute(() -> call.fail(FailureCode.UNAVAILABLE, "has no reachable owner"));
+      loop.execute(() -> call.sendFailure(FailureCode.UNAVAILABLE, "has no reachable owner"));
     }
   }
 
   private void moveToLoop(Router target, Call call) {
     long queuedMillis = loop.getMonotonicMillis();
     if (target.equals(this)) {
-      loop.execute(() -> submit(call, queuedMillis));
+      loop.execute(() -> submitCall(call, queuedMillis));
       return;
     }
-    Call copy = call.copyTo(target.loop, reply -> loop.execute(() -> call.finish(reply)));
+    Call copy = call.copyTo(target.loop, reply -> loop.execute(() -> call.sendReply(reply)));
     call.markInFlight();
     call.setCancelListener(() -> target.loop.execute(copy::cancelWait));
-    target.loop.execute(() -> target.submit(copy, queuedMillis));
+    target.loop.execute(() -> target.submitCall(copy, queuedMillis));
   }
 
-  private void submit(Call call, long queuedMillis) {
+  private void submitCall(Call call, long queuedMillis) {
     if (!call.isLive() || !view.isOwner(address, call.getRootId())) {
-      route(call);
+      routeCall(call);
     } else if (view.isStoreDown()) {
-      call.fail(FailureCode.UNAVAILABLE, "needs the store, which does not answer");
+      call.sendFailure(FailureCode.UNAVAILABLE, "needs the store, which does not answer");
     } else if (call.getCommand().hasEnqueue()
         && loop.getMonotonicMillis() - queuedMillis > MAX_LOOP_LAG_MILLIS) {
       // Only producers are not slowed down by their replies, so only they need to be refused.
-      call.fail(FailureCode.OVERLOADED, "exceeds what the partition's core can take now");
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds what the partition's core can take now");
     } else {
-      host.submit(call);
+      host.submitCall(call);
     }
   }
 
@@ -183,7 +183,7 @@ public final class Router implements CommandSender {
     }
 
     void start() {
-      storage.counters().increment(Counter.FORWARDS);
+      storage.counters().incrementCounter(Counter.FORWARDS);
       forwardings.add(this);
       PeerRequest request =
           PeerRequest.newBuilder()
@@ -197,8 +197,8 @@ public final class Router implements CommandSender {
       // The wait may just have succeeded, so the call is settled by a retry that does not wait.
       call.setCancelListener(
           () -> {
-            abandon(true);
-            route(call);
+            abandonForward(true);
+            routeCall(call);
           });
     }
 
@@ -206,7 +206,7 @@ public final class Router implements CommandSender {
     public void onResponse(PeerResponse response) {
       peerCall = Cancellable.NONE;
       if (response.hasReply()) {
-        call.finish(response.getReply());
+        call.sendReply(response.getReply());
       } else {
         onConnectionFailure(false);
       }
@@ -216,7 +216,7 @@ public final class Router implements CommandSender {
     public void onConnectionFailure(boolean mayBeDelivered) {
       onUnreachable.accept(peerAddress);
       if (abandonForRetry(mayBeDelivered)) {
-        loop.schedule(REROUTE_MILLIS, () -> route(call));
+        loop.schedule(REROUTE_MILLIS, () -> routeCall(call));
       }
     }
 
@@ -225,15 +225,15 @@ public final class Router implements CommandSender {
      * repeats a forward that may have arrived: if every hop did, the copies would multiply.
      */
     boolean abandonForRetry(boolean mayBeDelivered) {
-      abandon(mayBeDelivered);
+      abandonForward(mayBeDelivered);
       if (mayBeDelivered && call.isFromPeer()) {
-        call.fail(FailureCode.UNAVAILABLE, "lost the connection to its owner");
+        call.sendFailure(FailureCode.UNAVAILABLE, "lost the connection to its owner");
         return false;
       }
       return true;
     }
 
-    private void abandon(boolean mayBeDelivered) {
+    private void abandonForward(boolean mayBeDelivered) {
       close();
       call.markReturned(mayBeDelivered);
     }

@@ -27,7 +27,7 @@ final class StoreMonitor {
 
   StoreMonitor(Storage storage, Format format) {
     this.storage = storage;
-    this.formatBody = Envelope.encode(Envelope.Kind.FORMAT, format);
+    this.formatBody = Envelope.encodeObject(Envelope.Kind.FORMAT, format);
   }
 
   /** Returns whether calls should be refused. Until then the store may only be slow. */
@@ -45,8 +45,9 @@ final class StoreMonitor {
   /** Updates the status. With {@code mustProbe}, an idle server also finds out what it is. */
   void updateStatus(boolean mustProbe) {
     Counters counters = storage.counters();
-    long newSuccessCount = counters.get(Counter.STORE_SUCCESSES);
-    long newRequestCount = counters.get(Counter.STORE_READS) + counters.get(Counter.STORE_WRITES);
+    long newSuccessCount = counters.getTotal(Counter.STORE_SUCCESSES);
+    long newRequestCount =
+        counters.getTotal(Counter.STORE_READS) + counters.getTotal(Counter.STORE_WRITES);
     if (newSuccessCount != successCount) {
       ticksWithoutSuccess = 0;
       unansweredTickCount = 0;
@@ -60,7 +61,8 @@ final class StoreMonitor {
       // A write that always fails its precondition. Owners need writes, and can do without reads.
       storage
           .store()
-          .put(ObjectNames.FORMAT, formatBody, new IfAbsent(), Priority.URGENT, (_, _) -> true)
+          .putObject(
+              ObjectNames.FORMAT, formatBody, new IfAbsent(), Priority.URGENT, (_, _) -> true)
           .setTimeout(Membership.TICK_MILLIS, () -> {});
     }
   }

@@ -49,7 +49,7 @@ final class Attempt implements Cancellable {
   }
 
   /** Makes the commands idempotent under {@code requestId}, and returns its hash. */
-  long identify(String scope, String requestId, boolean isFirstAttempt) {
+  long identifyRequest(String scope, String requestId, boolean isFirstAttempt) {
     Digest digest =
         Validation.checkName("request_id", requestId).isEmpty()
             ? new Digest(loop.getRandom().nextLong(), loop.getRandom().nextLong())
@@ -91,7 +91,7 @@ final class Attempt implements Cancellable {
         loop.schedule(
             getRemainingMillis(),
             () -> {
-              fail(
+              sendFailure(
                   Failures.create(
                       FailureCode.UNAVAILABLE,
                       "The state was not transferred within " + getTimeoutMillis() + " ms; retry"));
@@ -100,21 +100,22 @@ final class Attempt implements Cancellable {
   }
 
   void sendToKey(String key, Command.Builder command, Consumer<Reply> onReply) {
-    send(sender.getKeyRoot(key), command.setKey(key), onReply);
+    sendCommand(sender.getKeyRoot(key), command.setKey(key), onReply);
   }
 
   /** Sends a command for one of several tasks. Each needs its own record, even in a shared root. */
   void sendToTask(Receipt task, Command.Builder command, Consumer<Reply> onReply) {
     long salt = Digests.hashText(task.getToken() + "/" + task.getKey()).high();
-    send(sender.getKeyRoot(task.getKey()), command.setKey(task.getKey()), salt, onReply);
+    sendCommand(sender.getKeyRoot(task.getKey()), command.setKey(task.getKey()), salt, onReply);
   }
 
   /** Sends a command. {@code onReply} also receives failures. */
-  void send(RootId root, Command.Builder command, Consumer<Reply> onReply) {
-    send(root, command, 0, onReply);
+  void sendCommand(RootId root, Command.Builder command, Consumer<Reply> onReply) {
+    sendCommand(root, command, 0, onReply);
   }
 
-  private void send(RootId root, Command.Builder command, long salt, Consumer<Reply> onReply) {
+  private void sendCommand(
+      RootId root, Command.Builder command, long salt, Consumer<Reply> onReply) {
     if (isFinished) {
       return;
     }
@@ -126,14 +127,14 @@ final class Attempt implements Cancellable {
               .setFingerprint(computeFingerprint(command)));
     }
     command.setRoot(root.toRef()).setWaitMs(waitMillis).setTimeoutMs(getTimeoutMillis());
-    openWait = sender.send(command.build(), arrivalMillis, onReply);
+    openWait = sender.sendCommand(command.build(), arrivalMillis, onReply);
   }
 
   /** Returns a callback that ends the attempt on a failure, and passes other replies on. */
   Consumer<Reply> onSuccess(Consumer<Reply> next) {
     return reply -> {
       if (reply.hasFailure()) {
-        fail(reply.getFailure());
+        sendFailure(reply.getFailure());
       } else {
         next.accept(reply);
       }
@@ -146,11 +147,11 @@ final class Attempt implements Cancellable {
         reply -> {
           Response.Builder response = Response.newBuilder();
           setter.accept(response, reply);
-          respond(response);
+          sendResponse(response);
         });
   }
 
-  void respond(Response.Builder response) {
+  void sendResponse(Response.Builder response) {
     if (!isFinished) {
       isFinished = true;
       timer.cancel();
@@ -158,7 +159,7 @@ final class Attempt implements Cancellable {
     }
   }
 
-  void fail(Failure failure) {
+  void sendFailure(Failure failure) {
     // A refusal would deny an earlier attempt that was applied, and whose record has expired.
     boolean isUnknown =
         mayOutlastRecord
@@ -166,7 +167,8 @@ final class Attempt implements Cancellable {
               case FENCED, SUPERSEDED, VERSION_MISMATCH -> true;
               default -> false;
             };
-    respond(Response.newBuilder().setFailure(isUnknown ? Outcomes.toUnknown(failure) : failure));
+    sendResponse(
+        Response.newBuilder().setFailure(isUnknown ? Outcomes.toUnknown(failure) : failure));
   }
 
   @Override

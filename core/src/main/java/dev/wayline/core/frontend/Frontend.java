@@ -43,35 +43,36 @@ public final class Frontend {
     this.messages = new MessageOperations(directory, state);
   }
 
-  public Cancellable call(Request request, Consumer<Response> callback) {
+  public Cancellable handleRequest(Request request, Consumer<Response> callback) {
     Attempt attempt = new Attempt(loop, sender, request.getTimeoutMs(), callback);
     try {
       switch (request.getOperationCase()) {
-        case ACQUIRE -> LeaseOperations.acquire(attempt, request.getAcquire());
-        case RENEW -> LeaseOperations.renew(attempt, request.getRenew());
-        case RELEASE -> LeaseOperations.release(attempt, request.getRelease());
-        case REVOKE -> LeaseOperations.revoke(attempt, request.getRevoke());
+        case ACQUIRE -> LeaseOperations.acquireLease(attempt, request.getAcquire());
+        case RENEW -> LeaseOperations.renewLease(attempt, request.getRenew());
+        case RELEASE -> LeaseOperations.releaseLease(attempt, request.getRelease());
+        case REVOKE -> LeaseOperations.revokeLease(attempt, request.getRevoke());
         case GET_LEASE -> LeaseOperations.getLease(attempt, request.getGetLease());
-        case PUT_STATE -> state.put(attempt, request.getPutState());
-        case GET_STATE -> state.get(attempt, request.getGetState());
-        case DELETE_STATE -> state.delete(attempt, request.getDeleteState());
-        case ENQUEUE -> messages.enqueue(attempt, request.getEnqueue());
-        case DEQUEUE -> messages.dequeue(attempt, request.getDequeue());
-        case COMPLETE -> messages.complete(attempt, request.getComplete());
-        case ACK -> ReceiptOperations.ack(attempt, request.getAck());
-        case NACK -> ReceiptOperations.nack(attempt, request.getNack());
-        case EXTEND -> ReceiptOperations.extend(attempt, request.getExtend());
-        case CONFIGURE_QUEUE -> QueueAdministration.configure(attempt, request.getConfigureQueue());
-        case GET_QUEUE -> QueueAdministration.get(attempt, request.getGetQueue());
-        case LIST_QUEUES -> QueueAdministration.list(attempt, request.getListQueues());
-        case PURGE_QUEUE -> QueueAdministration.purge(attempt, request.getPurgeQueue());
-        case REDRIVE_QUEUE -> QueueAdministration.redrive(attempt, request.getRedriveQueue());
-        case DELETE_QUEUE -> QueueAdministration.delete(attempt, request.getDeleteQueue());
+        case PUT_STATE -> state.putState(attempt, request.getPutState());
+        case GET_STATE -> state.getState(attempt, request.getGetState());
+        case DELETE_STATE -> state.deleteState(attempt, request.getDeleteState());
+        case ENQUEUE -> messages.enqueueMessages(attempt, request.getEnqueue());
+        case DEQUEUE -> messages.dequeueMessages(attempt, request.getDequeue());
+        case COMPLETE -> messages.completeTask(attempt, request.getComplete());
+        case ACK -> ReceiptOperations.ackMessages(attempt, request.getAck());
+        case NACK -> ReceiptOperations.nackMessages(attempt, request.getNack());
+        case EXTEND -> ReceiptOperations.extendVisibility(attempt, request.getExtend());
+        case CONFIGURE_QUEUE ->
+            QueueAdministration.configureQueue(attempt, request.getConfigureQueue());
+        case GET_QUEUE -> QueueAdministration.getQueue(attempt, request.getGetQueue());
+        case LIST_QUEUES -> QueueAdministration.listQueues(attempt, request.getListQueues());
+        case PURGE_QUEUE -> QueueAdministration.purgeQueue(attempt, request.getPurgeQueue());
+        case REDRIVE_QUEUE -> QueueAdministration.redriveQueue(attempt, request.getRedriveQueue());
+        case DELETE_QUEUE -> QueueAdministration.deleteQueue(attempt, request.getDeleteQueue());
         default ->
             throw Validation.createInvalid("The request has no operation that this server knows");
       }
     } catch (InvalidRequestException e) {
-      attempt.fail(e.toFailure());
+      attempt.sendFailure(e.toFailure());
     }
     return attempt;
   }
@@ -81,7 +82,7 @@ public final class Frontend {
     try {
       return state.openUpload(attempt, header);
     } catch (InvalidRequestException e) {
-      attempt.fail(e.toFailure());
+      attempt.sendFailure(e.toFailure());
       return FAILED_UPLOAD;
     }
   }

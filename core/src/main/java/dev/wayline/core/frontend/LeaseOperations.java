@@ -17,12 +17,13 @@ final class LeaseOperations {
   private LeaseOperations() {}
 
   /** Validates {@code key}, and scopes the request ID to it. */
-  static void identify(Attempt attempt, String key, String requestId, boolean isFirstAttempt) {
-    attempt.identify("key/" + Validation.checkKey(key), requestId, isFirstAttempt);
+  static void identifyRequest(
+      Attempt attempt, String key, String requestId, boolean isFirstAttempt) {
+    attempt.identifyRequest("key/" + Validation.checkKey(key), requestId, isFirstAttempt);
   }
 
-  static void acquire(Attempt attempt, AcquireRequest request) {
-    identify(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+  static void acquireLease(Attempt attempt, AcquireRequest request) {
+    identifyRequest(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
     attempt.setWait(request.getWaitMs());
     Command.Acquire.Builder acquire =
         Command.Acquire.newBuilder()
@@ -43,8 +44,8 @@ final class LeaseOperations {
             }));
   }
 
-  static void renew(Attempt attempt, RenewRequest request) {
-    identify(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+  static void renewLease(Attempt attempt, RenewRequest request) {
+    identifyRequest(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
     Command.Renew.Builder renew =
         Command.Renew.newBuilder()
             .setHolder(Validation.checkToken(request.getToken()))
@@ -59,8 +60,8 @@ final class LeaseOperations {
                     RenewResponse.newBuilder().setValidForMs(reply.getValidForMs()))));
   }
 
-  static void release(Attempt attempt, ReleaseRequest request) {
-    identify(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+  static void releaseLease(Attempt attempt, ReleaseRequest request) {
+    identifyRequest(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
     attempt.sendToKey(
         request.getKey(),
         Command.newBuilder()
@@ -70,8 +71,8 @@ final class LeaseOperations {
             (response, _) -> response.setRelease(ReleaseResponse.getDefaultInstance())));
   }
 
-  static void revoke(Attempt attempt, RevokeRequest request) {
-    identify(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+  static void revokeLease(Attempt attempt, RevokeRequest request) {
+    identifyRequest(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
     attempt.sendToKey(
         request.getKey(),
         Command.newBuilder().setRevoke(Validation.checkToken(request.getToken())),

@@ -37,18 +37,22 @@ final class MessageOperations {
   }
 
   /** Validates {@code queue}, scopes the request ID to it, and returns the ID's hash. */
-  static long identify(Attempt attempt, String queue, String requestId, boolean isFirstAttempt) {
-    return attempt.identify("queue/" + Validation.checkQueue(queue), requestId, isFirstAttempt);
+  static long identifyRequest(
+      Attempt attempt, String queue, String requestId, boolean isFirstAttempt) {
+    return attempt.identifyRequest(
+        "queue/" + Validation.checkQueue(queue), requestId, isFirstAttempt);
   }
 
-  void enqueue(Attempt attempt, EnqueueRequest request) {
+  void enqueueMessages(Attempt attempt, EnqueueRequest request) {
     long requestHash =
-        identify(attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+        identifyRequest(
+            attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Validation.checkMessages("messages", request.getMessagesList());
     Command.Builder command =
         Command.newBuilder()
             .setEnqueue(
-                Command.Enqueue.newBuilder().addAllRuns(Runs.encode(request.getMessagesList())));
+                Command.Enqueue.newBuilder()
+                    .addAllRuns(Runs.encodeMessages(request.getMessagesList())));
     int messageCount = request.getMessagesCount();
     openQueue(
         attempt,
@@ -59,7 +63,7 @@ final class MessageOperations {
                   request.hasPartition()
                       ? Integer.toUnsignedLong(request.getPartition())
                       : requestHash);
-          attempt.send(
+          attempt.sendCommand(
               partition,
               command.setQueue(queue.entry()),
               attempt.respondWith(
@@ -74,9 +78,10 @@ final class MessageOperations {
         });
   }
 
-  void dequeue(Attempt attempt, DequeueRequest request) {
+  void dequeueMessages(Attempt attempt, DequeueRequest request) {
     long requestHash =
-        identify(attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+        identifyRequest(
+            attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     attempt.setWait(request.getWaitMs());
     Command.Dequeue.Builder dequeue =
         Command.Dequeue.newBuilder()
@@ -91,7 +96,7 @@ final class MessageOperations {
         attempt,
         request.getQueue(),
         queue ->
-            attempt.send(
+            attempt.sendCommand(
                 queue.selectPartition(
                     request.hasPartition()
                         ? Integer.toUnsignedLong(request.getPartition())
@@ -101,8 +106,8 @@ final class MessageOperations {
                     (response, reply) -> response.setDequeue(reply.getDeliveries()))));
   }
 
-  void complete(Attempt attempt, CompleteRequest request) {
-    identify(attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+  void completeTask(Attempt attempt, CompleteRequest request) {
+    identifyRequest(attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Receipt receipt = ReceiptOperations.parseReceipt(request.getQueue(), request.getReceipt());
     if (receipt.getKey().isEmpty()) {
       throw Validation.createInvalid(
@@ -168,7 +173,7 @@ final class MessageOperations {
     int timeoutMillis = attempt.getRemainingMillis();
     Join.<String, CachedQueue>runAll(
         new ArrayList<>(messagesByQueue.keySet()),
-        (name, onOpen, onFailure) -> directory.open(name, timeoutMillis, onOpen, onFailure),
+        (name, onOpen, onFailure) -> directory.openQueue(name, timeoutMillis, onOpen, onFailure),
         queues -> {
           FollowUps.Builder followUps = FollowUps.newBuilder();
           for (CachedQueue queue : queues) {
@@ -180,16 +185,16 @@ final class MessageOperations {
                     .setMessageCount(messages.size())
                     .setRuns(
                         NewRuns.newBuilder()
-                            .addAllRuns(Runs.encode(messages))
+                            .addAllRuns(Runs.encodeMessages(messages))
                             .build()
                             .toByteString()));
           }
           callback.accept(followUps.build().toByteString());
         },
-        attempt::fail);
+        attempt::sendFailure);
   }
 
   private void openQueue(Attempt attempt, String name, Consumer<CachedQueue> onOpen) {
-    directory.open(name, attempt.getRemainingMillis(), onOpen, attempt::fail);
+    directory.openQueue(name, attempt.getRemainingMillis(), onOpen, attempt::sendFailure);
   }
 }

@@ -34,8 +34,8 @@ final class QueueAdministration {
 
   private QueueAdministration() {}
 
-  static void configure(Attempt attempt, ConfigureQueueRequest request) {
-    MessageOperations.identify(
+  static void configureQueue(Attempt attempt, ConfigureQueueRequest request) {
+    MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     QueueSettings settings = request.getSettings();
     Validation.checkRange("partitions", settings.getPartitions(), 0, Limits.MAX_PARTITION_COUNT);
@@ -50,10 +50,12 @@ final class QueueAdministration {
                 attempt,
                 queue,
                 Command.newBuilder().setConfirm(EMPTY),
-                _ -> attempt.respond(Response.newBuilder().setConfigureQueue(describe(queue)))));
+                _ ->
+                    attempt.sendResponse(
+                        Response.newBuilder().setConfigureQueue(describeQueue(queue)))));
   }
 
-  static void get(Attempt attempt, GetQueueRequest request) {
+  static void getQueue(Attempt attempt, GetQueueRequest request) {
     sendToCatalog(
         attempt,
         createLookup(Validation.checkQueue(request.getQueue())),
@@ -63,19 +65,19 @@ final class QueueAdministration {
                 queue,
                 Command.newBuilder().setGetCounts(EMPTY),
                 replies ->
-                    attempt.respond(
+                    attempt.sendResponse(
                         Response.newBuilder()
                             .setGetQueue(
                                 replies.stream()
                                     .map(Reply::getCounts)
-                                    .reduce(QueueCounts::merge)
+                                    .reduce(QueueCounts::mergeCounts)
                                     .orElseThrow()))));
   }
 
-  static void list(Attempt attempt, ListQueuesRequest request) {
+  static void listQueues(Attempt attempt, ListQueuesRequest request) {
     Validation.checkName("prefix", request.getPrefix());
     Validation.checkName("page_token", request.getPageToken());
-    attempt.send(
+    attempt.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListQueues(request),
         attempt.respondWith(
@@ -84,13 +86,13 @@ final class QueueAdministration {
                   ListQueuesResponse.newBuilder().setNextPageToken(reply.getNextPageToken());
               reply.getQueuesList().stream()
                   .filter(queue -> !queue.getDeleted())
-                  .forEach(queue -> page.addQueues(describe(queue)));
+                  .forEach(queue -> page.addQueues(describeQueue(queue)));
               response.setListQueues(page);
             }));
   }
 
-  static void purge(Attempt attempt, PurgeQueueRequest request) {
-    MessageOperations.identify(
+  static void purgeQueue(Attempt attempt, PurgeQueueRequest request) {
+    MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     changeMessages(
         attempt,
@@ -99,8 +101,8 @@ final class QueueAdministration {
         Response.Builder::setPurgeQueue);
   }
 
-  static void redrive(Attempt attempt, RedriveQueueRequest request) {
-    MessageOperations.identify(
+  static void redriveQueue(Attempt attempt, RedriveQueueRequest request) {
+    MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     changeMessages(
         attempt,
@@ -109,8 +111,8 @@ final class QueueAdministration {
         Response.Builder::setRedriveQueue);
   }
 
-  static void delete(Attempt attempt, DeleteQueueRequest request) {
-    MessageOperations.identify(
+  static void deleteQueue(Attempt attempt, DeleteQueueRequest request) {
+    MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     changeMessages(
         attempt,
@@ -134,7 +136,7 @@ final class QueueAdministration {
                 partitionCommand,
                 replies -> {
                   long count = replies.stream().mapToLong(Reply::getNumber).sum();
-                  attempt.respond(
+                  attempt.sendResponse(
                       setter.apply(
                           Response.newBuilder(),
                           MessageCountResponse.newBuilder().setMessageCount(count).build()));
@@ -143,7 +145,7 @@ final class QueueAdministration {
 
   private static void sendToCatalog(
       Attempt attempt, Command.Builder command, Consumer<QueueEntry> next) {
-    attempt.send(
+    attempt.sendCommand(
         RootId.CATALOG, command, attempt.onSuccess(reply -> next.accept(reply.getQueues(0))));
   }
 
@@ -152,7 +154,7 @@ final class QueueAdministration {
     Join.<RootId, Reply>runAll(
         CachedQueue.of(queue).listPartitions(),
         (partition, onReply, onFailure) ->
-            attempt.send(
+            attempt.sendCommand(
                 partition,
                 command.clone().setQueue(queue),
                 reply -> {
@@ -167,7 +169,7 @@ final class QueueAdministration {
           // The catalog or another partition may have applied its part.
           boolean isPartial =
               !command.hasGetCounts() && failure.getCode() != FailureCode.REQUEST_ID_CONFLICT;
-          attempt.fail(isPartial ? Outcomes.toUnknown(failure) : failure);
+          attempt.sendFailure(isPartial ? Outcomes.toUnknown(failure) : failure);
         });
   }
 
@@ -175,7 +177,7 @@ final class QueueAdministration {
     return QueueDirectory.newCommand(name).setOpenQueue(OpenMode.FIND);
   }
 
-  private static QueueDescription describe(QueueEntry queue) {
+  private static QueueDescription describeQueue(QueueEntry queue) {
     return QueueDescription.newBuilder()
         .setQueue(queue.getName())
         .setSettings(queue.getSettings())

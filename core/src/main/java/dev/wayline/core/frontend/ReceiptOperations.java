@@ -45,15 +45,15 @@ final class ReceiptOperations {
       Function<Command.Settle.Builder, Command.Builder> forPartition,
       Function<Holder, Command.Builder> forTask) {}
 
-  static void ack(Attempt attempt, AckRequest request) {
-    MessageOperations.identify(
+  static void ackMessages(Attempt attempt, AckRequest request) {
+    MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Operation operation =
         new Operation(
             settle -> Command.newBuilder().setAck(settle),
             holder ->
                 Command.newBuilder().setComplete(Command.Complete.newBuilder().setHolder(holder)));
-    run(
+    runOperation(
         attempt,
         request.getQueue(),
         request.getReceiptsList(),
@@ -61,8 +61,8 @@ final class ReceiptOperations {
         Response.Builder::setAck);
   }
 
-  static void nack(Attempt attempt, NackRequest request) {
-    MessageOperations.identify(
+  static void nackMessages(Attempt attempt, NackRequest request) {
+    MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     int delayMillis = Validation.checkDelay(request.getDelayMs());
     Operation operation =
@@ -72,7 +72,7 @@ final class ReceiptOperations {
                 Command.newBuilder()
                     .setRelease(
                         Command.Release.newBuilder().setHolder(holder).setDelayMs(delayMillis)));
-    run(
+    runOperation(
         attempt,
         request.getQueue(),
         request.getReceiptsList(),
@@ -80,8 +80,8 @@ final class ReceiptOperations {
         Response.Builder::setNack);
   }
 
-  static void extend(Attempt attempt, ExtendRequest request) {
-    MessageOperations.identify(
+  static void extendVisibility(Attempt attempt, ExtendRequest request) {
+    MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     int visibilityMillis = Validation.checkTtl("visibility_ms", request.getVisibilityMs());
     Operation operation =
@@ -91,7 +91,7 @@ final class ReceiptOperations {
                 Command.newBuilder()
                     .setRenew(
                         Command.Renew.newBuilder().setHolder(holder).setTtlMs(visibilityMillis)));
-    run(
+    runOperation(
         attempt,
         request.getQueue(),
         request.getReceiptsList(),
@@ -100,7 +100,7 @@ final class ReceiptOperations {
   }
 
   static Receipt parseReceipt(String queue, String text) {
-    Receipt receipt = Receipts.decode(queue, text);
+    Receipt receipt = Receipts.decodeReceipt(queue, text);
     if (receipt == null
         || Integer.compareUnsigned(receipt.getPartition(), Limits.MAX_PARTITION_COUNT) >= 0
         || receipt.getKey().length() > Limits.MAX_KEY_BYTES) {
@@ -122,7 +122,7 @@ final class ReceiptOperations {
         .build();
   }
 
-  private static void run(
+  private static void runOperation(
       Attempt attempt,
       String queue,
       List<String> texts,
@@ -147,7 +147,7 @@ final class ReceiptOperations {
     Join.<List<Integer>, Reply>runAll(
         groups,
         (indexes, onReply, onFailure) ->
-            send(
+            sendReceipts(
                 attempt,
                 queue,
                 Lists.transform(indexes, index -> receipts[index]),
@@ -167,12 +167,12 @@ final class ReceiptOperations {
           setter.accept(
               response,
               ReceiptsResponse.newBuilder().addAllResults(Arrays.asList(results)).build());
-          attempt.respond(response);
+          attempt.sendResponse(response);
         },
-        failure -> attempt.fail(groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
+        failure -> attempt.sendFailure(groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
   }
 
-  private static void send(
+  private static void sendReceipts(
       Attempt attempt,
       String queue,
       List<Receipt> receipts,
@@ -182,7 +182,7 @@ final class ReceiptOperations {
     if (first.getKey().isEmpty()) {
       Command.Builder command =
           operation.forPartition.apply(Command.Settle.newBuilder().addAllReceipts(receipts));
-      attempt.send(
+      attempt.sendCommand(
           RootId.forPartition(queue, first.getPartition()),
           command.setQueue(QueueEntry.newBuilder().setName(queue)),
           onReply);

@@ -42,7 +42,7 @@ final class StateOperations {
     this.sender = sender;
   }
 
-  void put(Attempt attempt, PutStateRequest request) {
+  void putState(Attempt attempt, PutStateRequest request) {
     stageValue(
         attempt,
         request.getKey(),
@@ -89,8 +89,8 @@ final class StateOperations {
     return text;
   }
 
-  void delete(Attempt attempt, DeleteStateRequest request) {
-    LeaseOperations.identify(
+  void deleteState(Attempt attempt, DeleteStateRequest request) {
+    LeaseOperations.identifyRequest(
         attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
     Command.WriteState.Builder write = createWrite(request.getToken(), request.getSequence());
     if (request.hasExpectedVersion()) {
@@ -105,7 +105,7 @@ final class StateOperations {
                     DeleteStateResponse.newBuilder().setVersion(reply.getNumber()))));
   }
 
-  void get(Attempt attempt, GetStateRequest request) {
+  void getState(Attempt attempt, GetStateRequest request) {
     String key = Validation.checkKey(request.getKey());
     attempt.sendToKey(
         key,
@@ -114,7 +114,7 @@ final class StateOperations {
             reply -> {
               if (!reply.hasBlob()
                   || reply.getState().getSize() > Limits.MAX_UNSTREAMED_STATE_BYTES) {
-                attempt.respond(Response.newBuilder().setGetState(reply.getState()));
+                attempt.sendResponse(Response.newBuilder().setGetState(reply.getState()));
               } else {
                 ValueReader reader =
                     new ValueReader(
@@ -128,13 +128,13 @@ final class StateOperations {
   Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
     RootId root = sender.getKeyRoot(Validation.checkKey(request.getKey()));
     ValueReader reader = new ValueReader(storage, root, request.getKey(), sink);
-    sender.send(root, createRead().setKey(request.getKey()), reader::start);
+    sender.sendCommand(root, createRead().setKey(request.getKey()), reader::start);
     return reader;
   }
 
   /** Validates the request, and returns what to do with its value once that is staged. */
   private Consumer<NewState> preparePut(Attempt attempt, PutStateRequest request) {
-    LeaseOperations.identify(
+    LeaseOperations.identifyRequest(
         attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
     if (!SHA256_PATTERN.matcher(request.getSha256()).matches()) {
       throw Validation.createInvalid("sha256 must be 64 hexadecimal digits");
@@ -148,10 +148,10 @@ final class StateOperations {
     if (request.hasExpectedVersion()) {
       write.setExpectedVersion(request.getExpectedVersion());
     }
-    return state -> publish(attempt, request, write.build(), state);
+    return state -> publishValue(attempt, request, write.build(), state);
   }
 
-  private void publish(
+  private void publishValue(
       Attempt attempt, PutStateRequest request, Command.WriteState write, NewState state) {
     String key = request.getKey();
     String sha256 = Digests.formatHex(state.getValue().getSha256());
@@ -185,7 +185,8 @@ final class StateOperations {
 
   private ValueWriter createWriter(
       Attempt attempt, String key, long token, Consumer<NewState> onStaged) {
-    return new ValueWriter(storage, sender.getKeyRoot(key), key, token, onStaged, attempt::fail);
+    return new ValueWriter(
+        storage, sender.getKeyRoot(key), key, token, onStaged, attempt::sendFailure);
   }
 
   private static Command.WriteState.Builder createWrite(long token, long sequence) {
@@ -224,12 +225,12 @@ final class StateOperations {
 
     @Override
     public void onComplete() {
-      attempt.respond(Response.newBuilder().setGetState(state));
+      attempt.sendResponse(Response.newBuilder().setGetState(state));
     }
 
     @Override
     public void onFailure(Failure failure) {
-      attempt.fail(failure);
+      attempt.sendFailure(failure);
     }
   }
 }

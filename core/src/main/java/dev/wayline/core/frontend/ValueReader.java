@@ -42,11 +42,11 @@ final class ValueReader implements Cancellable {
   void start(Reply reply) {
     pointer = reply;
     if (reply.hasFailure()) {
-      fail(reply.getFailure());
+      failRead(reply.getFailure());
     } else if (!reply.hasBlob()) {
       verifiedChunks.put(requestedCount++, reply.getState().getData());
     }
-    advance();
+    advanceRead();
   }
 
   @Override
@@ -54,7 +54,7 @@ final class ValueReader implements Cancellable {
     isFinished = true;
   }
 
-  private void advance() {
+  private void advanceRead() {
     if (isFinished || isSinkBusy) {
       return;
     }
@@ -72,7 +72,7 @@ final class ValueReader implements Cancellable {
           chunk,
           () -> {
             isSinkBusy = false;
-            advance();
+            advanceRead();
           });
     } else if (sentCount == chunkCount) {
       isFinished = true;
@@ -86,21 +86,21 @@ final class ValueReader implements Cancellable {
     Consumer<ByteString> onBody =
         body -> {
           try {
-            ByteString chunk = Envelope.decode(body).payloads();
+            ByteString chunk = Envelope.decodeObject(body).payloads();
             if (Digests.computeCrc32c(chunk) != blob.getChunkCrc32C(index)) {
               throw new CorruptObjectException("its checksum differs from the state pointer's");
             }
             verifiedChunks.put(index, chunk);
-            advance();
+            advanceRead();
           } catch (CorruptObjectException e) {
-            fail(storage.store().reportCorruption(name, e.getMessage()));
+            failRead(storage.store().reportCorruption(name, e.getMessage()));
           }
         };
     int expectedBytes = (int) Math.min(pointer.getState().getSize(), storage.config().chunkBytes());
-    storage.store().getData(name, null, expectedBytes, onBody, this::fail);
+    storage.store().getData(name, null, expectedBytes, onBody, this::failRead);
   }
 
-  private void fail(Failure failure) {
+  private void failRead(Failure failure) {
     if (!isFinished) {
       isFinished = true;
       sink.onFailure(failure);

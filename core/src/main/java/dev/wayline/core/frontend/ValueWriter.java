@@ -64,7 +64,7 @@ final class ValueWriter implements Service.Upload {
   public void write(ByteString data, Runnable onReady) {
     byteCount += data.size();
     if (byteCount > Limits.MAX_STATE_BYTES) {
-      fail(
+      failWrite(
           Failures.create(
               FailureCode.TOO_LARGE,
               "The state of key \""
@@ -77,21 +77,21 @@ final class ValueWriter implements Service.Upload {
       onReady.run();
       return;
     }
-    Digests.update(sha256, data);
+    Digests.updateDigest(sha256, data);
     buffered = buffered.concat(data);
     readyListeners.add(onReady);
-    advance();
+    advanceWrite();
   }
 
   @Override
   public void finish() {
     isInputComplete = true;
-    advance();
+    advanceWrite();
   }
 
   @Override
   public void abort() {
-    fail(
+    failWrite(
         Failures.create(
             FailureCode.UNAVAILABLE, "The upload for key \"" + key + "\" was abandoned"));
   }
@@ -101,7 +101,7 @@ final class ValueWriter implements Service.Upload {
     return byteCount <= maxInlineBytes;
   }
 
-  private void advance() {
+  private void advanceWrite() {
     if (isFinished) {
       return;
     }
@@ -137,14 +137,18 @@ final class ValueWriter implements Service.Upload {
     Runnable onWritten =
         () -> {
           inFlightCount--;
-          advance();
+          advanceWrite();
         };
     storage
         .store()
-        .putData(name, Envelope.encode(Envelope.Kind.CHUNK, List.of(chunk)), onWritten, this::fail);
+        .putData(
+            name,
+            Envelope.encodeObject(Envelope.Kind.CHUNK, List.of(chunk)),
+            onWritten,
+            this::failWrite);
   }
 
-  private void fail(Failure failure) {
+  private void failWrite(Failure failure) {
     if (isFinished) {
       return;
     }

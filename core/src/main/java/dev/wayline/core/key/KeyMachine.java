@@ -43,29 +43,29 @@ public final class KeyMachine implements StateMachine {
   }
 
   @Override
-  public void apply(Call call) {
+  public void applyCall(Call call) {
     EntryId id = getId(call);
     Entry entry = getEntry(id, call);
     switch (call.getCommand().getOperationCase()) {
-      case ACQUIRE -> acquire(entry, call);
+      case ACQUIRE -> acquireLease(entry, call);
       case RENEW, RELEASE, REVOKE, WRITE_STATE, STAGE_STATE, COMPLETE -> {
         runRules(entry, call);
         serveWaiters(id);
       }
       case GET_LEASE ->
-          root.confirm(call, Reply.newBuilder().setLease(describeLease(entry)).build());
+          root.confirmReply(call, Reply.newBuilder().setLease(describeLease(entry)).build());
 
       case GET_STATE -> getState(entry, call);
       case ACQUIRE_TASK -> acquireTask(entry, call);
       case CHECK_TASK -> checkTask(entry, call, call.getCommand().getCheckTask());
       case ABANDON_TASK -> abandonTask(entry, call);
       case AWAIT_RELEASE -> awaitRelease(entry, call);
-      default -> call.fail(FailureCode.UNAVAILABLE, "is not supported by the key's owner");
+      default -> call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by the key's owner");
     }
   }
 
   @Override
-  public void expire(Entry entry) {
+  public void expireEntry(Entry entry) {
     replaceEntry(entry, KeyRules.endLease(entry), null);
     serveWaiters(EntryId.of(entry));
     root.requestCommit();
@@ -77,7 +77,7 @@ public final class KeyMachine implements StateMachine {
     for (Call call : endedWaits) {
       EntryId id = getId(call);
       WaiterQueue waiters = waiterQueues.get(id);
-      if (waiters != null && waiters.suspend(call) && call.isLive()) {
+      if (waiters != null && waiters.suspendCall(call) && call.isLive()) {
         runRules(getEntry(id, call), call);
       }
     }
@@ -86,7 +86,7 @@ public final class KeyMachine implements StateMachine {
 
   @Override
   public boolean isBlobGarbage(Digest keyDigest, long token, long nonce) {
-    Entry entry = root.getTable().get(EntryId.of(Entry.KEY_FIELD_NUMBER, keyDigest));
+    Entry entry = root.getTable().getEntry(EntryId.of(Entry.KEY_FIELD_NUMBER, keyDigest));
     KeyState key = entry == null ? KeyState.getDefaultInstance() : entry.getKey();
     boolean hasTokenEnded = token < key.getToken() || (token == key.getToken() && !key.hasLease());
     return hasTokenEnded && key.getValue().getBlob().getNonce() != nonce;
@@ -96,7 +96,7 @@ public final class KeyMachine implements StateMachine {
   public void addStatus(ServerStatus.Builder status) {
     waiterQueues.forEach(
         (id, waiters) -> {
-          Entry entry = root.getTable().get(id);
+          Entry entry = root.getTable().getEntry(id);
           if (entry != null && waiters.getWaiterCount() > 0) {
             status
                 .addContendedLeasesBuilder()
@@ -106,7 +106,7 @@ public final class KeyMachine implements StateMachine {
         });
   }
 
-  private void acquire(Entry entry, Call call) {
+  private void acquireLease(Entry entry, Call call) {
     if (!entry.getKey().hasLease() || call.getRemainingWaitMillis() == 0 || root.hasRecord(call)) {
       runRules(entry, call);
     } else if (getWaiterQueue(entry).tryAdd(call)) {
@@ -117,7 +117,7 @@ public final class KeyMachine implements StateMachine {
             root.requestCommit();
           });
     } else {
-      call.fail(
+      call.sendFailure(
           FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     }
   }
@@ -126,20 +126,21 @@ public final class KeyMachine implements StateMachine {
     root.applyOnce(
         call,
         () -> {
-          KeyRules.Change change = KeyRules.apply(entry, call.getCommand(), root.getClockMillis());
+          KeyRules.Change change =
+              KeyRules.applyCommand(entry, call.getCommand(), root.getClockMillis());
           if (!Outcomes.isRefusal(change.outcome())) {
             replaceEntry(entry, change.entry(), call.getCommand());
           }
           return change.outcome();
         },
-        outcome -> respond(getEntry(EntryId.of(entry), call), call, outcome));
+        outcome -> sendReply(getEntry(EntryId.of(entry), call), call, outcome));
   }
 
   private void replaceEntry(Entry previous, Entry next, @Nullable Command command) {
-    root.getTable().put(next);
+    root.getTable().putEntry(next);
     KeyState key = previous.getKey();
     if (key.getLease().hasTask() && !next.getKey().hasLease()) {
-      taskResults.add(key, command);
+      taskResults.addResult(key, command);
     }
     Blob blob = key.getValue().getBlob();
     if (key.getValue().hasBlob()
@@ -149,17 +150,18 @@ public final class KeyMachine implements StateMachine {
     }
   }
 
-  private void respond(Entry entry, Call call, Outcome outcome) {
+  private void sendReply(Entry entry, Call call, Outcome outcome) {
     Command command = call.getCommand();
     if (Outcomes.isRefusal(outcome)) {
-      root.confirm(call, KeyReplies.describeRefusal(outcome.getRefusal(), call, entry.getKey()));
+      root.confirmReply(
+          call, KeyReplies.describeRefusal(outcome.getRefusal(), call, entry.getKey()));
     } else if (command.hasAcquire()) {
       confirmWithState(entry, call, reportValidity(entry, call, outcome.getValues(0)));
     } else if (command.hasRenew()) {
-      root.confirm(
+      root.confirmReply(
           call, reportValidity(entry, call, KeyRules.getHolder(command).getToken()).build());
     } else {
-      root.confirm(
+      root.confirmReply(
           call,
           Outcomes.createNumberReply(outcome.getValuesCount() == 0 ? 0 : outcome.getValues(0)));
     }
@@ -175,7 +177,7 @@ public final class KeyMachine implements StateMachine {
 
   private void getState(Entry entry, Call call) {
     if (!entry.getKey().hasValue()) {
-      root.confirm(
+      root.confirmReply(
           call,
           Outcomes.createFailureReply(
               FailureCode.NOT_FOUND, "The " + call.describeSubject() + " has no state"));
@@ -188,25 +190,25 @@ public final class KeyMachine implements StateMachine {
   private void confirmWithState(Entry entry, Call call, Reply.Builder reply) {
     KeyState key = entry.getKey();
     if (!key.hasValue()) {
-      root.confirm(call, reply.build());
+      root.confirmReply(call, reply.build());
       return;
     }
     State.Builder state = KeyReplies.describeState(key);
     if (key.getValue().hasBlob()) {
-      root.confirm(call, reply.setState(state).setBlob(key.getValue().getBlob()).build());
+      root.confirmReply(call, reply.setState(state).setBlob(key.getValue().getBlob()).build());
       return;
     }
     Runnable finish =
         Join.afterTwoCalls(
             () -> {
               if (reply.hasFailure()) {
-                call.fail(reply.getFailure());
+                call.sendFailure(reply.getFailure());
               } else {
-                call.finish(reply.setState(state).build());
+                call.sendReply(reply.setState(state).build());
               }
             });
-    root.confirm(call, finish);
-    root.read(
+    root.confirmReply(call, finish);
+    root.readPayload(
         entry.getPayload(),
         data -> {
           state.setData(data);
@@ -222,8 +224,8 @@ public final class KeyMachine implements StateMachine {
   /** Grants a free key to its first waiter, in the same commit as the release. */
   private void serveWaiters(EntryId id) {
     WaiterQueue waiters = waiterQueues.get(id);
-    while (waiters != null && !requireNonNull(root.getTable().get(id)).getKey().hasLease()) {
-      Call call = waiters.poll();
+    while (waiters != null && !requireNonNull(root.getTable().getEntry(id)).getKey().hasLease()) {
+      Call call = waiters.pollCall();
       if (call == null) {
         waiters.notifyWatchers();
         return;
@@ -238,21 +240,21 @@ public final class KeyMachine implements StateMachine {
   private void acquireTask(Entry entry, Call call) {
     Command.AcquireTask request = call.getCommand().getAcquireTask();
     KeyState key = entry.getKey();
-    Entry result = taskResults.find(key.getName(), request.getLease().getTask());
+    Entry result = taskResults.findResult(key.getName(), request.getLease().getTask());
     if (result != null && result.getTaskResult().getCompleted()) {
       confirmWithResult(result, call);
     } else if (key.getLease().equals(request.getLease())) {
       confirmWithState(entry, call, reportValidity(entry, call, key.getToken()));
     } else if (!key.hasLease() || KeyRules.isSuperseded(key, request)) {
-      Entry granted = KeyRules.grant(entry, request.getLease(), root.getClockMillis());
+      Entry granted = KeyRules.grantLease(entry, request.getLease(), root.getClockMillis());
       confirmWithState(granted, call, reportValidity(granted, call, granted.getKey().getToken()));
     } else {
-      root.confirm(call, Reply.getDefaultInstance());
+      root.confirmReply(call, Reply.getDefaultInstance());
     }
   }
 
   private void checkTask(Entry entry, Call call, Holder holder) {
-    Entry result = taskResults.find(entry.getKey().getName(), holder.getTask());
+    Entry result = taskResults.findResult(entry.getKey().getName(), holder.getTask());
     if (KeyRules.isHolder(entry.getKey(), holder, true)) {
       confirmWithState(entry, call, reportValidity(entry, call, holder.getToken()));
     } else if (result != null
@@ -260,26 +262,26 @@ public final class KeyMachine implements StateMachine {
             || result.getTaskResult().getToken() == holder.getToken())) {
       confirmWithResult(result, call);
     } else {
-      root.confirm(call, Reply.getDefaultInstance());
+      root.confirmReply(call, Reply.getDefaultInstance());
     }
   }
 
   private void confirmWithResult(Entry result, Call call) {
-    root.confirm(
+    root.confirmReply(
         call,
         () ->
-            taskResults.read(
+            taskResults.readResult(
                 result,
-                handOver -> call.finish(Reply.newBuilder().setHandOver(handOver).build()),
-                call::fail));
+                handOver -> call.sendReply(Reply.newBuilder().setHandOver(handOver).build()),
+                call::sendFailure));
   }
 
   private void abandonTask(Entry entry, Call call) {
     if (KeyRules.isHolder(entry.getKey(), call.getCommand().getAbandonTask(), true)) {
-      root.getTable().put(KeyRules.endLease(entry));
+      root.getTable().putEntry(KeyRules.endLease(entry));
       serveWaiters(EntryId.of(entry));
     }
-    root.confirm(call, Reply.getDefaultInstance());
+    root.confirmReply(call, Reply.getDefaultInstance());
   }
 
   private void awaitRelease(Entry entry, Call call) {
@@ -287,7 +289,7 @@ public final class KeyMachine implements StateMachine {
       root.checkFreshness(call);
       getWaiterQueue(entry).addWatcher(call);
     } else {
-      call.finish(Reply.getDefaultInstance());
+      call.sendReply(Reply.getDefaultInstance());
     }
   }
 
@@ -304,7 +306,7 @@ public final class KeyMachine implements StateMachine {
   }
 
   private Entry getEntry(EntryId id, Call call) {
-    Entry entry = root.getTable().get(id);
+    Entry entry = root.getTable().getEntry(id);
     return entry != null
         ? entry
         : id.newEntry().setKey(KeyState.newBuilder().setName(call.getCommand().getKey())).build();

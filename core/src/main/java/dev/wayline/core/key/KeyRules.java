@@ -26,13 +26,13 @@ final class KeyRules {
   /** The next entry, and an outcome whose value is the new token or version. */
   record Change(Entry entry, Outcome outcome) {}
 
-  static Change apply(Entry entry, Command command, long clockMillis) {
+  static Change applyCommand(Entry entry, Command command, long clockMillis) {
     return switch (command.getOperationCase()) {
-      case ACQUIRE -> acquire(entry, command.getAcquire(), clockMillis);
+      case ACQUIRE -> acquireLease(entry, command.getAcquire(), clockMillis);
       default ->
           isHolder(entry.getKey(), getHolder(command), command.hasRevoke())
               ? applyAsHolder(entry, command, clockMillis)
-              : refuse(entry, FailureCode.FENCED);
+              : refuseCommand(entry, FailureCode.FENCED);
     };
   }
 
@@ -48,7 +48,7 @@ final class KeyRules {
     };
   }
 
-  static Entry grant(Entry entry, Lease lease, long clockMillis) {
+  static Entry grantLease(Entry entry, Lease lease, long clockMillis) {
     KeyState key = entry.getKey();
     return entry.toBuilder()
         .setKey(key.toBuilder().setToken(key.getToken() + 1).setLease(lease))
@@ -85,20 +85,21 @@ final class KeyRules {
         && (!holder.hasTask() || holder.getTask().equals(key.getLease().getTask()));
   }
 
-  private static Change acquire(Entry entry, Command.Acquire request, long clockMillis) {
+  private static Change acquireLease(Entry entry, Command.Acquire request, long clockMillis) {
     if (entry.getKey().hasLease()) {
-      return refuse(entry, FailureCode.LEASE_HELD);
+      return refuseCommand(entry, FailureCode.LEASE_HELD);
     }
     Lease lease =
         Lease.newBuilder().setOwner(request.getOwner()).setTtlMs(request.getTtlMs()).build();
-    Entry granted = grant(entry, lease, clockMillis);
-    return new Change(granted, Outcomes.accept(granted.getKey().getToken()));
+    Entry granted = grantLease(entry, lease, clockMillis);
+    return new Change(granted, Outcomes.createAcceptance(granted.getKey().getToken()));
   }
 
   private static Change applyAsHolder(Entry entry, Command command, long clockMillis) {
     return switch (command.getOperationCase()) {
       case RENEW ->
-          new Change(renew(entry, command.getRenew().getTtlMs(), clockMillis), Outcomes.ACCEPTED);
+          new Change(
+              renewLease(entry, command.getRenew().getTtlMs(), clockMillis), Outcomes.ACCEPTED);
       case RELEASE -> new Change(endLease(entry), Outcomes.ACCEPTED);
       // The key stays held, because the holder relies on the validity that it was told.
       case REVOKE ->
@@ -107,7 +108,7 @@ final class KeyRules {
               Outcomes.ACCEPTED);
       case WRITE_STATE -> writeState(entry, command);
       case STAGE_STATE -> new Change(stageValue(entry, command.getNewState()), Outcomes.ACCEPTED);
-      default -> complete(entry, command);
+      default -> completeTask(entry, command);
     };
   }
 
@@ -118,7 +119,7 @@ final class KeyRules {
         lease.getStagedValuesCount() > MAX_STAGED_COUNT ? lease.removeStagedValues(0) : lease);
   }
 
-  private static Change complete(Entry entry, Command command) {
+  private static Change completeTask(Entry entry, Command command) {
     String stagedSha256 = command.getComplete().getStagedSha256();
     if (stagedSha256.isEmpty()) {
       return acceptVersion(
@@ -129,10 +130,10 @@ final class KeyRules {
         return acceptVersion(endLease(withNextVersion(entry, value)));
       }
     }
-    return refuse(entry, FailureCode.INVALID_ARGUMENT);
+    return refuseCommand(entry, FailureCode.INVALID_ARGUMENT);
   }
 
-  private static Entry renew(Entry entry, int ttlMillis, long clockMillis) {
+  private static Entry renewLease(Entry entry, int ttlMillis, long clockMillis) {
     long deadlineMillis =
         clockMillis + (ttlMillis != 0 ? ttlMillis : entry.getKey().getLease().getTtlMs());
     return entry.toBuilder().setDeadlineMs(Math.max(entry.getDeadlineMs(), deadlineMillis)).build();
@@ -142,14 +143,14 @@ final class KeyRules {
     Command.WriteState write = command.getWriteState();
     KeyState key = entry.getKey();
     if (write.getSequence() != 0 && write.getSequence() <= key.getLease().getWriteSequence()) {
-      return refuse(entry, FailureCode.SUPERSEDED);
+      return refuseCommand(entry, FailureCode.SUPERSEDED);
     }
     boolean isExpected =
         write.getExpectedVersion() == 0
             ? !key.hasValue()
             : write.getExpectedVersion() == key.getVersion();
     if (write.hasExpectedVersion() && !isExpected) {
-      return refuse(entry, FailureCode.VERSION_MISMATCH);
+      return refuseCommand(entry, FailureCode.VERSION_MISMATCH);
     }
     Entry written = withNextVersion(entry, command.hasNewState() ? command.getNewState() : null);
     long writeSequence = Math.max(write.getSequence(), key.getLease().getWriteSequence());
@@ -175,10 +176,10 @@ final class KeyRules {
   }
 
   private static Change acceptVersion(Entry entry) {
-    return new Change(entry, Outcomes.accept(entry.getKey().getVersion()));
+    return new Change(entry, Outcomes.createAcceptance(entry.getKey().getVersion()));
   }
 
-  private static Change refuse(Entry entry, FailureCode code) {
-    return new Change(entry, Outcomes.refuse(code));
+  private static Change refuseCommand(Entry entry, FailureCode code) {
+    return new Change(entry, Outcomes.createRefusal(code));
   }
 }

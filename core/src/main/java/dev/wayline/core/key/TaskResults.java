@@ -34,19 +34,19 @@ final class TaskResults {
   }
 
   void resendAll() {
-    for (Entry entry : root.getTable().list(Entry.TASK_RESULT_FIELD_NUMBER)) {
+    for (Entry entry : root.getTable().listEntries(Entry.TASK_RESULT_FIELD_NUMBER)) {
       handOver(entry.getTaskResult(), 0);
     }
   }
 
-  @Nullable Entry find(String key, TaskId task) {
-    return root.getTable().get(getId(key, task));
+  @Nullable Entry findResult(String key, TaskId task) {
+    return root.getTable().getEntry(getId(key, task));
   }
 
   /** Records the end of {@code key}'s task lease by {@code command}, or by its expiry if null. */
-  void add(KeyState key, @Nullable Command command) {
+  void addResult(KeyState key, @Nullable Command command) {
     TaskId task = key.getLease().getTask();
-    Entry existing = find(key.getName(), task);
+    Entry existing = findResult(key.getName(), task);
     // A server with a stale partition can acquire the key for a task that has a result already.
     if (existing != null && (command == null || existing.getTaskResult().getCompleted())) {
       return;
@@ -59,14 +59,14 @@ final class TaskResults {
       entry.setPayload(Payloads.createInline(command.getComplete().getFollowUps()));
     }
     TaskResult built = result.build();
-    root.getTable().put(entry.setTaskResult(built).build());
+    root.getTable().putEntry(entry.setTaskResult(built).build());
     root.afterCommit(() -> handOver(built, 0));
   }
 
-  void read(Entry entry, Consumer<Command.HandOver> onResult, Consumer<Failure> onFailure) {
+  void readResult(Entry entry, Consumer<Command.HandOver> onResult, Consumer<Failure> onFailure) {
     Command.HandOver.Builder handOver =
         Command.HandOver.newBuilder().setResult(entry.getTaskResult());
-    root.read(
+    root.readPayload(
         entry.getPayload(),
         followUps -> onResult.accept(handOver.setFollowUps(followUps).build()),
         onFailure);
@@ -79,27 +79,28 @@ final class TaskResults {
     }
     Runnable retry =
         () ->
-            Backoff.schedule(
+            Backoff.scheduleRetry(
                 root.getLoop(), failureCount + 4, () -> handOver(result, failureCount + 1));
     Consumer<Reply> onReply =
         reply -> {
           if (reply.hasFailure()) {
             retry.run();
           } else {
-            remove(result);
+            removeResult(result);
           }
         };
     RootId partition = RootId.fromRef(result.getTask().getPartition());
-    read(
+    readResult(
         entry,
-        handOver -> sender.send(partition, Command.newBuilder().setHandOver(handOver), onReply),
+        handOver ->
+            sender.sendCommand(partition, Command.newBuilder().setHandOver(handOver), onReply),
         _ -> retry.run());
   }
 
-  private void remove(TaskResult result) {
+  private void removeResult(TaskResult result) {
     Entry entry = findUnchanged(result);
     if (entry != null) {
-      root.getTable().remove(EntryId.of(entry));
+      root.getTable().removeEntry(EntryId.of(entry));
       if (entry.getPayload().getData().size() >= PROMPT_REMOVAL_BYTES) {
         root.requestCommit();
       }
@@ -107,7 +108,7 @@ final class TaskResults {
   }
 
   private @Nullable Entry findUnchanged(TaskResult result) {
-    Entry entry = root.isClosed() ? null : find(result.getKey(), result.getTask());
+    Entry entry = root.isClosed() ? null : findResult(result.getKey(), result.getTask());
     return entry != null && entry.getTaskResult().equals(result) ? entry : null;
   }
 

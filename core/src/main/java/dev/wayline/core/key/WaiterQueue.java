@@ -55,13 +55,14 @@ final class WaiterQueue {
     if (replaced == null) {
       waiterCount++;
     } else {
-      replaced.fail(FailureCode.UNAVAILABLE, "was replaced by a later call of the same waiter");
+      replaced.sendFailure(
+          FailureCode.UNAVAILABLE, "was replaced by a later call of the same waiter");
     }
     return true;
   }
 
   /** Removes and returns the first waiting call. */
-  @Nullable Call poll() {
+  @Nullable Call pollCall() {
     for (Position position : positions.values()) {
       Call call = position.call;
       if (call != null) {
@@ -74,7 +75,7 @@ final class WaiterQueue {
   }
 
   /** Removes a call whose wait has ended. Returns false when it was no longer waiting. */
-  boolean suspend(Call call) {
+  boolean suspendCall(Call call) {
     String waiterId = getWaiterId(call);
     Position position = positions.get(waiterId);
     if (position == null || !call.equals(position.call)) {
@@ -85,7 +86,8 @@ final class WaiterQueue {
     if (call.getCommand().getWaiterId().isEmpty()) {
       removePosition(waiterId);
     } else {
-      position.expiry = root.schedule(POSITION_RETENTION_MILLIS, () -> removePosition(waiterId));
+      position.expiry =
+          root.scheduleTask(POSITION_RETENTION_MILLIS, () -> removePosition(waiterId));
     }
     return true;
   }
@@ -96,13 +98,13 @@ final class WaiterQueue {
         () -> {
           watchers.remove(call);
           checkEmpty();
-          call.finish(Reply.getDefaultInstance());
+          call.sendReply(Reply.getDefaultInstance());
         });
   }
 
   /** Tells the watchers that the key is free. That is a hint, so it needs no commit. */
   void notifyWatchers() {
-    watchers.forEach(call -> call.finish(Reply.getDefaultInstance()));
+    watchers.forEach(call -> call.sendReply(Reply.getDefaultInstance()));
     watchers.clear();
     checkEmpty();
   }

@@ -21,7 +21,7 @@ final class BucketFormat {
   private BucketFormat() {}
 
   /** Writes first, because a read that finds nothing proves nothing. */
-  static void open(Storage storage, Consumer<Format> onOpen, Consumer<String> onRefused) {
+  static void openBucket(Storage storage, Consumer<Format> onOpen, Consumer<String> onRefused) {
     NodeConfig config = storage.config();
     Format proposed =
         Format.newBuilder()
@@ -29,10 +29,10 @@ final class BucketFormat {
             .setLayout(config.layout().toString())
             .setShardCount(config.layout() == Layout.PACKED ? config.shardCount() : 0)
             .build();
-    ByteString body = Envelope.encode(Envelope.Kind.FORMAT, proposed);
+    ByteString body = Envelope.encodeObject(Envelope.Kind.FORMAT, proposed);
     storage
         .store()
-        .put(
+        .putObject(
             ObjectNames.FORMAT,
             body,
             new IfAbsent(),
@@ -51,7 +51,7 @@ final class BucketFormat {
       Storage storage, Consumer<Format> onOpen, Consumer<String> onRefused) {
     storage
         .store()
-        .get(
+        .getObject(
             ObjectNames.FORMAT,
             Priority.URGENT,
             (result, _) -> {
@@ -60,7 +60,7 @@ final class BucketFormat {
               }
               try {
                 Format format =
-                    Envelope.decode(found.body(), Envelope.Kind.FORMAT, Format.parser());
+                    Envelope.decodeObject(found.body(), Envelope.Kind.FORMAT, Format.parser());
                 Layout layout = storage.config().layout();
                 if (format.getLayout().equals(layout.toString())) {
                   onOpen.accept(format);

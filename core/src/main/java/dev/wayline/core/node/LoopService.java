@@ -36,7 +36,7 @@ final class LoopService implements Service {
       StatusReporter status,
       BiConsumer<Heartbeat, Consumer<Heartbeat>> heartbeats) {}
 
-  void open(Handlers openHandlers) {
+  void setHandlers(Handlers openHandlers) {
     handlers = openHandlers;
   }
 
@@ -50,7 +50,7 @@ final class LoopService implements Service {
           request.getTimeoutMs(),
           status -> callback.accept(Response.newBuilder().setGetClusterStatus(status).build()));
     } else {
-      return handlers.frontend.call(request, callback);
+      return handlers.frontend.handleRequest(request, callback);
     }
     return Cancellable.NONE;
   }
@@ -60,7 +60,7 @@ final class LoopService implements Service {
     if (handlers == null || handlers.bucketId != request.getBucketId()) {
       callback.accept(PeerResponse.getDefaultInstance());
     } else if (request.hasForward()) {
-      return handlers.router.receive(
+      return handlers.router.receiveForward(
           request.getForward(),
           reply -> callback.accept(PeerResponse.newBuilder().setReply(reply).build()));
     } else if (request.hasHeartbeat()) {

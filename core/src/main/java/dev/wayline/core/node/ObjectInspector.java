@@ -38,9 +38,9 @@ public final class ObjectInspector {
    *
    * @throws IllegalArgumentException if it is damaged, or has a newer format
    */
-  public static String describe(ByteString body) {
+  public static String describeObject(ByteString body) {
     try {
-      Envelope envelope = Envelope.decode(body);
+      Envelope envelope = Envelope.decodeObject(body);
       Message message =
           switch (envelope.kind()) {
             case FORMAT -> Format.parseFrom(envelope.message());
@@ -75,12 +75,12 @@ public final class ObjectInspector {
     if (root == null) {
       return Set.of();
     }
-    RootVersion version = Envelope.decode(body, Envelope.Kind.ROOT, RootVersion.parser());
+    RootVersion version = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());
     Map<EntryId, Entry> entries = new HashMap<>();
     for (Payload location : version.getSegmentsList()) {
       ByteString segment = readObject.apply(ObjectNames.getDataName(root, location.getObject()));
       if (segment != null) {
-        Envelope.decode(segment, Envelope.Kind.SEGMENT, Segment.parser())
+        Envelope.decodeObject(segment, Envelope.Kind.SEGMENT, Segment.parser())
             .getEntriesList()
             .forEach(entry -> entries.put(EntryId.of(entry), entry));
       }

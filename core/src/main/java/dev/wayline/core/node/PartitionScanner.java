@@ -59,7 +59,7 @@ final class PartitionScanner {
     }
     Command.Builder command =
         Command.newBuilder().setListQueues(ListQueuesRequest.newBuilder().setPageToken(pageToken));
-    router.send(
+    router.sendCommand(
         RootId.CATALOG,
         command,
         reply -> {
@@ -86,13 +86,13 @@ final class PartitionScanner {
 
   private void confirmAll(long number, List<OwnedPartition> partitions, long intervalMillis) {
     List<OwnedPartition> unconfirmed = new ArrayList<>();
-    Pipeline.run(
+    Pipeline.runSteps(
         Iterables.filter(partitions, _ -> number == scanNumber),
         CONCURRENCY,
         (partition, onDone) -> {
           Command.Builder command =
               Command.newBuilder().setQueue(partition.queue).setConfirm(Empty.getDefaultInstance());
-          router.send(
+          router.sendCommand(
               partition.id,
               command,
               reply -> {

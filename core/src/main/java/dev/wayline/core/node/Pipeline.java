@@ -18,7 +18,7 @@ final class Pipeline<T> {
     this.onDone = onDone;
   }
 
-  static <T> void run(
+  static <T> void runSteps(
       Iterable<T> inputs, int concurrency, BiConsumer<T, Runnable> step, Runnable onDone) {
     Pipeline<T> pipeline = new Pipeline<>(inputs.iterator(), concurrency, step, onDone);
     for (int worker = 0; worker < concurrency; worker++) {

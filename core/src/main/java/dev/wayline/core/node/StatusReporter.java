@@ -108,7 +108,7 @@ final class StatusReporter {
       status.setCachedRootCount(status.getCachedRootCount() + loop.getCachedRootCount());
       status.addAllContendedLeases(loop.getContendedLeasesList());
       loop.getQueuesList()
-          .forEach(counts -> queues.merge(counts.getQueue(), counts, QueueCounts::merge));
+          .forEach(counts -> queues.merge(counts.getQueue(), counts, QueueCounts::mergeCounts));
     }
     return status.addAllQueues(queues.values()).build();
   }

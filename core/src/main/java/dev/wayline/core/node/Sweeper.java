@@ -40,7 +40,7 @@ final class Sweeper {
         .schedule(
             intervalMillis,
             () ->
-                Pipeline.run(
+                Pipeline.runSteps(
                     prefixIndexes,
                     1,
                     (index, onDone) -> sweepPage(index, null, onDone),
@@ -55,7 +55,7 @@ final class Sweeper {
     }
     storage
         .store()
-        .list(
+        .listObjects(
             ObjectNames.getDataPrefix(prefixIndex),
             pageToken,
             (result, request) -> {
@@ -64,7 +64,8 @@ final class Sweeper {
                     page.nextPageToken() == null
                         ? onDone
                         : () -> sweepPage(prefixIndex, page.nextPageToken(), onDone);
-                Pipeline.run(groupByRoot(page).entrySet(), CONCURRENCY, this::collect, next);
+                Pipeline.runSteps(
+                    groupByRoot(page).entrySet(), CONCURRENCY, this::collectOrphans, next);
               } else if (request.getResultCount() < MAX_LIST_ATTEMPT_COUNT) {
                 return false;
               } else {
@@ -74,8 +75,9 @@ final class Sweeper {
             });
   }
 
-  private void collect(Map.Entry<RootId, Command.Collect.Builder> candidates, Runnable onDone) {
-    router.send(
+  private void collectOrphans(
+      Map.Entry<RootId, Command.Collect.Builder> candidates, Runnable onDone) {
+    router.sendCommand(
         candidates.getKey(),
         Command.newBuilder().setCollect(candidates.getValue()),
         _ -> onDone.run());

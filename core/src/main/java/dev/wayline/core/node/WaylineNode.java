@@ -57,7 +57,7 @@ public final class WaylineNode implements Node {
     mainLoop.execute(
         () -> {
           onFirstReady = onReady;
-          BucketFormat.open(storages.getFirst(), this::join, onRefused);
+          BucketFormat.openBucket(storages.getFirst(), this::joinCluster, onRefused);
         });
   }
 
@@ -79,12 +79,12 @@ public final class WaylineNode implements Node {
           if (membership == null) {
             onDone.run();
           } else {
-            membership.leave(() -> mainLoop.schedule(HAND_OVER_MILLIS, onDone));
+            membership.leaveCluster(() -> mainLoop.schedule(HAND_OVER_MILLIS, onDone));
           }
         });
   }
 
-  private void join(Format format) {
+  private void joinCluster(Format format) {
     if (isLeaving) {
       return;
     }
@@ -121,7 +121,7 @@ public final class WaylineNode implements Node {
     Router router = routers.get(loopIndex);
     services
         .get(loopIndex)
-        .open(
+        .setHandlers(
             new LoopService.Handlers(
                 format.getBucketId(),
                 new Frontend(storage, router, router.getDirectory()),

@@ -40,7 +40,7 @@ final class Backlog {
               .thenComparingLong(item -> item.id.low()));
   private Cancellable delayTimer = Cancellable.NONE;
 
-  /** Is notified when {@link #take} may have a new result. */
+  /** Is notified when {@link #takeMessages} may have a new result. */
   interface Listener {
     void onMessagesReady();
 
@@ -60,8 +60,8 @@ final class Backlog {
   }
 
   void buildIndex() {
-    partition.table.list(Entry.RUN_FIELD_NUMBER).forEach(this::addToIndex);
-    for (Entry entry : partition.table.list(Entry.MESSAGE_FIELD_NUMBER)) {
+    partition.table.listEntries(Entry.RUN_FIELD_NUMBER).forEach(this::addToIndex);
+    for (Entry entry : partition.table.listEntries(Entry.MESSAGE_FIELD_NUMBER)) {
       if (entry.getMessage().getStatus() == Status.QUEUED) {
         addToIndex(entry);
       } else if (entry.getMessage().getStatus() == Status.IN_FLIGHT && Partition.isTask(entry)) {
@@ -71,8 +71,8 @@ final class Backlog {
   }
 
   /** Stores a run or a queued message. */
-  void put(Entry entry) {
-    partition.table.put(entry);
+  void putEntry(Entry entry) {
+    partition.table.putEntry(entry);
     addToIndex(entry);
   }
 
@@ -86,16 +86,16 @@ final class Backlog {
   void unlockKey(Entry message) {
     if (Partition.isTask(message)) {
       keyLocks
-          .unlock(message, sequence -> partition.findMessage(sequence, Status.QUEUED) != null)
+          .unlockKey(message, sequence -> partition.findMessage(sequence, Status.QUEUED) != null)
           .ifPresent(this::putBack);
     }
   }
 
   /** Forgets the entries that a purge has removed. */
-  void clear() {
+  void clearIndex() {
     readySequences.clear();
     delayed.clear();
-    cursor.clear();
+    cursor.clearRuns();
     listener.onMessagesReady();
   }
 
@@ -104,7 +104,8 @@ final class Backlog {
   }
 
   /**
-   * Estimates the number of messages that {@link #take} would return, up to about {@code limit}.
+   * Estimates the number of messages that {@link #takeMessages} would return, up to about {@code
+   * limit}.
    */
   int countReady(int limit) {
     while (!readySequences.isEmpty()
@@ -115,7 +116,7 @@ final class Backlog {
   }
 
   /** Removes the next messages from the index. The caller must store each of them. */
-  List<Entry> take(int maxCount) {
+  List<Entry> takeMessages(int maxCount) {
     Selection selection = new Selection(maxCount);
     while (selection.hasSpace() && !readySequences.isEmpty()) {
       Entry message = partition.findMessage(readySequences.remove(), Status.QUEUED);
@@ -130,9 +131,9 @@ final class Backlog {
       }
       for (Entry message : messages) {
         if (!selection.hasSpace()) {
-          put(message);
+          putEntry(message);
         } else if (!selection.addUnlessBlocked(message)) {
-          partition.table.put(message);
+          partition.table.putEntry(message);
         }
       }
     }
@@ -162,13 +163,13 @@ final class Backlog {
     delayTimer.cancel();
     if (!delayed.isEmpty()) {
       long delayMillis = Math.min(MAX_TIMER_MILLIS, delayed.element().dueWallMillis - wallMillis);
-      delayTimer = partition.root.schedule(delayMillis, this::releaseDueEntries);
+      delayTimer = partition.root.scheduleTask(delayMillis, this::releaseDueEntries);
     }
   }
 
   private void markReady(EntryId id) {
     if (id.kind() == Entry.RUN_FIELD_NUMBER) {
-      cursor.add(id);
+      cursor.addRun(id);
     } else {
       readySequences.add(id.low());
     }

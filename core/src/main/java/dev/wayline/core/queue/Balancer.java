@@ -36,24 +36,24 @@ final class Balancer {
     call.awaitWaitEnd(
         () -> {
           watchers.remove(call);
-          call.finish(Reply.getDefaultInstance());
+          call.sendReply(Reply.getDefaultInstance());
         });
     dispatcher.onMessagesReady();
   }
 
-  void update() {
+  void updateWatches() {
     int partitionCount = partition.getQueue().getSettings().getPartitions();
     if (dispatcher.hasIdleWaiters()) {
       watchedPartitions.set(partition.root.getId().index());
       for (int index = watchedPartitions.nextClearBit(0);
           index < partitionCount;
           index = watchedPartitions.nextClearBit(index)) {
-        watch(index);
+        watchPartition(index);
       }
     } else if (!isRoundScheduled && !watchers.isEmpty() && dispatcher.countSurplus(1) > 0) {
       // The delay lets this partition's own consumers return first.
       isRoundScheduled = true;
-      partition.root.schedule(ROUND_MILLIS, this::answerWatchers);
+      partition.root.scheduleTask(ROUND_MILLIS, this::answerWatchers);
     }
   }
 
@@ -64,29 +64,31 @@ final class Balancer {
         surplus == 0 ? 0 : Math.min(watchers.size(), Math.max(MIN_ANSWER_COUNT, surplus));
     for (int count = 0; count < answerCount; count++) {
       // The newest watchers are the most likely to have consumers still.
-      watchers.removeLast().finish(Outcomes.createNumberReply(Math.ceilDiv(surplus, answerCount)));
+      watchers
+          .removeLast()
+          .sendReply(Outcomes.createNumberReply(Math.ceilDiv(surplus, answerCount)));
     }
-    update();
+    updateWatches();
   }
 
-  private void watch(int index) {
+  private void watchPartition(int index) {
     watchedPartitions.set(index);
     Root root = partition.root;
     Command.Builder command =
         Command.newBuilder()
             .setAwaitSurplus(Empty.getDefaultInstance())
             .setWaitMs(Limits.MAX_WAIT_MILLIS);
-    partition.sender.send(
+    partition.sender.sendCommand(
         root.getId().withIndex(index),
         command,
-        root.guard(
+        root.guardCallback(
             reply -> {
               dispatcher.redirectWaiters(index, reply.getNumber());
-              root.schedule(
+              root.scheduleTask(
                   reply.hasFailure() ? 25 * ROUND_MILLIS : 0,
                   () -> {
                     watchedPartitions.clear(index);
-                    update();
+                    updateWatches();
                   });
             }));
   }

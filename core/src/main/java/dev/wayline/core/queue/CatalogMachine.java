@@ -35,68 +35,71 @@ public final class CatalogMachine implements StateMachine {
   }
 
   @Override
-  public void apply(Call call) {
+  public void applyCall(Call call) {
     Command command = call.getCommand();
     String name = command.getQueue().getName();
     switch (command.getOperationCase()) {
-      case OPEN_QUEUE -> respond(call, open(name, command.getOpenQueue()));
+      case OPEN_QUEUE -> sendReply(call, openQueue(name, command.getOpenQueue()));
       case CONFIGURE_QUEUE ->
           root.applyOnce(
               call,
-              () -> configure(name, command.getConfigureQueue()),
-              outcome -> respond(call, outcome));
+              () -> configureQueue(name, command.getConfigureQueue()),
+              outcome -> sendReply(call, outcome));
       case DELETE_QUEUE ->
-          root.applyOnce(call, () -> delete(name), outcome -> respond(call, outcome));
-      case LIST_QUEUES -> root.confirm(call, list(command.getListQueues()));
-      default -> call.fail(FailureCode.UNAVAILABLE, "is not supported by the catalog's owner");
+          root.applyOnce(call, () -> deleteQueue(name), outcome -> sendReply(call, outcome));
+      case LIST_QUEUES -> root.confirmReply(call, listQueues(command.getListQueues()));
+      default ->
+          call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by the catalog's owner");
     }
   }
 
-  private Outcome open(String name, OpenMode mode) {
+  private Outcome openQueue(String name, OpenMode mode) {
     QueueEntry queue = queues.get(name);
     boolean exists = queue != null && !queue.getDeleted();
     if ((!exists && mode == OpenMode.FIND) || (queue == null && mode == OpenMode.FIND_ANY)) {
-      return Outcomes.refuse(FailureCode.NOT_FOUND);
+      return Outcomes.createRefusal(FailureCode.NOT_FOUND);
     }
     boolean mustCreate = queue == null || (!exists && mode == OpenMode.RECREATE);
-    return mustCreate ? configure(name, QueueSettings.getDefaultInstance()) : Outcomes.ACCEPTED;
+    return mustCreate
+        ? configureQueue(name, QueueSettings.getDefaultInstance())
+        : Outcomes.ACCEPTED;
   }
 
-  private Outcome configure(String name, QueueSettings settings) {
+  private Outcome configureQueue(String name, QueueSettings settings) {
     QueueEntry queue = queues.getOrDefault(name, QueueEntry.getDefaultInstance());
     int partitionCount =
         queue.hasSettings()
             ? queue.getSettings().getPartitions()
             : Math.max(1, settings.getPartitions());
     if (settings.getPartitions() != 0 && settings.getPartitions() != partitionCount) {
-      return Outcomes.refuse(FailureCode.INVALID_ARGUMENT);
+      return Outcomes.createRefusal(FailureCode.INVALID_ARGUMENT);
     }
-    return put(
+    return putQueue(
         queue.toBuilder()
             .setName(name)
             .setDeleted(false)
             .setSettings(settings.toBuilder().setPartitions(partitionCount)));
   }
 
-  private Outcome delete(String name) {
+  private Outcome deleteQueue(String name) {
     QueueEntry queue = queues.get(name);
     return queue == null
-        ? Outcomes.refuse(FailureCode.NOT_FOUND)
-        : put(queue.toBuilder().setDeleted(true));
+        ? Outcomes.createRefusal(FailureCode.NOT_FOUND)
+        : putQueue(queue.toBuilder().setDeleted(true));
   }
 
-  private Outcome put(QueueEntry.Builder builder) {
+  private Outcome putQueue(QueueEntry.Builder builder) {
     QueueEntry queue = builder.setVersion(builder.getVersion() + 1).build();
     queues.put(queue.getName(), queue);
     EntryId id = EntryId.of(Entry.QUEUE_FIELD_NUMBER, Digests.hashText(queue.getName()));
-    root.getTable().put(id.newEntry().setQueue(queue).build());
+    root.getTable().putEntry(id.newEntry().setQueue(queue).build());
     return Outcomes.ACCEPTED;
   }
 
-  private void respond(Call call, Outcome outcome) {
+  private void sendReply(Call call, Outcome outcome) {
     QueueEntry queue = queues.get(call.getCommand().getQueue().getName());
     if (queue == null || outcome.getRefusal() == FailureCode.NOT_FOUND) {
-      root.confirm(
+      root.confirmReply(
           call,
           Outcomes.createFailureReply(
               FailureCode.NOT_FOUND, "The " + call.describeSubject() + " does not exist"));
@@ -104,13 +107,13 @@ public final class CatalogMachine implements StateMachine {
       String message =
           "The %s has partitions=%d, which cannot change; use another queue name"
               .formatted(call.describeSubject(), queue.getSettings().getPartitions());
-      root.confirm(call, Outcomes.createFailureReply(outcome.getRefusal(), message));
+      root.confirmReply(call, Outcomes.createFailureReply(outcome.getRefusal(), message));
     } else {
-      root.confirm(call, Reply.newBuilder().addQueues(queue).build());
+      root.confirmReply(call, Reply.newBuilder().addQueues(queue).build());
     }
   }
 
-  private Reply list(ListQueuesRequest request) {
+  private Reply listQueues(ListQueuesRequest request) {
     Reply.Builder reply = Reply.newBuilder();
     String start = Comparators.max(request.getPrefix(), request.getPageToken());
     for (QueueEntry queue : queues.tailMap(start, true).values()) {

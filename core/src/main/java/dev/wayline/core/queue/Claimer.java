@@ -62,13 +62,13 @@ final class Claimer {
   }
 
   /** Delivers messages that were taken from the backlog. The request must have no record. */
-  void deliver(Call call, List<Entry> messages) {
+  void deliverMessages(Call call, List<Entry> messages) {
     call.clearWaitListener();
     if (!Iterables.any(messages, Partition::isTask)) {
-      claim(call, Lists.transform(messages, Candidate::ofPlain));
+      claimKeys(call, Lists.transform(messages, Candidate::ofPlain));
       return;
     }
-    messages.forEach(partition.table::put);
+    messages.forEach(partition.table::putEntry);
     queryKeys(
         messages,
         (task, callback) -> acquireKey(call, task, callback),
@@ -76,7 +76,7 @@ final class Claimer {
   }
 
   /** Returns those messages of a recorded request whose deliveries are still current. */
-  void replay(Call call) {
+  void replayDequeue(Call call) {
     root.applyOnce(
         call,
         () -> Outcomes.ACCEPTED,
@@ -93,7 +93,7 @@ final class Claimer {
           queryKeys(
               messages,
               partition::checkTask,
-              root.guard(candidates -> finishReplay(call, candidates)));
+              root.guardCallback(candidates -> finishReplay(call, candidates)));
         });
   }
 
@@ -101,7 +101,7 @@ final class Claimer {
     List<Claim> claims = new ArrayList<>();
     for (Candidate candidate : candidates) {
       if (candidate.keyReply.hasFailure()) {
-        call.fail(candidate.keyReply.getFailure());
+        call.sendFailure(candidate.keyReply.getFailure());
         return;
       }
       Entry message =
@@ -171,12 +171,12 @@ final class Claimer {
       }
     }
     if (!claimable.isEmpty()) {
-      claim(call, claimable);
+      claimKeys(call, claimable);
       dispatcher.replayWaitingRetry(call);
     } else if (failure != null) {
-      call.fail(failure);
+      call.sendFailure(failure);
     } else if (call.isLive()) {
-      dispatcher.dequeue(call);
+      dispatcher.dequeueMessages(call);
     }
   }
 
@@ -194,13 +194,13 @@ final class Claimer {
   private void putBackWhenDeliverable(Candidate candidate) {
     Runnable putBack = () -> backlog.putBack(candidate.message.getLow());
     Consumer<Reply> onReply =
-        reply -> root.schedule(reply.hasFailure() ? RETRY_MILLIS : 0, putBack);
+        reply -> root.scheduleTask(reply.hasFailure() ? RETRY_MILLIS : 0, putBack);
     if (candidate.isDeliverable()) {
       putBack.run();
     } else if (candidate.keyReply.hasFailure()) {
       onReply.accept(candidate.keyReply);
     } else if (candidate.keyReply.hasHandOver()) {
-      partition.sender.send(
+      partition.sender.sendCommand(
           root.getId(),
           Command.newBuilder().setHandOver(candidate.keyReply.getHandOver()),
           onReply);
@@ -213,7 +213,7 @@ final class Claimer {
     }
   }
 
-  private void claim(Call call, List<Candidate> candidates) {
+  private void claimKeys(Call call, List<Candidate> candidates) {
     long deadlineMillis = root.getClockMillis() + call.getCommand().getDequeue().getVisibilityMs();
     List<Claim> claims = new ArrayList<>(candidates.size());
     // Pairs of a sequence difference and an attempt, which usually take two bytes.
@@ -252,7 +252,7 @@ final class Claimer {
     Delivery.Builder delivery =
         Delivery.newBuilder()
             .setMessageId(Receipts.formatMessageId(partitionIndex, entry.getLow()))
-            .setReceipt(Receipts.encode(partition.getQueue().getName(), receipt))
+            .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt))
             .setAttempt(message.getAttempt())
             .setValidForMs(root.putAndReportValidity(entry, call));
     if (Partition.isTask(candidate.message)) {
@@ -272,21 +272,21 @@ final class Claimer {
   }
 
   private void confirmClaims(Call call, List<Claim> claims) {
-    root.confirm(
+    root.confirmReply(
         call,
         () ->
             Join.<Claim, Delivery>runAll(
                 claims,
                 (claim, onResult, onFailure) ->
-                    root.read(
+                    root.readPayload(
                         claim.body,
                         body -> onResult.accept(claim.delivery.setBody(body).build()),
                         onFailure),
                 deliveries ->
-                    call.finish(
+                    call.sendReply(
                         Reply.newBuilder()
                             .setDeliveries(DequeueResponse.newBuilder().addAllMessages(deliveries))
                             .build()),
-                call::fail));
+                call::sendFailure));
   }
 }

@@ -49,13 +49,13 @@ final class Dispatcher implements Backlog.Listener {
     return balancer;
   }
 
-  void dequeue(Call call) {
+  void dequeueMessages(Call call) {
     if (root.hasRecord(call)) {
-      claimer.replay(call);
+      claimer.replayDequeue(call);
       return;
     }
     if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
-      call.fail(
+      call.sendFailure(
           FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
       return;
     }
@@ -63,7 +63,8 @@ final class Dispatcher implements Backlog.Listener {
     if (other != null) {
       // A first attempt that arrives after its retry is the one that nobody waits for.
       Call replaced = call.isOnlyAttempt() ? call : other;
-      replaced.fail(FailureCode.UNAVAILABLE, "was replaced by another attempt with its request_id");
+      replaced.sendFailure(
+          FailureCode.UNAVAILABLE, "was replaced by another attempt with its request_id");
       if (call.isOnlyAttempt()) {
         return;
       }
@@ -77,7 +78,7 @@ final class Dispatcher implements Backlog.Listener {
         };
     if (call.getCommand().getWaitMs() < HINT_WAIT_MILLIS
         && partition.getQueue().getSettings().getPartitions() > 1) {
-      root.schedule(HINT_WAIT_MILLIS, endWait);
+      root.scheduleTask(HINT_WAIT_MILLIS, endWait);
     } else {
       call.awaitWaitEnd(endWait);
     }
@@ -88,7 +89,7 @@ final class Dispatcher implements Backlog.Listener {
   void replayWaitingRetry(Call served) {
     Call retry = waiters.remove(getRequestHash(served));
     if (retry != null) {
-      claimer.replay(retry);
+      claimer.replayDequeue(retry);
     }
   }
 
@@ -96,10 +97,10 @@ final class Dispatcher implements Backlog.Listener {
   public void onMessagesReady() {
     if (!isDispatchScheduled) {
       isDispatchScheduled = true;
-      root.execute(
+      root.executeTask(
           () -> {
             isDispatchScheduled = false;
-            dispatch();
+            dispatchMessages();
           });
     }
   }
@@ -107,12 +108,12 @@ final class Dispatcher implements Backlog.Listener {
   @Override
   public void onReadFailure(Failure failure) {
     if (!waiters.isEmpty()) {
-      pollWaiter().fail(failure);
+      pollWaiter().sendFailure(failure);
     }
     onMessagesReady();
   }
 
-  void dispatch() {
+  void dispatchMessages() {
     // A stale version could look empty, and its term must not be used for reservations.
     if (!root.isConfirmed()) {
       return;
@@ -124,13 +125,14 @@ final class Dispatcher implements Backlog.Listener {
       } else if (backlog.countReady(1) == 0) {
         break;
       } else if (root.hasRecord(call)) {
-        claimer.replay(pollWaiter());
+        claimer.replayDequeue(pollWaiter());
       } else {
-        List<Entry> messages = backlog.take(call.getCommand().getDequeue().getMaxMessages());
+        List<Entry> messages =
+            backlog.takeMessages(call.getCommand().getDequeue().getMaxMessages());
         if (messages.isEmpty()) {
           break;
         }
-        claimer.deliver(pollWaiter(), messages);
+        claimer.deliverMessages(pollWaiter(), messages);
       }
     }
     if (!backlog.isLoading()) {
@@ -141,7 +143,7 @@ final class Dispatcher implements Backlog.Listener {
       }
       endedWaits.clear();
     }
-    balancer.update();
+    balancer.updateWatches();
   }
 
   boolean hasIdleWaiters() {
@@ -169,11 +171,11 @@ final class Dispatcher implements Backlog.Listener {
   private void replyEmpty(Call call, DequeueResponse response) {
     Reply reply = Reply.newBuilder().setDeliveries(response).build();
     if (root.hasRecord(call)) {
-      claimer.replay(call);
+      claimer.replayDequeue(call);
     } else if (call.isOnlyAttempt()) {
-      call.finish(reply);
+      call.sendReply(reply);
     } else if (call.isLive()) {
-      root.applyOnce(call, () -> Outcomes.ACCEPTED, _ -> root.confirm(call, reply));
+      root.applyOnce(call, () -> Outcomes.ACCEPTED, _ -> root.confirmReply(call, reply));
     }
   }
 

@@ -41,15 +41,15 @@ final class Intake {
     this.onTasksAdded = onTasksAdded;
   }
 
-  void accept(Call call) {
+  void acceptRuns(Call call) {
     long relayMark = getRelayMark(call);
     List<NewRun> runs = selectNewRuns(call, relayMark);
     if (!runs.isEmpty() && partition.getQueue().getDeleted()) {
       recreateQueue(call);
     } else if (!runs.isEmpty() && root.getStorage().config().layout() == Layout.OBJECTS) {
-      stager.add(new Arrival(call, runs, relayMark, new ArrayList<>(runs.size())));
+      stager.addArrival(new Arrival(call, runs, relayMark, new ArrayList<>(runs.size())));
     } else {
-      publish(call, Lists.transform(runs, run -> new LocatedRun(run, null, 0)));
+      publishRuns(call, Lists.transform(runs, run -> new LocatedRun(run, null, 0)));
     }
   }
 
@@ -69,16 +69,16 @@ final class Intake {
   private void recreateQueue(Call call) {
     Command.Builder command =
         QueueDirectory.newCommand(partition.getQueue().getName()).setOpenQueue(OpenMode.RECREATE);
-    partition.sender.send(
+    partition.sender.sendCommand(
         RootId.CATALOG,
         command,
-        root.guard(
+        root.guardCallback(
             reply -> {
               if (reply.hasFailure()) {
-                call.fail(reply.getFailure());
+                call.sendFailure(reply.getFailure());
               } else if (call.isLive()) {
                 partition.updateQueue(reply.getQueues(0));
-                accept(call);
+                acceptRuns(call);
               }
             }));
   }
@@ -91,37 +91,37 @@ final class Intake {
     if (arrival.stagedRuns.isEmpty()
         || arrival.relayMark != getRelayMark(call)
         || partition.getQueue().getDeleted()) {
-      accept(call);
+      acceptRuns(call);
     } else {
-      publish(call, arrival.stagedRuns);
+      publishRuns(call, arrival.stagedRuns);
     }
   }
 
-  private void publish(Call call, List<LocatedRun> runs) {
+  private void publishRuns(Call call, List<LocatedRun> runs) {
     if (call.getCommand().hasEnqueue()) {
       root.applyOnce(
           call,
-          () -> Outcomes.accept(append(runs)),
-          outcome -> root.confirm(call, Outcomes.createNumberReply(outcome.getValues(0))));
+          () -> Outcomes.createAcceptance(appendRuns(runs)),
+          outcome -> root.confirmReply(call, Outcomes.createNumberReply(outcome.getValues(0))));
       return;
     }
     if (!runs.isEmpty()) {
       Command.Relay relay = call.getCommand().getRelay();
-      partition.table.put(
+      partition.table.putEntry(
           getMarkId(relay)
               .newEntry()
               .setRelayMark(relay.getPartsList().getLast().getNumber())
               .build());
-      append(runs);
+      appendRuns(runs);
     }
-    root.confirm(call, Reply.getDefaultInstance());
+    root.confirmReply(call, Reply.getDefaultInstance());
   }
 
   /** Returns the sequence number of the first message. */
-  private long append(List<LocatedRun> runs) {
+  private long appendRuns(List<LocatedRun> runs) {
     long firstSequence = appender.getNextSequence();
     for (LocatedRun located : runs) {
-      appender.append(located);
+      appender.appendRun(located);
       if (located.run().getHasTasks()) {
         onTasksAdded.run();
       }
@@ -131,7 +131,8 @@ final class Intake {
 
   private long getRelayMark(Call call) {
     Command command = call.getCommand();
-    Entry mark = command.hasRelay() ? partition.table.get(getMarkId(command.getRelay())) : null;
+    Entry mark =
+        command.hasRelay() ? partition.table.getEntry(getMarkId(command.getRelay())) : null;
     return mark == null ? 0 : mark.getRelayMark();
   }
 

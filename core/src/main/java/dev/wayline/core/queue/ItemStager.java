@@ -38,11 +38,11 @@ final class ItemStager {
     this.onStaged = onStaged;
   }
 
-  void add(Arrival arrival) {
+  void addArrival(Arrival arrival) {
     waiting.add(arrival);
     if (!isScheduled && (inFlightCount == 0 || arrival.call().getCommand().hasEnqueue())) {
       isScheduled = true;
-      partition.root.schedule(
+      partition.root.scheduleTask(
           inFlightCount == 0 ? 0 : GROUPING_MILLIS,
           () -> {
             isScheduled = false;
@@ -70,7 +70,7 @@ final class ItemStager {
           finishGroup();
         },
         failure -> {
-          arrivals.forEach(arrival -> arrival.call().fail(failure));
+          arrivals.forEach(arrival -> arrival.call().sendFailure(failure));
           finishGroup();
         });
   }
@@ -87,7 +87,7 @@ final class ItemStager {
     List<Item> items = new ArrayList<>(List.of(new Item()));
     for (Arrival arrival : arrivals) {
       for (NewRun wholeRun : arrival.runs()) {
-        for (NewRun run : Runs.split(wholeRun, maxCount)) {
+        for (NewRun run : Runs.splitRun(wholeRun, maxCount)) {
           if (items.getLast().byteCount >= MAX_ITEM_BYTES
               || run.getMessageCount() > maxCount - items.getLast().messageCount) {
             items.add(new Item());
@@ -108,7 +108,7 @@ final class ItemStager {
   private void writeItem(Item item, Consumer<DataObject> onWritten, Consumer<Failure> onFailure) {
     DataObject object = partition.root.createDataObject(item.byteCount);
     item.locationSetters.forEach(setter -> setter.accept(object));
-    ByteString body = Envelope.encode(Envelope.Kind.ITEM, item.payloads);
-    partition.root.stage(object, body, () -> onWritten.accept(object), onFailure);
+    ByteString body = Envelope.encodeObject(Envelope.Kind.ITEM, item.payloads);
+    partition.root.stageObject(object, body, () -> onWritten.accept(object), onFailure);
   }
 }

@@ -33,7 +33,7 @@ final class KeyLocks {
     locks.putIfAbsent(task.getMessage().getKey(), new Lock(task.getLow()));
   }
 
-  /** Returns whether {@code task} has the lock. If not, {@link #unlock} returns it later. */
+  /** Returns whether {@code task} has the lock. If not, {@link #unlockKey} returns it later. */
   boolean lockOrBlock(Entry task) {
     Lock lock = locks.computeIfAbsent(task.getMessage().getKey(), _ -> new Lock(task.getLow()));
     if (lock.ownerSequence != task.getLow()) {
@@ -44,7 +44,7 @@ final class KeyLocks {
   }
 
   /** Passes the lock to the first blocked task that is still queued, and returns its sequence. */
-  OptionalLong unlock(Entry task, LongPredicate isQueued) {
+  OptionalLong unlockKey(Entry task, LongPredicate isQueued) {
     Lock lock = locks.get(task.getMessage().getKey());
     if (lock == null || lock.ownerSequence != task.getLow()) {
       return OptionalLong.empty();

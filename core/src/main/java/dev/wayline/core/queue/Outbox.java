@@ -50,14 +50,14 @@ final class Outbox {
   }
 
   void resendAll() {
-    relayCommitted(partition.table.list(Entry.OUTGOING_FIELD_NUMBER));
+    relayCommitted(partition.table.listEntries(Entry.OUTGOING_FIELD_NUMBER));
   }
 
   boolean isRelaying() {
     return !pendingEntries.isEmpty();
   }
 
-  void add(ByteString followUps) {
+  void addFollowUps(ByteString followUps) {
     for (FollowUps.Group group :
         Envelope.parseVerified(followUps, FollowUps.parser()).getGroupsList()) {
       unnumberedGroups.computeIfAbsent(group.getQueue(), _ -> new ArrayList<>()).add(group);
@@ -85,7 +85,7 @@ final class Outbox {
       }
     }
     unnumberedGroups.clear();
-    entries.forEach(partition.table::put);
+    entries.forEach(partition.table::putEntry);
     root.afterCommit(() -> relayCommitted(entries));
   }
 
@@ -95,7 +95,7 @@ final class Outbox {
         .newEntry()
         .setPayload(
             Payloads.createInline(
-                Payloads.concatenate(Lists.transform(groups, FollowUps.Group::getRuns))))
+                Payloads.concatenateParts(Lists.transform(groups, FollowUps.Group::getRuns))))
         .setOutgoing(
             Outgoing.newBuilder()
                 .setQueue(first.getQueue())
@@ -111,23 +111,25 @@ final class Outbox {
       Queue<EntryId> ids = pendingEntries.computeIfAbsent(destination, _ -> new ArrayDeque<>());
       ids.add(EntryId.of(entry));
       if (ids.size() == 1) {
-        relay(destination, ids, 0);
+        relayEntries(destination, ids, 0);
       }
     }
   }
 
-  private void relay(Destination destination, Queue<EntryId> ids, int failureCount) {
+  private void relayEntries(Destination destination, Queue<EntryId> ids, int failureCount) {
     if (root.isClosed()) {
       return;
     }
     Consumer<Failure> retry =
         _ ->
-            Backoff.schedule(
-                root.getLoop(), failureCount + 3, () -> relay(destination, ids, failureCount + 1));
+            Backoff.scheduleRetry(
+                root.getLoop(),
+                failureCount + 3,
+                () -> relayEntries(destination, ids, failureCount + 1));
     Join.<Entry, Command.Relay.Part>runAll(
         selectOldest(ids),
         (entry, onPart, onFailure) ->
-            root.read(
+            root.readPayload(
                 entry.getPayload(),
                 runs ->
                     onPart.accept(
@@ -137,7 +139,7 @@ final class Outbox {
                             .build()),
                 onFailure),
         parts ->
-            directory.open(
+            directory.openQueue(
                 destination.queue,
                 Limits.ATTEMPT_TIMEOUT_MILLIS,
                 queue -> sendParts(destination, queue, parts, retry),
@@ -149,7 +151,7 @@ final class Outbox {
     List<Entry> entries = new ArrayList<>();
     int byteCount = 0;
     for (EntryId id : ids) {
-      Entry entry = requireNonNull(partition.table.get(id));
+      Entry entry = requireNonNull(partition.table.getEntry(id));
       entries.add(entry);
       byteCount += Payloads.getSize(entry.getPayload());
       if (byteCount >= MAX_RELAY_BYTES) {
@@ -169,21 +171,21 @@ final class Outbox {
             .setQueue(queue.entry())
             .setRelay(
                 Command.Relay.newBuilder().setSource(root.getId().toRef()).addAllParts(parts));
-    partition.sender.send(
+    partition.sender.sendCommand(
         queue.selectPartition(destination.partitionIndex),
         command,
-        root.guard(
+        root.guardCallback(
             reply -> {
               if (reply.hasFailure()) {
                 retry.accept(reply.getFailure());
                 return;
               }
               Queue<EntryId> ids = requireNonNull(pendingEntries.get(destination));
-              parts.forEach(_ -> partition.table.remove(ids.remove()));
+              parts.forEach(_ -> partition.table.removeEntry(ids.remove()));
               if (ids.isEmpty()) {
                 pendingEntries.remove(destination);
               } else {
-                relay(destination, ids, 0);
+                relayEntries(destination, ids, 0);
               }
             }));
   }

@@ -28,7 +28,7 @@ final class Partition {
     this.root = root;
     this.table = root.getTable();
     this.sender = sender;
-    Entry entry = table.get(STATE_ID);
+    Entry entry = table.getEntry(STATE_ID);
     this.state = entry == null ? PartitionState.getDefaultInstance() : entry.getPartition();
   }
 
@@ -67,7 +67,7 @@ final class Partition {
   }
 
   @Nullable Entry findMessage(long sequence, Status status) {
-    Entry entry = table.get(getMessageId(sequence));
+    Entry entry = table.getEntry(getMessageId(sequence));
     return entry != null && entry.getMessage().getStatus() == status ? entry : null;
   }
 
@@ -93,7 +93,7 @@ final class Partition {
 
   void sendToKey(Entry task, Command.Builder command, Consumer<Reply> callback) {
     String key = task.getMessage().getKey();
-    sender.send(sender.getKeyRoot(key), command.setKey(key), callback);
+    sender.sendCommand(sender.getKeyRoot(key), command.setKey(key), callback);
   }
 
   /** Asks the key of an in-flight task whether that delivery's lease still holds. */
@@ -105,6 +105,6 @@ final class Partition {
 
   private void putState(PartitionState.Builder builder) {
     state = builder.build();
-    table.put(STATE_ID.newEntry().setPartition(state).build());
+    table.putEntry(STATE_ID.newEntry().setPartition(state).build());
   }
 }

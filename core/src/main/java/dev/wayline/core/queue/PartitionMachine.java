@@ -45,40 +45,42 @@ public final class PartitionMachine implements StateMachine {
   }
 
   @Override
-  public void apply(Call call) {
+  public void applyCall(Call call) {
     partition.updateQueue(call.getCommand().getQueue());
     switch (call.getCommand().getOperationCase()) {
-      case ENQUEUE, RELAY -> intake.accept(call);
-      case DEQUEUE -> dispatcher.dequeue(call);
-      case ACK -> settlement.ack(call);
-      case NACK -> settlement.nack(call);
-      case EXTEND -> settlement.extend(call);
+      case ENQUEUE, RELAY -> intake.acceptRuns(call);
+      case DEQUEUE -> dispatcher.dequeueMessages(call);
+      case ACK -> settlement.ackMessages(call);
+      case NACK -> settlement.nackMessages(call);
+      case EXTEND -> settlement.extendVisibility(call);
       case HAND_OVER -> {
         settlement.applyResult(call.getCommand().getHandOver());
-        root.confirm(call, Reply.getDefaultInstance());
+        root.confirmReply(call, Reply.getDefaultInstance());
       }
       case GET_COUNTS -> {
         closeOpenEntries();
-        root.confirm(call, Reply.newBuilder().setCounts(QueueCounts.count(partition)).build());
+        root.confirmReply(
+            call, Reply.newBuilder().setCounts(QueueCounts.countMessages(partition)).build());
       }
-      case PURGE -> applyCounted(call, this::purge);
-      case REDRIVE -> applyCounted(call, this::redrive);
+      case PURGE -> applyCounted(call, this::purgeMessages);
+      case REDRIVE -> applyCounted(call, this::redriveDeadLetters);
       case AWAIT_SURPLUS -> dispatcher.getBalancer().addWatcher(call);
-      case CONFIRM -> root.confirm(call, Reply.getDefaultInstance());
-      default -> call.fail(FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
+      case CONFIRM -> root.confirmReply(call, Reply.getDefaultInstance());
+      default ->
+          call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
     }
   }
 
   @Override
-  public void expire(Entry entry) {
-    settlement.expire(entry);
+  public void expireEntry(Entry entry) {
+    settlement.expireDelivery(entry);
   }
 
   // A waiting consumer's claim shares the commit that adds the message.
   @Override
   public void prepareCommit() {
     closeOpenEntries();
-    dispatcher.dispatch();
+    dispatcher.dispatchMessages();
   }
 
   @Override
@@ -88,7 +90,7 @@ public final class PartitionMachine implements StateMachine {
 
   @Override
   public void addStatus(ServerStatus.Builder status) {
-    GetQueueResponse counts = QueueCounts.count(partition);
+    GetQueueResponse counts = QueueCounts.countMessages(partition);
     if (!QueueCounts.isEmpty(counts)) {
       status.addQueues(counts);
     }
@@ -110,33 +112,33 @@ public final class PartitionMachine implements StateMachine {
     closeOpenEntries();
     root.applyOnce(
         call,
-        () -> Outcomes.accept(rule.getAsLong()),
-        outcome -> root.confirm(call, Outcomes.createNumberReply(outcome.getValues(0))));
+        () -> Outcomes.createAcceptance(rule.getAsLong()),
+        outcome -> root.confirmReply(call, Outcomes.createNumberReply(outcome.getValues(0))));
   }
 
-  private long purge() {
+  private long purgeMessages() {
     long count = 0;
-    for (Entry run : partition.table.list(Entry.RUN_FIELD_NUMBER)) {
+    for (Entry run : partition.table.listEntries(Entry.RUN_FIELD_NUMBER)) {
       count += run.getRun().getRemainingCount();
-      partition.table.remove(EntryId.of(run));
+      partition.table.removeEntry(EntryId.of(run));
     }
     // Only an in-flight task can have been completed, and its follow-ups must not be lost.
-    List<Entry> messages = partition.table.list(Entry.MESSAGE_FIELD_NUMBER);
+    List<Entry> messages = partition.table.listEntries(Entry.MESSAGE_FIELD_NUMBER);
     messages.removeIf(
         entry -> Partition.isTask(entry) && entry.getMessage().getStatus() == Status.IN_FLIGHT);
-    messages.forEach(message -> partition.table.remove(EntryId.of(message)));
+    messages.forEach(message -> partition.table.removeEntry(EntryId.of(message)));
     messages.forEach(backlog::unlockKey);
-    backlog.clear();
+    backlog.clearIndex();
     return count + messages.size();
   }
 
-  private long redrive() {
-    List<Entry> deadLetters = partition.table.list(Entry.MESSAGE_FIELD_NUMBER);
+  private long redriveDeadLetters() {
+    List<Entry> deadLetters = partition.table.listEntries(Entry.MESSAGE_FIELD_NUMBER);
     deadLetters.removeIf(entry -> entry.getMessage().getStatus() != Status.DEAD);
     for (Entry entry : deadLetters) {
       QueuedMessage.Builder message = entry.getMessage().toBuilder();
       message.setStatus(Status.QUEUED).setRedrivenAttempt(message.getAttempt());
-      backlog.put(entry.toBuilder().setMessage(message).build());
+      backlog.putEntry(entry.toBuilder().setMessage(message).build());
     }
     return deadLetters.size();
   }

@@ -9,7 +9,7 @@ public final class QueueCounts {
   private QueueCounts() {}
 
   /** Combines the counts of two partitions of one queue. */
-  public static GetQueueResponse merge(GetQueueResponse first, GetQueueResponse second) {
+  public static GetQueueResponse mergeCounts(GetQueueResponse first, GetQueueResponse second) {
     return first.toBuilder()
         .setReadyCount(first.getReadyCount() + second.getReadyCount())
         .setInFlightCount(first.getInFlightCount() + second.getInFlightCount())
@@ -29,7 +29,7 @@ public final class QueueCounts {
         == 0;
   }
 
-  static GetQueueResponse count(Partition partition) {
+  static GetQueueResponse countMessages(Partition partition) {
     GetQueueResponse.Builder counts =
         GetQueueResponse.newBuilder()
             .setQueue(partition.getQueue().getName())

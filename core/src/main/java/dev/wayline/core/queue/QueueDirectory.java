@@ -50,7 +50,7 @@ public final class QueueDirectory {
   }
 
   /** Finds or creates a queue. {@code onOpen} runs at once when it is cached. */
-  public void open(
+  public void openQueue(
       String name, int timeoutMillis, Consumer<CachedQueue> onOpen, Consumer<Failure> onFailure) {
     CachedQueue cached = cache.get(name);
     if (cached != null) {
@@ -59,7 +59,7 @@ public final class QueueDirectory {
     }
     Command.Builder command =
         newCommand(name).setOpenQueue(OpenMode.CREATE).setTimeoutMs(timeoutMillis);
-    sender.send(
+    sender.sendCommand(
         RootId.CATALOG,
         command,
         reply -> {

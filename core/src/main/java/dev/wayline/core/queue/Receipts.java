@@ -18,7 +18,7 @@ public final class Receipts {
   }
 
   /** Adds a checksum, which detects a damaged text and one from another {@code queue}. */
-  public static String encode(String queue, Receipt receipt) {
+  public static String encodeReceipt(String queue, Receipt receipt) {
     ByteString data = receipt.toByteString();
     ByteBuffer buffer =
         ByteBuffer.allocate(Integer.BYTES + data.size()).putInt(computeChecksum(queue, data));
@@ -26,8 +26,8 @@ public final class Receipts {
     return HexFormat.of().formatHex(buffer.array());
   }
 
-  /** Returns null unless {@code text} came from {@link #encode} with the same queue. */
-  public static @Nullable Receipt decode(String queue, String text) {
+  /** Returns null unless {@code text} came from {@link #encodeReceipt} with the same queue. */
+  public static @Nullable Receipt decodeReceipt(String queue, String text) {
     try {
       ByteBuffer buffer = ByteBuffer.wrap(HexFormat.of().parseHex(text));
       int checksum = buffer.getInt();

@@ -33,7 +33,7 @@ final class RunAppender {
     return partition.getLastSequence() + openCount + 1;
   }
 
-  void append(LocatedRun located) {
+  void appendRun(LocatedRun located) {
     if (!openRuns.isEmpty() && !canJoin(openRuns.getFirst(), located)) {
       closeRun();
     }
@@ -49,9 +49,9 @@ final class RunAppender {
     }
     LocatedRun first = openRuns.getFirst();
     ByteString data =
-        Payloads.concatenate(Lists.transform(openRuns, located -> located.run.getData()));
+        Payloads.concatenateParts(Lists.transform(openRuns, located -> located.run.getData()));
     long firstSequence = partition.allocateSequences(openCount);
-    backlog.put(
+    backlog.putEntry(
         new EntryId(Entry.RUN_FIELD_NUMBER, 0, firstSequence)
             .newEntry()
             .setPayload(

@@ -43,11 +43,11 @@ final class RunCursor {
     this.listener = listener;
   }
 
-  void add(EntryId runId) {
+  void addRun(EntryId runId) {
     unreadRuns.add(runId);
   }
 
-  void clear() {
+  void clearRuns() {
     unreadRuns.clear();
     openRuns.clear();
     openBytes = 0;
@@ -61,7 +61,7 @@ final class RunCursor {
   int countMessages(int limit) {
     int count = 0;
     for (EntryId id : Iterables.concat(Iterables.transform(openRuns, run -> run.id), unreadRuns)) {
-      Entry entry = partition.table.get(id);
+      Entry entry = partition.table.getEntry(id);
       count += entry == null ? 0 : entry.getRun().getRemainingCount();
       if (count >= limit) {
         break;
@@ -78,7 +78,7 @@ final class RunCursor {
       if (run == null) {
         return List.of();
       }
-      Entry entry = partition.table.get(run.id);
+      Entry entry = partition.table.getEntry(run.id);
       if (entry != null) {
         return run.data == null ? List.of() : readMessages(run, run.data, entry, maxCount);
       }
@@ -111,7 +111,7 @@ final class RunCursor {
               .build());
     }
     if (count == run.getRemainingCount()) {
-      partition.table.remove(open.id);
+      partition.table.removeEntry(open.id);
       closeRun(open);
       return messages;
     }
@@ -126,7 +126,7 @@ final class RunCursor {
       open.data = data.substring(reader.getOffset());
       remainder.setPayload(Payloads.createInline(open.data));
     }
-    partition.table.put(remainder.setRun(remainingRun).build());
+    partition.table.putEntry(remainder.setRun(remainingRun).build());
     return messages;
   }
 
@@ -134,7 +134,7 @@ final class RunCursor {
     while (!unreadRuns.isEmpty()
         && openRuns.size() < MAX_READ_AHEAD_COUNT
         && openBytes < MAX_READ_AHEAD_BYTES) {
-      Entry entry = partition.table.get(unreadRuns.remove());
+      Entry entry = partition.table.getEntry(unreadRuns.remove());
       if (entry != null) {
         openRun(entry);
       }
@@ -146,22 +146,22 @@ final class RunCursor {
     openRuns.add(run);
     openBytes += run.byteCount;
     Root root = partition.root;
-    root.read(
+    root.readPayload(
         entry.getPayload(),
         data -> {
           run.data = data;
           listener.onMessagesReady();
         },
         failure ->
-            root.schedule(
+            root.scheduleTask(
                 0,
                 () -> {
                   // An unreadable run must not block the runs behind it.
                   closeRun(run);
-                  root.schedule(
+                  root.scheduleTask(
                       RETRY_MILLIS,
                       () -> {
-                        add(run.id);
+                        addRun(run.id);
                         listener.onMessagesReady();
                       });
                   listener.onReadFailure(failure);

@@ -19,7 +19,7 @@ public final class Runs {
   private Runs() {}
 
   /** Groups consecutive messages that have the same delay. */
-  public static List<NewRun> encode(List<NewMessage> messages) {
+  public static List<NewRun> encodeMessages(List<NewMessage> messages) {
     List<NewRun> runs = new ArrayList<>(1);
     int start = 0;
     while (start < messages.size()) {
@@ -38,7 +38,7 @@ public final class Runs {
   }
 
   /** Returns runs of at most {@code maxCount} messages each. */
-  static List<NewRun> split(NewRun run, int maxCount) {
+  static List<NewRun> splitRun(NewRun run, int maxCount) {
     if (run.getMessageCount() <= maxCount) {
       return List.of(run);
     }

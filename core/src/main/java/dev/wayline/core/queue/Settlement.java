@@ -39,38 +39,40 @@ final class Settlement {
     this.outbox = outbox;
   }
 
-  void ack(Call call) {
-    settle(
-        call, call.getCommand().getAck(), message -> partition.table.remove(EntryId.of(message)));
+  void ackMessages(Call call) {
+    settleDeliveries(
+        call,
+        call.getCommand().getAck(),
+        message -> partition.table.removeEntry(EntryId.of(message)));
   }
 
-  void nack(Call call) {
+  void nackMessages(Call call) {
     Command.Settle nack = call.getCommand().getNack();
-    settle(call, nack, message -> endDelivery(message, nack.getDurationMs()));
+    settleDeliveries(call, nack, message -> endDelivery(message, nack.getDurationMs()));
   }
 
-  void extend(Call call) {
+  void extendVisibility(Call call) {
     Command.Settle extend = call.getCommand().getExtend();
-    settle(call, extend, message -> extendDeadline(message, extend.getDurationMs()));
+    settleDeliveries(call, extend, message -> extendDeadline(message, extend.getDurationMs()));
   }
 
   /** Replaces a completed task with its follow-ups, or queues an unfinished one again. */
   void applyResult(Command.HandOver handOver) {
     TaskResult result = handOver.getResult();
-    Entry task = partition.table.get(Partition.getMessageId(result.getTask().getSequence()));
+    Entry task = partition.table.getEntry(Partition.getMessageId(result.getTask().getSequence()));
     if (task == null || !task.getMessage().getKey().equals(result.getKey())) {
       return;
     }
     if (result.getCompleted()) {
-      partition.table.remove(EntryId.of(task));
+      partition.table.removeEntry(EntryId.of(task));
       backlog.unlockKey(task);
-      outbox.add(handOver.getFollowUps());
+      outbox.addFollowUps(handOver.getFollowUps());
     } else if (isDelivery(task, result.getToken())) {
       endDelivery(task, result.getDelayMs());
     }
   }
 
-  void expire(Entry message) {
+  void expireDelivery(Entry message) {
     if (!Partition.isTask(message)) {
       endDelivery(message, 0);
       root.requestCommit();
@@ -78,11 +80,11 @@ final class Settlement {
     }
     // A task's lease is its key's, so this deadline only says when to ask the key.
     extendDeadline(message, CHECK_INTERVAL_MILLIS);
-    partition.checkTask(message, root.guard(reply -> onTaskChecked(message, reply)));
+    partition.checkTask(message, root.guardCallback(reply -> onTaskChecked(message, reply)));
   }
 
   private void onTaskChecked(Entry checked, Reply reply) {
-    Entry task = partition.table.get(EntryId.of(checked));
+    Entry task = partition.table.getEntry(EntryId.of(checked));
     if (reply.hasFailure() || task == null || !isDelivery(task, checked.getMessage().getToken())) {
       return;
     }
@@ -99,7 +101,7 @@ final class Settlement {
   /**
    * Applies {@code action} to each current delivery. The record lists the other receipts' indexes.
    */
-  private void settle(Call call, Command.Settle request, Consumer<Entry> action) {
+  private void settleDeliveries(Call call, Command.Settle request, Consumer<Entry> action) {
     root.applyOnce(
         call,
         () -> {
@@ -114,7 +116,7 @@ final class Settlement {
           }
           return outcome.build();
         },
-        outcome -> root.confirm(call, describeResults(call, request, outcome)));
+        outcome -> root.confirmReply(call, describeResults(call, request, outcome)));
   }
 
   private Reply describeResults(Call call, Command.Settle request, Outcome outcome) {
@@ -153,7 +155,7 @@ final class Settlement {
   private void extendDeadline(Entry message, int durationMillis) {
     long deadlineMillis =
         Math.max(message.getDeadlineMs() + 1, root.getClockMillis() + durationMillis);
-    partition.table.put(message.toBuilder().setDeadlineMs(deadlineMillis).build());
+    partition.table.putEntry(message.toBuilder().setDeadlineMs(deadlineMillis).build());
   }
 
   private void endDelivery(Entry entry, int delayMillis) {
@@ -161,10 +163,10 @@ final class Settlement {
     Entry.Builder ended = entry.toBuilder().clearDeadlineMs().clearRevision();
     int maxAttempts = partition.getQueue().getSettings().getMaxAttempts();
     if (maxAttempts != 0 && message.getAttempt() - message.getRedrivenAttempt() >= maxAttempts) {
-      partition.table.put(ended.setMessage(message.setStatus(Status.DEAD)).build());
+      partition.table.putEntry(ended.setMessage(message.setStatus(Status.DEAD)).build());
     } else {
       message.setStatus(Status.QUEUED).setDueWallMs(partition.getDueWallMillis(delayMillis));
-      backlog.put(ended.setMessage(message).build());
+      backlog.putEntry(ended.setMessage(message).build());
     }
     backlog.unlockKey(entry);
   }

@@ -121,7 +121,7 @@ public final class Call {
           loop.schedule(
               Math.max(0, getDeadlineMillis() - loop.getMonotonicMillis()),
               () ->
-                  fail(
+                  sendFailure(
                       FailureCode.UNAVAILABLE,
                       "was not confirmed within " + command.getTimeoutMs() + " ms"));
     }
@@ -177,7 +177,7 @@ public final class Call {
     onFinish = Runnables.doNothing();
   }
 
-  public void finish(Reply reply) {
+  public void sendReply(Reply reply) {
     if (isFinished) {
       return;
     }
@@ -191,16 +191,16 @@ public final class Call {
   }
 
   /** Fails with a transient {@code code}; {@code predicate} continues "The request for key K". */
-  public void fail(FailureCode code, String predicate) {
-    fail(
+  public void sendFailure(FailureCode code, String predicate) {
+    sendFailure(
         Failures.create(
             code, "The request for " + describeSubject() + " " + predicate + "; retry"));
   }
 
   /** Ends the call without a confirmed result. */
-  public void fail(Failure failure) {
+  public void sendFailure(Failure failure) {
     boolean isUnknown = command.hasRequest() && (isAmbiguous || isInFlight);
-    finish(
+    sendReply(
         Reply.newBuilder().setFailure(isUnknown ? Outcomes.toUnknown(failure) : failure).build());
   }
 

@@ -17,7 +17,7 @@ final class ClockMemory {
     buildMillis = new long[capacity];
   }
 
-  void put(RootId root, long commitId, long monotonicMillis) {
+  void recordCommit(RootId root, long commitId, long monotonicMillis) {
     int index = getIndex(root);
     commitIds[index] = commitId;
     buildMillis[index] = monotonicMillis;

@@ -14,10 +14,10 @@ public interface CommandSender {
    *
    * @return a handle that ends the command's wait
    */
-  Cancellable send(Command command, long arrivalMillis, Consumer<Reply> callback);
+  Cancellable sendCommand(Command command, long arrivalMillis, Consumer<Reply> callback);
 
   /** Sends a command that this server originates now, by default with the standard timeout. */
-  Cancellable send(RootId root, Command.Builder command, Consumer<Reply> callback);
+  Cancellable sendCommand(RootId root, Command.Builder command, Consumer<Reply> callback);
 
   RootId getKeyRoot(String key);
 }

@@ -87,15 +87,15 @@ final class Committer {
   }
 
   void start(Priority priority) {
-    load(priority);
+    loadRoot(priority);
     idleTimer = loop.schedule(IDLE_CHECK_MILLIS, this::checkIdle);
   }
 
-  void submit(Call call, int byteCount) {
+  void submitCall(Call call, int byteCount) {
     openCalls.add(call);
     uncommittedBytes += byteCount;
     if (root != null) {
-      root.apply(call);
+      root.applyCall(call);
     }
     if (phase == Phase.LINGERING
         && call.getPriority() == Priority.URGENT
@@ -127,7 +127,7 @@ final class Committer {
     isCommitRequested = true;
     if (phase == Phase.READY) {
       phase = Phase.SCHEDULED;
-      loop.execute(this::commit);
+      loop.execute(this::commitBatch);
     }
   }
 
@@ -136,7 +136,7 @@ final class Committer {
   }
 
   /** Gives the root up. A write in flight may finish first, so that its calls get true replies. */
-  void retire() {
+  void retireRoot() {
     isRetiring = true;
     idleTimer.cancel();
     if (phase == Phase.WRITING) {
@@ -146,7 +146,7 @@ final class Committer {
     }
   }
 
-  private void load(Priority priority) {
+  private void loadRoot(Priority priority) {
     RootLoader loader =
         new RootLoader(id, storage, host.getClockMemory(), this::onLoaded, this::onLoadFailure);
     activity = loader;
@@ -159,13 +159,13 @@ final class Committer {
     root = newRoot;
     newRoot.start(host.getMachineFactory(), discardedRoot);
     discardedRoot = null;
-    List.copyOf(openCalls).forEach(newRoot::apply);
+    List.copyOf(openCalls).forEach(newRoot::applyCall);
     becomeReady();
   }
 
   private void onLoadFailure(Failure failure) {
     if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
-      List.copyOf(openCalls).forEach(call -> call.fail(failure));
+      List.copyOf(openCalls).forEach(call -> call.sendFailure(failure));
       close();
     } else {
       reloadAfterBackoff();
@@ -174,7 +174,7 @@ final class Committer {
 
   private void reloadAfterBackoff() {
     phase = Phase.LOADING;
-    activity = Backoff.schedule(loop, failureCount++, () -> load(getPriority(openCalls)));
+    activity = Backoff.scheduleRetry(loop, failureCount++, () -> loadRoot(getPriority(openCalls)));
   }
 
   private void becomeReady() {
@@ -185,7 +185,7 @@ final class Committer {
     }
   }
 
-  private void commit() {
+  private void commitBatch() {
     if (phase != Phase.SCHEDULED) {
       return;
     }
@@ -220,7 +220,7 @@ final class Committer {
   }
 
   private void onCommitted(String tag, long writeMillis) {
-    storage.counters().increment(Counter.COMMITS);
+    storage.counters().incrementCounter(Counter.COMMITS);
     precondition = new IfMatch(tag);
     failureCount = 0;
     requireNonNull(root).markConfirmed();
@@ -254,7 +254,7 @@ final class Committer {
   }
 
   private void onLost(long sequence, boolean mayBeApplied) {
-    storage.counters().increment(Counter.CAS_CONFLICTS);
+    storage.counters().incrementCounter(Counter.CAS_CONFLICTS);
     minSequence = sequence - unconfirmedBatches.size() + 1;
     discardRoot(mayBeApplied || unconfirmedBatches.size() > 1);
     if (failureCount >= MAX_CONFLICT_COUNT) {
@@ -262,7 +262,7 @@ final class Committer {
       List.copyOf(openCalls)
           .forEach(
               call ->
-                  call.fail(
+                  call.sendFailure(
                       FailureCode.UNAVAILABLE, "conflicts with the writes of another server"));
     }
     reloadAfterBackoff();

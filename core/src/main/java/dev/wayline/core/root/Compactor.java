@@ -63,19 +63,19 @@ final class Compactor {
             && committedBytes >= MIN_COMMITS_PER_FLUSH * flushBytes
             && rootBytes >= minRootBytes;
     if (isWorthwhile || rootBytes >= 2 * flushBytes || readyEvacuation != null) {
-      flush();
+      startFlush();
       evacuateIfSparse(BUSY_SPACE_FACTOR, 64 * flushBytes);
     }
   }
 
   void onIdle() {
     if (readyEvacuation != null && !isFlushing) {
-      flush();
+      startFlush();
     }
     evacuateIfSparse(IDLE_SPACE_FACTOR, flushBytes / 8);
   }
 
-  private void flush() {
+  private void startFlush() {
     Evacuation evacuation = readyEvacuation;
     readyEvacuation = null;
     isFlushing = true;
@@ -95,14 +95,14 @@ final class Compactor {
       finish.run();
       return;
     }
-    storage.counters().increment(Counter.FLUSHES);
-    root.stage(
+    storage.counters().incrementCounter(Counter.FLUSHES);
+    root.stageObject(
         flush.getObject(),
         flush.getBody(),
         () -> {
           finish.run();
           if (root.tryAdopt(flush.getObject())) {
-            flush.publish();
+            flush.publishObject();
             root.requestCommit();
             if (root.isIdle()) {
               root.afterCommit(this::onIdle);
@@ -127,7 +127,7 @@ final class Compactor {
       selected.put(usage.object.getNonce(), usage);
       selectedBytes += usage.liveBytes;
       for (EntryId id : usage.entryIds) {
-        Entry entry = content.table.get(id);
+        Entry entry = content.table.getEntry(id);
         if (entry != null && entry.getPayload().getObject().equals(usage.object)) {
           entries.add(entry);
         }
@@ -146,7 +146,7 @@ final class Compactor {
         (payload, onData, onFailure) ->
             storage
                 .reader()
-                .read(
+                .readPayload(
                     root.getId(),
                     payload,
                     Extent.OBJECT,
@@ -156,7 +156,7 @@ final class Compactor {
                           failure.getCode() == FailureCode.DATA_CORRUPTED;
                       onFailure.accept(failure);
                     }),
-        root.guard(
+        root.guardCallback(
             values -> {
               Map<Payload, ByteString> dataByPayload = new HashMap<>();
               for (int index = 0; index < payloads.size(); index++) {
@@ -166,7 +166,7 @@ final class Compactor {
                   new Evacuation(
                       selected.keySet(), Lists.transform(entries, EntryId::of), dataByPayload);
               if (!isFlushing) {
-                flush();
+                startFlush();
               }
             }),
         _ -> isEvacuating = false);

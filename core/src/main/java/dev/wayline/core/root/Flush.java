@@ -42,7 +42,7 @@ final class Flush {
   record Evacuation(Set<Long> nonces, List<EntryId> entryIds, Map<Payload, ByteString> payloads) {
     static final Evacuation NONE = new Evacuation(Set.of(), List.of(), Map.of());
 
-    boolean contains(Payload payload) {
+    boolean containsPayload(Payload payload) {
       return !nonces.isEmpty() && nonces.contains(payload.getObject().getNonce());
     }
   }
@@ -68,7 +68,10 @@ final class Flush {
       Entry entry = content.table.beginFlush(id);
       originals.add(entry);
       size += isStored(entry) ? entry.getSerializedSize() : 0;
-      size += evacuation.contains(entry.getPayload()) ? getMovedData(entry.getPayload()).size() : 0;
+      size +=
+          evacuation.containsPayload(entry.getPayload())
+              ? getMovedData(entry.getPayload()).size()
+              : 0;
     }
     object = DataObject.newBuilder().setEpoch(content.epoch).setNonce(nonce).setSize(size).build();
 
@@ -76,8 +79,9 @@ final class Flush {
     for (int index = 0; index < ids.size(); index++) {
       addEntry(builder, ids.get(index), originals.get(index), index < changedIds.size());
     }
-    suffixes.forEach(suffix -> flushedRecords.add(new FlushedRecords(suffix, append(suffix.data))));
-    body = Envelope.encode(Envelope.Kind.SEGMENT, payloads, builder.build());
+    suffixes.forEach(
+        suffix -> flushedRecords.add(new FlushedRecords(suffix, appendPayload(suffix.data))));
+    body = Envelope.encodeObject(Envelope.Kind.SEGMENT, payloads, builder.build());
     segmentLocation = Payloads.createReference(object, nextOffset, body.substring(nextOffset));
   }
 
@@ -97,9 +101,9 @@ final class Flush {
   }
 
   /** Makes the root reference the written object, in place of what that object holds. */
-  void publish() {
+  void publishObject() {
     SpaceMap space = content.space;
-    space.register(object);
+    space.registerObject(object);
     changedEntries.forEach(
         entry -> content.table.finishFlush(entry.id, entry.original, entry.stored));
     while (content.segments.size() > keptSegmentCount) {
@@ -124,7 +128,7 @@ final class Flush {
   private int countKeptSegments(int changedCount) {
     List<StoredSegment> segments = content.segments;
     long storedCount = segments.stream().mapToLong(segment -> segment.entryIds().size()).sum();
-    boolean isMostlyReplaced = storedCount > 3L * content.table.size();
+    boolean isMostlyReplaced = storedCount > 3L * content.table.getEntryCount();
     return isMostlyReplaced
         ? 0
         : countKeptParts(
@@ -173,7 +177,7 @@ final class Flush {
     for (int index = parts.size() - 1; index >= 0; index--) {
       long size = getSize.applyAsInt(parts.get(index));
       if (size * MERGE_FACTOR <= newerSize
-          || evacuation.contains(getLocation.apply(parts.get(index)))) {
+          || evacuation.containsPayload(getLocation.apply(parts.get(index)))) {
         keptCount = index;
       }
       newerSize += size;
@@ -184,7 +188,7 @@ final class Flush {
   private void addEntry(Segment.Builder segment, EntryId id, Entry original, boolean isChanged) {
     ByteString data = getMovedData(original.getPayload());
     Entry stored =
-        data.isEmpty() ? original : original.toBuilder().setPayload(append(data)).build();
+        data.isEmpty() ? original : original.toBuilder().setPayload(appendPayload(data)).build();
     if (isChanged || !data.isEmpty()) {
       changedEntries.add(new FlushedEntry(id, original, stored));
     }
@@ -201,12 +205,12 @@ final class Flush {
 
   /** Returns the bytes that move into the new object; they are empty if the payload stays. */
   private ByteString getMovedData(Payload payload) {
-    return evacuation.contains(payload)
+    return evacuation.containsPayload(payload)
         ? evacuation.payloads.getOrDefault(payload, ByteString.EMPTY)
         : payload.getData();
   }
 
-  private Payload append(ByteString data) {
+  private Payload appendPayload(ByteString data) {
     Payload location = Payloads.createReference(object, nextOffset, data);
     payloads.add(data);
     nextOffset += data.size();

@@ -16,12 +16,12 @@ import java.util.List;
 final class OrphanCollector {
   private OrphanCollector() {}
 
-  static void collect(Root root, RootContent content, Call call) {
+  static void collectOrphans(Root root, RootContent content, Call call) {
     List<String> orphans = new ArrayList<>();
     for (String name : call.getCommand().getCollect().getNamesList()) {
       DataName parsed = requireNonNull(ObjectNames.parseDataName(name));
       Digest key = parsed.key();
-      if (key == null && !content.space.contains(parsed.nonce())) {
+      if (key == null && !content.space.containsObject(parsed.nonce())) {
         content.epoch = Math.max(content.epoch, parsed.fence() + 1);
         orphans.add(name);
       } else if (key != null
@@ -31,14 +31,14 @@ final class OrphanCollector {
     }
     if (orphans.isEmpty() && root.getId().isSingleKey()) {
       // Keeping an object is safe on a stale version, and the next sweep loads the key again.
-      call.finish(Reply.getDefaultInstance());
+      call.sendReply(Reply.getDefaultInstance());
       return;
     }
-    root.confirm(
+    root.confirmReply(
         call,
         () -> {
-          orphans.forEach(root.getStorage().deleter()::delete);
-          call.finish(Reply.getDefaultInstance());
+          orphans.forEach(root.getStorage().deleter()::deleteObject);
+          call.sendReply(Reply.getDefaultInstance());
         });
   }
 }

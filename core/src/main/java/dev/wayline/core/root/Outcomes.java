@@ -12,11 +12,11 @@ public final class Outcomes {
 
   private Outcomes() {}
 
-  public static Outcome accept(long value) {
+  public static Outcome createAcceptance(long value) {
     return Outcome.newBuilder().addValues(value).build();
   }
 
-  public static Outcome refuse(FailureCode code) {
+  public static Outcome createRefusal(FailureCode code) {
     return Outcome.newBuilder().setRefusal(code).build();
   }
 

@@ -71,7 +71,7 @@ final class RecordGeneration {
     log = Arrays.copyOf(log, logBytes);
   }
 
-  @Nullable Outcome find(RequestKey request) {
+  @Nullable Outcome findOutcome(RequestKey request) {
     long hash = request.getHigh();
     for (int cell = getFirstCell(hash); index[cell] != 0; cell = getNextCell(cell)) {
       if ((index[cell] & ~POSITION_MASK) != getTag(hash)) {
@@ -83,13 +83,13 @@ final class RecordGeneration {
           && buffer.getInt(offset + LOW_OFFSET) == request.getLow()) {
         return buffer.getInt(offset + FINGERPRINT_OFFSET) == request.getFingerprint()
             ? readOutcome(offset + OUTCOME_OFFSET)
-            : Outcomes.refuse(FailureCode.REQUEST_ID_CONFLICT);
+            : Outcomes.createRefusal(FailureCode.REQUEST_ID_CONFLICT);
       }
     }
     return null;
   }
 
-  void add(RequestKey request, Outcome outcome, long clockMillis) {
+  void addRecord(RequestKey request, Outcome outcome, long clockMillis) {
     int offset = logBytes;
     int outcomeBytes = CodedOutputStream.computeMessageSizeNoTag(outcome);
     logBytes += OUTCOME_OFFSET + outcomeBytes;

@@ -22,7 +22,7 @@ final class RequestRecords {
     this.space = space;
   }
 
-  void load(RecordLog stored, ByteString content) {
+  void loadGeneration(RecordLog stored, ByteString content) {
     generations.add(new RecordGeneration(stored, content));
     stored.getPartsList().forEach(part -> space.addReference(part, null));
   }
@@ -32,9 +32,9 @@ final class RequestRecords {
     return generations;
   }
 
-  @Nullable Outcome find(RequestKey request) {
+  @Nullable Outcome findOutcome(RequestKey request) {
     for (RecordGeneration generation : generations) {
-      Outcome outcome = generation.find(request);
+      Outcome outcome = generation.findOutcome(request);
       if (outcome != null) {
         return outcome;
       }
@@ -42,14 +42,14 @@ final class RequestRecords {
     return null;
   }
 
-  void add(RequestKey request, Outcome outcome, long clockMillis) {
+  void addRecord(RequestKey request, Outcome outcome, long clockMillis) {
     if (generations.isEmpty()) {
       generations.add(new RecordGeneration(clockMillis));
     } else if (generations.getLast().isFull(clockMillis)) {
       generations.getLast().trimToSize();
       generations.add(new RecordGeneration(clockMillis));
     }
-    generations.getLast().add(request, outcome, clockMillis);
+    generations.getLast().addRecord(request, outcome, clockMillis);
   }
 
   boolean hasExpired(long clockMillis) {

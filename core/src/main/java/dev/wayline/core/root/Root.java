@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * evicted.
  *
  * <p>The content is tentative: the loaded version may be stale, and changes may never be committed.
- * Nothing computed from it may leave the server except through {@link #confirm} or {@link
+ * Nothing computed from it may leave the server except through {@link #confirmReply} or {@link
  * #afterCommit}.
  */
 public final class Root {
@@ -59,7 +59,7 @@ public final class Root {
     this.compactor = new Compactor(this, content, storage);
     this.term = loaded.version().getSequence() + 1;
     this.clockOffsetMillis = loaded.version().getClockMs() - loaded.knownSinceMillis();
-    content.load(loaded.version(), loaded.parts());
+    content.loadVersion(loaded.version(), loaded.parts());
     committedChangeCount = content.table.getChangeCount();
   }
 
@@ -99,7 +99,7 @@ public final class Root {
   }
 
   public boolean hasRecord(Call call) {
-    return content.records.find(call.getCommand().getRequest()) != null;
+    return content.records.findOutcome(call.getCommand().getRequest()) != null;
   }
 
   /**
@@ -108,12 +108,12 @@ public final class Root {
    */
   public void applyOnce(Call call, Supplier<Outcome> rule, Consumer<Outcome> responder) {
     RequestKey request = call.getCommand().getRequest();
-    Outcome outcome = content.records.find(request);
+    Outcome outcome = content.records.findOutcome(request);
     if (outcome == null) {
       outcome = rule.get();
       // A recorded refusal keeps a delayed earlier attempt from being applied after it.
       if (!Outcomes.isRefusal(outcome) || !call.isOnlyAttempt()) {
-        content.records.add(request, outcome, getClockMillis());
+        content.records.addRecord(request, outcome, getClockMillis());
       }
     }
     if (outcome.getRefusal() == FailureCode.REQUEST_ID_CONFLICT) {
@@ -121,19 +121,19 @@ public final class Root {
           "The request_id was used for a different request on "
               + call.describeSubject()
               + "; use a new one";
-      confirm(call, Outcomes.createFailureReply(outcome.getRefusal(), message));
+      confirmReply(call, Outcomes.createFailureReply(outcome.getRefusal(), message));
     } else {
       responder.accept(outcome);
     }
   }
 
   /** Sends {@code reply} once a CAS has proved the content from which it was computed. */
-  public void confirm(Call call, Reply reply) {
-    confirm(call, () -> call.finish(reply));
+  public void confirmReply(Call call, Reply reply) {
+    confirmReply(call, () -> call.sendReply(reply));
   }
 
-  /** As {@link #confirm(Call, Reply)}, for a reply that needs further reads. */
-  public void confirm(Call call, Runnable finishCall) {
+  /** As {@link #confirmReply(Call, Reply)}, for a reply that needs further reads. */
+  public void confirmReply(Call call, Runnable finishCall) {
     call.clearWaitListener();
     call.markInFlight();
     batch.calls.add(call);
@@ -170,13 +170,14 @@ public final class Root {
 
   /** Stores a lease under a new revision, and returns its {@code valid_for_ms} for {@code call}. */
   public int putAndReportValidity(Entry.Builder entry, Call call) {
-    content.table.put(entry.setRevision(getLoop().getRandom().nextLong()).build());
+    content.table.putEntry(entry.setRevision(getLoop().getRandom().nextLong()).build());
     return call.getMillisUntil(entry.getDeadlineMs() - clockOffsetMillis);
   }
 
   /** Reads a payload. The callbacks run even if the root has been closed. */
-  public void read(Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
-    storage.reader().read(id, payload, Extent.ADAPTIVE, onData, onFailure);
+  public void readPayload(
+      Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
+    storage.reader().readPayload(id, payload, Extent.ADAPTIVE, onData, onFailure);
   }
 
   public DataObject createDataObject(int size) {
@@ -185,19 +186,19 @@ public final class Root {
   }
 
   /** Writes a data object. No callback runs if the root has been closed. */
-  public void stage(
+  public void stageObject(
       DataObject object, ByteString body, Runnable onWritten, Consumer<Failure> onFailure) {
     String name = ObjectNames.getDataName(id, object);
     Runnable finish =
         () -> {
           if (isClosed) {
-            storage.deleter().delete(name);
+            storage.deleter().deleteObject(name);
           } else {
             storage.reader().addToCache(object, body);
             onWritten.run();
           }
         };
-    storage.store().putData(name, body, finish, guard(onFailure));
+    storage.store().putData(name, body, finish, guardCallback(onFailure));
   }
 
   /**
@@ -205,21 +206,21 @@ public final class Root {
    * Returns false when its epoch has ended, because cleanup may then have deleted it.
    */
   public boolean tryAdopt(DataObject object) {
-    content.space.register(object);
+    content.space.registerObject(object);
     return object.getEpoch() == content.epoch;
   }
 
   /** Returns a callback that does nothing once the root has been closed. */
-  public <T> Consumer<T> guard(Consumer<T> callback) {
+  public <T> Consumer<T> guardCallback(Consumer<T> callback) {
     return value -> runIfOpen(() -> callback.accept(value));
   }
 
   /** Runs {@code task} after the loop's queued tasks, unless the root has been closed. */
-  public void execute(Runnable task) {
+  public void executeTask(Runnable task) {
     getLoop().execute(() -> runIfOpen(task));
   }
 
-  public Cancellable schedule(long delayMillis, Runnable task) {
+  public Cancellable scheduleTask(long delayMillis, Runnable task) {
     return getLoop().schedule(delayMillis, () -> runIfOpen(task));
   }
 
@@ -235,15 +236,15 @@ public final class Root {
     return machine;
   }
 
-  void apply(Call call) {
+  void applyCall(Call call) {
     if (!call.isLive()) {
       return;
     }
     expireEntries();
     if (call.getCommand().hasCollect()) {
-      OrphanCollector.collect(this, content, call);
+      OrphanCollector.collectOrphans(this, content, call);
     } else {
-      machine.apply(call);
+      machine.applyCall(call);
     }
   }
 
@@ -252,17 +253,18 @@ public final class Root {
     long commitId = getLoop().getRandom().nextLong();
     long clockMillis = getClockMillis();
     RootVersion version = content.buildNextVersion(commitId, clockMillis);
-    clockMemory.put(id, commitId, clockMillis - clockOffsetMillis);
+    clockMemory.recordCommit(id, commitId, clockMillis - clockOffsetMillis);
     committedChangeCount = content.table.getChangeCount();
     for (DataObject object : content.space.removeUnreferenced()) {
       batch.actions.add(
           () -> {
             storage.reader().removeFromCache(object);
-            storage.deleter().delete(ObjectNames.getDataName(id, object));
+            storage.deleter().deleteObject(ObjectNames.getDataName(id, object));
           });
     }
     Commit commit =
-        new Commit(version.getSequence(), Envelope.encode(Envelope.Kind.ROOT, version), batch);
+        new Commit(
+            version.getSequence(), Envelope.encodeObject(Envelope.Kind.ROOT, version), batch);
     batch = new Batch();
     compactor.onCommit(commit.body.size());
     return commit;
@@ -307,7 +309,7 @@ public final class Root {
   private void expireEntries() {
     long clockMillis = getClockMillis();
     while (content.table.getNextExpiryMillis() <= clockMillis) {
-      machine.expire(content.table.pollNextExpiry());
+      machine.expireEntry(content.table.pollNextExpiry());
     }
   }
 
@@ -316,7 +318,7 @@ public final class Root {
       expiryTimer.cancel();
       expiryTimerMillis = expiryMillis;
       expiryTimer =
-          schedule(
+          scheduleTask(
               Math.max(0, expiryMillis - getClockMillis()),
               () -> {
                 expiryTimerMillis = Long.MAX_VALUE;

@@ -28,14 +28,14 @@ final class RootContent {
     table = new Table(space, onNewExpiry);
   }
 
-  /** Returns the payloads that {@link #load} needs, in the order in which it needs them. */
+  /** Returns the payloads that {@link #loadVersion} needs, in the order in which it needs them. */
   static List<Payload> listParts(RootVersion version) {
     List<Payload> parts = new ArrayList<>(version.getSegmentsList());
     version.getRecordLogsList().forEach(log -> parts.addAll(log.getPartsList()));
     return parts;
   }
 
-  void load(RootVersion version, List<ByteString> parts) {
+  void loadVersion(RootVersion version, List<ByteString> parts) {
     sequence = version.getSequence();
     // A new writer must not publish what an earlier one staged: cleanup may have deleted it.
     epoch = version.getEpoch() + 1;
@@ -49,9 +49,9 @@ final class RootContent {
     }
     for (Entry entry : version.getEntriesList()) {
       if (Table.isTombstone(entry)) {
-        table.remove(EntryId.of(entry));
+        table.removeEntry(EntryId.of(entry));
       } else {
-        table.put(entry);
+        table.putEntry(entry);
       }
     }
     for (RecordLog log : version.getRecordLogsList()) {
@@ -59,7 +59,7 @@ final class RootContent {
       for (int part = 0; part < log.getPartsCount(); part++) {
         stored = stored.concat(remainingParts.next());
       }
-      records.load(log, stored.concat(log.getTail()));
+      records.loadGeneration(log, stored.concat(log.getTail()));
     }
     // Replaced entries name objects whose deletion an earlier writer has already requested.
     space.removeUnreferenced();

@@ -40,11 +40,11 @@ public final class RootHost {
         new ClockMemory(Math.clamp(storage.config().cacheBytes() >> 12, 16, 1 << 18));
   }
 
-  public void submit(Call call) {
+  public void submitCall(Call call) {
     Committer committer = committers.get(call.getRootId());
     int dataBytes = getDataBytes(call.getCommand());
     if (isOverloaded(call, committer, dataBytes)) {
-      call.fail(FailureCode.OVERLOADED, "exceeds what the server or the store can take now");
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds what the server or the store can take now");
       return;
     }
     if (committer == null) {
@@ -60,13 +60,13 @@ public final class RootHost {
           target.removeCall(call);
         });
     call.startDeadlineTimer();
-    committer.submit(call, dataBytes);
+    committer.submitCall(call, dataBytes);
   }
 
   /** Gives up the cached roots that match {@code isForeign}. */
-  public void retire(Predicate<RootId> isForeign) {
+  public void retireRoots(Predicate<RootId> isForeign) {
     List<RootId> ids = committers.keySet().stream().filter(isForeign).toList();
-    ids.forEach(id -> requireNonNull(committers.remove(id)).retire());
+    ids.forEach(id -> requireNonNull(committers.remove(id)).retireRoot());
   }
 
   public ServerStatus getStatus() {

@@ -66,7 +66,7 @@ final class RootLoader implements Cancellable {
     rootRead =
         storage
             .store()
-            .get(
+            .getObject(
                 name,
                 priority,
                 (result, request) -> {
@@ -78,16 +78,17 @@ final class RootLoader implements Cancellable {
                   if (result instanceof Found found) {
                     try {
                       version =
-                          Envelope.decode(found.body(), Envelope.Kind.ROOT, RootVersion.parser());
+                          Envelope.decodeObject(
+                              found.body(), Envelope.Kind.ROOT, RootVersion.parser());
                     } catch (CorruptObjectException e) {
-                      fail(storage.store().reportCorruption(name, e.getMessage()));
+                      failLoad(storage.store().reportCorruption(name, e.getMessage()));
                       return true;
                     }
                     precondition = new IfMatch(found.tag());
                   }
                   if (version.getSequence() < minSequence
                       && request.getResultCount() < MAX_STALE_READ_COUNT) {
-                    storage.counters().increment(Counter.STALE_READS);
+                    storage.counters().incrementCounter(Counter.STALE_READS);
                     return false;
                   }
                   readParts(version, precondition);
@@ -108,16 +109,16 @@ final class RootLoader implements Cancellable {
     Join.<Payload, ByteString>runAll(
         RootContent.listParts(version),
         (part, onData, onPartFailure) ->
-            storage.reader().read(id, part, Extent.RANGE, onData, onPartFailure),
+            storage.reader().readPayload(id, part, Extent.RANGE, onData, onPartFailure),
         parts -> {
           if (!isCancelled) {
             onLoaded.accept(new Loaded(version, parts, precondition, knownSinceMillis));
           }
         },
-        this::fail);
+        this::failLoad);
   }
 
-  private void fail(Failure failure) {
+  private void failLoad(Failure failure) {
     if (!isCancelled) {
       onFailure.accept(failure);
     }

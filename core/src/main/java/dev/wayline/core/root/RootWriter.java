@@ -54,7 +54,8 @@ final class RootWriter implements Cancellable {
   }
 
   void start(Precondition precondition, Priority priority) {
-    write = storage.store().put(name, commit.body(), precondition, priority, this::handleWrite);
+    write =
+        storage.store().putObject(name, commit.body(), precondition, priority, this::handleWrite);
   }
 
   @Override
@@ -74,7 +75,7 @@ final class RootWriter implements Cancellable {
     } else if (storage.config().hasMd5Tags()) {
       callback.accept(new Predicted(Digests.computeMd5Hex(commit.body())));
     } else {
-      read = storage.store().get(name, Priority.URGENT, this::handleRead);
+      read = storage.store().getObject(name, Priority.URGENT, this::handleRead);
     }
     return true;
   }
@@ -94,7 +95,7 @@ final class RootWriter implements Cancellable {
 
   private boolean isOlder(ByteString body) {
     try {
-      return Envelope.decode(body, Envelope.Kind.ROOT, RootVersion.parser()).getSequence()
+      return Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser()).getSequence()
           < commit.sequence();
     } catch (CorruptObjectException e) {
       return false; // The reload reports it.

@@ -40,7 +40,7 @@ final class SpaceMap {
   }
 
   /** Registers a new object, so that it is deleted even if nothing comes to reference it. */
-  Usage register(DataObject object) {
+  Usage registerObject(DataObject object) {
     Usage usage = usageByNonce.get(object.getNonce());
     if (usage == null) {
       usage = new Usage(object);
@@ -53,7 +53,7 @@ final class SpaceMap {
 
   void addReference(Payload payload, @Nullable EntryId entryId) {
     if (payload.hasObject()) {
-      Usage usage = register(payload.getObject());
+      Usage usage = registerObject(payload.getObject());
       usage.liveBytes += payload.getLength();
       liveBytes += payload.getLength();
       if (entryId != null) {
@@ -73,7 +73,7 @@ final class SpaceMap {
     }
   }
 
-  boolean contains(long nonce) {
+  boolean containsObject(long nonce) {
     return usageByNonce.containsKey(nonce);
   }
 

@@ -9,11 +9,11 @@ import dev.wayline.core.storage.Digests.Digest;
  * new machine gets the unanswered calls again.
  */
 public interface StateMachine {
-  /** Applies a command, now or after a wait, and answers it through {@link Root#confirm}. */
-  void apply(Call call);
+  /** Applies a command, now or after a wait, and answers it through {@link Root#confirmReply}. */
+  void applyCall(Call call);
 
   /** Handles an entry whose deadline has passed. */
-  default void expire(Entry entry) {}
+  default void expireEntry(Entry entry) {}
 
   /** Makes the changes that are best made once for each commit. */
   default void prepareCommit() {}

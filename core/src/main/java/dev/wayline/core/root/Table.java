@@ -62,13 +62,13 @@ public final class Table {
     return entry.getValueCase() == Entry.ValueCase.VALUE_NOT_SET;
   }
 
-  public @Nullable Entry get(EntryId id) {
+  public @Nullable Entry getEntry(EntryId id) {
     Slot slot = slots.get(id);
     return slot == null ? null : slot.entry;
   }
 
   /** Returns the entries of one kind, in the order of their {@code low}. */
-  public List<Entry> list(int kind) {
+  public List<Entry> listEntries(int kind) {
     List<Entry> entries = new ArrayList<>();
     forEach(
         entry -> {
@@ -89,13 +89,13 @@ public final class Table {
     }
   }
 
-  public void put(Entry entry) {
+  public void putEntry(Entry entry) {
     Slot slot = slots.computeIfAbsent(EntryId.of(entry), Slot::new);
     setEntry(slot, entry);
     markInline(slot);
   }
 
-  public void remove(EntryId id) {
+  public void removeEntry(EntryId id) {
     Slot slot = slots.get(id);
     if (slot == null) {
       return;
@@ -112,7 +112,7 @@ public final class Table {
     return expiringSlots.size();
   }
 
-  int size() {
+  int getEntryCount() {
     return slots.size();
   }
 

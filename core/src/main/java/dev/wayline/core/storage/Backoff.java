@@ -11,7 +11,7 @@ public final class Backoff {
   private Backoff() {}
 
   /** Runs {@code retry} after about 20 ms for the first failure, and at most about 2 s. */
-  public static Cancellable schedule(Loop loop, int failureCount, Runnable retry) {
+  public static Cancellable scheduleRetry(Loop loop, int failureCount, Runnable retry) {
     long meanMillis = BASE_MILLIS << Math.min(failureCount, MAX_DOUBLING_COUNT);
     return loop.schedule(meanMillis / 2 + loop.getRandom().nextLong(meanMillis), retry);
   }

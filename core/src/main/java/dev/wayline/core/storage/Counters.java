@@ -38,15 +38,15 @@ public final class Counters {
     }
   }
 
-  public void increment(Counter counter) {
-    add(counter, 1);
+  public void incrementCounter(Counter counter) {
+    addToCounter(counter, 1);
   }
 
-  public void add(Counter counter, long amount) {
+  public void addToCounter(Counter counter, long amount) {
     requireNonNull(totals.get(counter)).add(amount);
   }
 
-  public long get(Counter counter) {
+  public long getTotal(Counter counter) {
     return requireNonNull(totals.get(counter)).sum();
   }
 

@@ -27,7 +27,7 @@ public final class Deleter {
     this.store = store;
   }
 
-  public void delete(String name) {
+  public void deleteObject(String name) {
     if (batch.isEmpty()) {
       loop.schedule(BATCH_MILLIS, this::closeBatch);
     }
@@ -39,7 +39,7 @@ public final class Deleter {
         BLOB_GRACE_MILLIS,
         () -> {
           for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
-            delete(ObjectNames.getChunkName(root, key, blob, index));
+            deleteObject(ObjectNames.getChunkName(root, key, blob, index));
           }
         });
   }
@@ -51,11 +51,11 @@ public final class Deleter {
   }
 
   private void deletePage(List<String> names) {
-    store.delete(
+    store.deleteObjects(
         names,
         (result, request) -> {
           if (result instanceof Deleted) {
-            store.counters.add(Counter.DELETED_OBJECTS, names.size());
+            store.counters.addToCounter(Counter.DELETED_OBJECTS, names.size());
           }
           return result instanceof Deleted || request.getResultCount() >= MAX_ATTEMPT_COUNT;
         });

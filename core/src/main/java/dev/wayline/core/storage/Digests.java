@@ -44,7 +44,7 @@ public final class Digests {
 
   public static String computeMd5Hex(ByteString data) {
     MessageDigest digest = createDigest("MD5");
-    update(digest, data);
+    updateDigest(digest, data);
     return HexFormat.of().formatHex(digest.digest());
   }
 
@@ -52,7 +52,7 @@ public final class Digests {
     return createDigest("SHA-256");
   }
 
-  public static void update(MessageDigest digest, ByteString data) {
+  public static void updateDigest(MessageDigest digest, ByteString data) {
     visitArrays(data, digest::update);
   }
 

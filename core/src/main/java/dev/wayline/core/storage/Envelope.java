@@ -43,15 +43,15 @@ public record Envelope(Kind kind, ByteString payloads, ByteString message) {
     }
   }
 
-  public static ByteString encode(Kind kind, MessageLite message) {
-    return encode(kind, List.of(), message);
+  public static ByteString encodeObject(Kind kind, MessageLite message) {
+    return encodeObject(kind, List.of(), message);
   }
 
-  public static ByteString encode(Kind kind, List<ByteString> payloads) {
-    return encode(kind, payloads, Segment.getDefaultInstance());
+  public static ByteString encodeObject(Kind kind, List<ByteString> payloads) {
+    return encodeObject(kind, payloads, Segment.getDefaultInstance());
   }
 
-  public static ByteString encode(Kind kind, List<ByteString> payloads, MessageLite message) {
+  public static ByteString encodeObject(Kind kind, List<ByteString> payloads, MessageLite message) {
     int messageBytes = message.getSerializedSize();
     int messageOffset = HEADER_BYTES;
     for (ByteString payload : payloads) {
@@ -71,7 +71,7 @@ public record Envelope(Kind kind, ByteString payloads, ByteString message) {
     return body;
   }
 
-  public static Envelope decode(ByteString body) throws CorruptObjectException {
+  public static Envelope decodeObject(ByteString body) throws CorruptObjectException {
     ByteBuffer header =
         body.substring(0, Math.min(body.size(), HEADER_BYTES)).asReadOnlyByteBuffer();
     if (body.size() < HEADER_BYTES || header.getInt() != MAGIC) {
@@ -98,9 +98,9 @@ public record Envelope(Kind kind, ByteString payloads, ByteString message) {
   }
 
   /** Returns the message of an object that must be of {@code expectedKind}. */
-  public static <T> T decode(ByteString body, Kind expectedKind, Parser<T> parser)
+  public static <T> T decodeObject(ByteString body, Kind expectedKind, Parser<T> parser)
       throws CorruptObjectException {
-    Envelope envelope = decode(body);
+    Envelope envelope = decodeObject(body);
     if (envelope.kind != expectedKind) {
       throw new CorruptObjectException("its kind is " + envelope.kind + ", not " + expectedKind);
     }

@@ -10,7 +10,7 @@ final class LatencyEstimator {
 
   private double quantileMillis = 130;
 
-  void record(long latencyMillis, int byteCount) {
+  void recordLatency(long latencyMillis, int byteCount) {
     double direction = latencyMillis > getHedgeDelayMillis(byteCount) ? QUANTILE : QUANTILE - 1;
     quantileMillis =
         Math.clamp(quantileMillis * (1 + STEP_FRACTION * direction), MIN_MILLIS, MAX_MILLIS);

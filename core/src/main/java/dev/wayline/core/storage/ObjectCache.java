@@ -22,7 +22,7 @@ final class ObjectCache {
   /** Bytes that start at {@code offset} of an object. */
   record CachedRange(int offset, ByteString data) {
     /** Returns null unless this range contains all of {@code payload}. */
-    @Nullable ByteString slice(Payload payload) {
+    @Nullable ByteString slicePayload(Payload payload) {
       int start = payload.getOffset() - offset;
       int end = start + payload.getLength();
       return start >= 0 && end <= data.size() ? data.substring(start, end) : null;
@@ -37,9 +37,9 @@ final class ObjectCache {
     return usedBytes < capacityBytes - capacityBytes / 8;
   }
 
-  @Nullable ByteString get(Payload payload) {
+  @Nullable ByteString getPayload(Payload payload) {
     for (CachedRange range : objects.getOrDefault(payload.getObject().getNonce(), List.of())) {
-      ByteString data = range.slice(payload);
+      ByteString data = range.slicePayload(payload);
       if (data != null) {
         return data;
       }
@@ -47,15 +47,15 @@ final class ObjectCache {
     return null;
   }
 
-  void put(long nonce, CachedRange range) {
+  void putRange(long nonce, CachedRange range) {
     objects.computeIfAbsent(nonce, _ -> new ArrayList<>(1)).add(range);
     usedBytes += range.data.size() + RANGE_OVERHEAD_BYTES;
     while (usedBytes > capacityBytes) {
-      remove(requireNonNull(objects.firstEntry()).getKey());
+      removeObject(requireNonNull(objects.firstEntry()).getKey());
     }
   }
 
-  void remove(long nonce) {
+  void removeObject(long nonce) {
     List<CachedRange> ranges = objects.remove(nonce);
     if (ranges != null) {
       ranges.forEach(range -> usedBytes -= range.data.size() + RANGE_OVERHEAD_BYTES);

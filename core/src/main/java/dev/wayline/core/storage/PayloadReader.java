@@ -44,7 +44,7 @@ public final class PayloadReader {
     this.cache = new ObjectCache(cacheBytes);
   }
 
-  public void read(
+  public void readPayload(
       RootId root,
       Payload payload,
       Extent extent,
@@ -55,9 +55,9 @@ public final class PayloadReader {
       return;
     }
     Read read = new Read(root, payload, onData, onFailure);
-    ByteString cached = cache.get(payload);
+    ByteString cached = cache.getPayload(payload);
     if (cached != null) {
-      verify(read, cached);
+      verifyRead(read, cached);
       return;
     }
     DataObject object = payload.getObject();
@@ -82,8 +82,8 @@ public final class PayloadReader {
         data -> {
           pendingReads.remove(fetch);
           CachedRange range = new CachedRange(isWhole ? 0 : payload.getOffset(), data);
-          cache.put(fetch.nonce, range);
-          reads.forEach(waiting -> verify(waiting, range.slice(waiting.payload)));
+          cache.putRange(fetch.nonce, range);
+          reads.forEach(waiting -> verifyRead(waiting, range.slicePayload(waiting.payload)));
         },
         failure -> {
           pendingReads.remove(fetch);
@@ -93,21 +93,21 @@ public final class PayloadReader {
 
   /** Caches an object that this server wrote, which the store may not return for a while. */
   public void addToCache(DataObject object, ByteString body) {
-    cache.put(object.getNonce(), new CachedRange(0, body));
+    cache.putRange(object.getNonce(), new CachedRange(0, body));
   }
 
   /** Caches verified bytes again, before their parts are read one by one. */
   public void keepInCache(Payload payload, ByteString data) {
-    if (payload.hasObject() && cache.get(payload) == null) {
-      cache.put(payload.getObject().getNonce(), new CachedRange(payload.getOffset(), data));
+    if (payload.hasObject() && cache.getPayload(payload) == null) {
+      cache.putRange(payload.getObject().getNonce(), new CachedRange(payload.getOffset(), data));
     }
   }
 
   public void removeFromCache(DataObject object) {
-    cache.remove(object.getNonce());
+    cache.removeObject(object.getNonce());
   }
 
-  private void verify(Read read, @Nullable ByteString data) {
+  private void verifyRead(Read read, @Nullable ByteString data) {
     if (data != null && Digests.computeCrc32c(data) == read.payload.getCrc32C()) {
       read.onData.accept(data);
       return;

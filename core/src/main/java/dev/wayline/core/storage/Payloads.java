@@ -20,7 +20,7 @@ public final class Payloads {
   }
 
   /** Copies {@code parts} into one array, which is parsed and sliced faster than a rope. */
-  public static ByteString concatenate(List<ByteString> parts) {
+  public static ByteString concatenateParts(List<ByteString> parts) {
     if (parts.size() == 1) {
       return parts.getFirst();
     }

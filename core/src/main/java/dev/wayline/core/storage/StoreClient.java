@@ -55,11 +55,12 @@ public final class StoreClient {
     return gate.isCongested();
   }
 
-  public StoreRequest<GetResult> get(String name, Priority priority, Handler<GetResult> handler) {
-    return start(createRead(name, null, 0), priority, handler);
+  public StoreRequest<GetResult> getObject(
+      String name, Priority priority, Handler<GetResult> handler) {
+    return startRequest(createRead(name, null, 0), priority, handler);
   }
 
-  public StoreRequest<PutResult> put(
+  public StoreRequest<PutResult> putObject(
       String name,
       ByteString body,
       Precondition precondition,
@@ -67,29 +68,29 @@ public final class StoreClient {
       Handler<PutResult> handler) {
     Consumer<Consumer<PutResult>> sender =
         callback -> {
-          counters.increment(Counter.STORE_WRITES);
-          counters.add(Counter.STORE_WRITTEN_BYTES, body.size());
+          counters.incrementCounter(Counter.STORE_WRITES);
+          counters.addToCounter(Counter.STORE_WRITTEN_BYTES, body.size());
           store.put(name, body, precondition, callback);
         };
-    return start(new Operation<>(sender, writeLatency, body.size()), priority, handler);
+    return startRequest(new Operation<>(sender, writeLatency, body.size()), priority, handler);
   }
 
-  public void list(String prefix, @Nullable String pageToken, Handler<ListResult> handler) {
+  public void listObjects(String prefix, @Nullable String pageToken, Handler<ListResult> handler) {
     Consumer<Consumer<ListResult>> sender =
         callback -> {
-          counters.increment(Counter.STORE_LISTS);
+          counters.incrementCounter(Counter.STORE_LISTS);
           store.list(prefix, pageToken, callback);
         };
-    start(new Operation<>(sender, null, 0), Priority.NORMAL, handler);
+    startRequest(new Operation<>(sender, null, 0), Priority.NORMAL, handler);
   }
 
-  void delete(List<String> names, Handler<DeleteResult> handler) {
+  void deleteObjects(List<String> names, Handler<DeleteResult> handler) {
     Consumer<Consumer<DeleteResult>> sender =
         callback -> {
-          counters.increment(Counter.STORE_DELETES);
+          counters.incrementCounter(Counter.STORE_DELETES);
           store.delete(names, callback);
         };
-    start(new Operation<>(sender, null, 0), Priority.NORMAL, handler);
+    startRequest(new Operation<>(sender, null, 0), Priority.NORMAL, handler);
   }
 
   /** Writes an immutable object. Its name is unique, so the write needs no precondition. */
@@ -102,7 +103,7 @@ public final class StoreClient {
           }
           return result instanceof Written;
         };
-    put(name, body, new Unconditional(), Priority.URGENT, handler)
+    putObject(name, body, new Unconditional(), Priority.URGENT, handler)
         .setTimeout(DATA_TIMEOUT_MILLIS, () -> onFailure.accept(createUnavailable("accept", name)));
   }
 
@@ -123,7 +124,7 @@ public final class StoreClient {
             return true;
           }
           if (result instanceof NotFound) {
-            counters.increment(Counter.STALE_READS);
+            counters.incrementCounter(Counter.STALE_READS);
             if (request.getResultCount() >= MAX_NOT_FOUND_COUNT) {
               reportUnavailable.run();
               return true;
@@ -131,20 +132,20 @@ public final class StoreClient {
           }
           return false;
         };
-    start(createRead(name, range, expectedBytes), Priority.URGENT, handler)
+    startRequest(createRead(name, range, expectedBytes), Priority.URGENT, handler)
         .setTimeout(DATA_TIMEOUT_MILLIS, reportUnavailable);
   }
 
   /** Counts and logs an unreadable object, and returns the failure for the callers that need it. */
   public Failure reportCorruption(String name, @Nullable String reason) {
-    counters.increment(Counter.CORRUPTED_OBJECTS);
+    counters.incrementCounter(Counter.CORRUPTED_OBJECTS);
     String message = "The stored object " + name + " cannot be used: " + reason;
     logger.error("{}", message);
     return Failures.create(FailureCode.DATA_CORRUPTED, message);
   }
 
   void recordFailure(Failed failed) {
-    counters.increment(Counter.STORE_FAILURES);
+    counters.incrementCounter(Counter.STORE_FAILURES);
     if (loop.getMonotonicMillis() >= nextLogMillis) {
       nextLogMillis = loop.getMonotonicMillis() + LOG_INTERVAL_MILLIS;
       logger.warn("A store request failed: {}", failed.reason());
@@ -154,13 +155,13 @@ public final class StoreClient {
   private Operation<GetResult> createRead(String name, @Nullable Range range, int expectedBytes) {
     Consumer<Consumer<GetResult>> sender =
         callback -> {
-          counters.increment(Counter.STORE_READS);
+          counters.incrementCounter(Counter.STORE_READS);
           store.get(
               name,
               range,
               result -> {
                 if (result instanceof Found found) {
-                  counters.add(Counter.STORE_READ_BYTES, found.body().size());
+                  counters.addToCounter(Counter.STORE_READ_BYTES, found.body().size());
                 }
                 callback.accept(result);
               });
@@ -168,7 +169,8 @@ public final class StoreClient {
     return new Operation<>(sender, readLatency, expectedBytes);
   }
 
-  private <R> StoreRequest<R> start(Operation<R> operation, Priority priority, Handler<R> handler) {
+  private <R> StoreRequest<R> startRequest(
+      Operation<R> operation, Priority priority, Handler<R> handler) {
     StoreRequest<R> request = new StoreRequest<>(this, operation, priority, handler);
     request.submitAttempt();
     return request;

@@ -44,7 +44,7 @@ final class StoreGate {
   }
 
   /** Runs {@code sender} when a request may start. It returns false if it sent none after all. */
-  void submit(Priority priority, BooleanSupplier sender) {
+  void submitRequest(Priority priority, BooleanSupplier sender) {
     (priority == Priority.URGENT ? urgentQueue : normalQueue).add(sender);
     drainQueues();
   }

@@ -26,7 +26,7 @@ public final class StoreRequest<R> implements Cancellable {
   @FunctionalInterface
   public interface Handler<R> {
     /** Returns true to end the request, or false to have it repeated. */
-    boolean accept(R result, StoreRequest<R> request);
+    boolean acceptResult(R result, StoreRequest<R> request);
   }
 
   /** One attempt. It is not hedged when {@code latency} is null. */
@@ -68,7 +68,7 @@ public final class StoreRequest<R> implements Cancellable {
   }
 
   void submitAttempt() {
-    client.gate.submit(priority, this::sendAttempt);
+    client.gate.submitRequest(priority, this::sendAttempt);
   }
 
   private boolean sendAttempt() {
@@ -86,13 +86,14 @@ public final class StoreRequest<R> implements Cancellable {
     if (operation.latency != null) {
       long delayMillis = operation.latency.getHedgeDelayMillis(operation.byteCount);
       nextAttempt.cancel();
-      nextAttempt = client.loop.schedule(delayMillis * inFlightCount * inFlightCount, this::hedge);
+      nextAttempt =
+          client.loop.schedule(delayMillis * inFlightCount * inFlightCount, this::sendHedge);
     }
   }
 
-  private void hedge() {
+  private void sendHedge() {
     if (client.gate.tryAcquireHedge()) {
-      client.counters.increment(Counter.STORE_HEDGES);
+      client.counters.incrementCounter(Counter.STORE_HEDGES);
       submitAttempt();
     } else {
       scheduleHedge();
@@ -107,16 +108,16 @@ public final class StoreRequest<R> implements Cancellable {
       client.recordFailure(failed);
     } else {
       if (operation.latency != null) {
-        operation.latency.record(
+        operation.latency.recordLatency(
             client.loop.getMonotonicMillis() - startMillis, operation.byteCount);
       }
-      client.counters.increment(Counter.STORE_SUCCESSES);
+      client.counters.incrementCounter(Counter.STORE_SUCCESSES);
     }
-    if (!isFinished && handler.accept(result, this)) {
+    if (!isFinished && handler.acceptResult(result, this)) {
       cancel();
     } else if (!isFinished) {
       nextAttempt.cancel();
-      nextAttempt = Backoff.schedule(client.loop, resultCount, this::submitAttempt);
+      nextAttempt = Backoff.scheduleRetry(client.loop, resultCount, this::submitAttempt);
     }
     client.gate.recordResult(!(result instanceof Failed));
   }

@@ -18,7 +18,7 @@ class PlacementTest {
 
   @Test
   void spreadsPartitionsEvenly() {
-    List<View.Owner> assigned = assign(OWNERS);
+    List<View.Owner> assigned = assignPartitions(OWNERS);
     assertThat(OWNERS)
         .allSatisfy(
             owner -> assertThat(Collections.frequency(assigned, owner)).isLessThanOrEqualTo(21));
@@ -26,13 +26,13 @@ class PlacementTest {
 
   @Test
   void doesNotDependOnTheOrderOfOwners() {
-    assertThat(assign(OWNERS.reversed())).isEqualTo(assign(OWNERS));
+    assertThat(assignPartitions(OWNERS.reversed())).isEqualTo(assignPartitions(OWNERS));
   }
 
   @Test
   void movesFewPartitionsWhenAServerIsLost() {
-    List<View.Owner> before = assign(OWNERS);
-    List<View.Owner> after = assign(OWNERS.subList(1, 6));
+    List<View.Owner> before = assignPartitions(OWNERS);
+    List<View.Owner> after = assignPartitions(OWNERS.subList(1, 6));
     assertThat(IntStream.range(0, 120).filter(index -> !before.get(index).equals(after.get(index))))
         .hasSizeLessThan(50);
   }
@@ -41,11 +41,12 @@ class PlacementTest {
   void joiningServerTakesOnlyItsShare() {
     View.Owner joining = new View.Owner("joining", "", 1);
     assertThat(
-            Collections.frequency(assign(List.of(OWNERS.get(0), OWNERS.get(1), joining)), joining))
+            Collections.frequency(
+                assignPartitions(List.of(OWNERS.get(0), OWNERS.get(1), joining)), joining))
         .isBetween(1, 9);
   }
 
-  private static List<View.Owner> assign(List<View.Owner> owners) {
+  private static List<View.Owner> assignPartitions(List<View.Owner> owners) {
     Placement placement = new Placement(owners);
     return PARTITIONS.stream().map(placement::findOwner).toList();
   }

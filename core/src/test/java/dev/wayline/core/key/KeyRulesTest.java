@@ -23,76 +23,81 @@ class KeyRulesTest {
 
   @Test
   void tokensRiseAndOldOnesAreFenced() {
-    assertThat(acquire()).isEqualTo(Outcomes.accept(1));
-    assertThat(acquire().getRefusal()).isEqualTo(FailureCode.LEASE_HELD);
+    assertThat(acquireLease()).isEqualTo(Outcomes.createAcceptance(1));
+    assertThat(acquireLease().getRefusal()).isEqualTo(FailureCode.LEASE_HELD);
     entry = KeyRules.endLease(entry);
-    assertThat(write(Command.WriteState.newBuilder()).getRefusal()).isEqualTo(FailureCode.FENCED);
-    assertThat(acquire()).isEqualTo(Outcomes.accept(2));
-    assertThat(write(Command.WriteState.newBuilder()).getRefusal()).isEqualTo(FailureCode.FENCED);
+    assertThat(writeState(Command.WriteState.newBuilder()).getRefusal())
+        .isEqualTo(FailureCode.FENCED);
+    assertThat(acquireLease()).isEqualTo(Outcomes.createAcceptance(2));
+    assertThat(writeState(Command.WriteState.newBuilder()).getRefusal())
+        .isEqualTo(FailureCode.FENCED);
   }
 
   @Test
   void renewalNeverMovesTheDeadlineEarlier() {
-    acquire();
-    apply(
+    acquireLease();
+    applyCommand(
         Command.newBuilder()
             .setRenew(Command.Renew.newBuilder().setHolder(FIRST_HOLDER).setTtlMs(100)),
         10);
     assertThat(entry.getDeadlineMs()).isEqualTo(1000);
-    apply(Command.newBuilder().setRenew(Command.Renew.newBuilder().setHolder(FIRST_HOLDER)), 20);
+    applyCommand(
+        Command.newBuilder().setRenew(Command.Renew.newBuilder().setHolder(FIRST_HOLDER)), 20);
     assertThat(entry.getDeadlineMs()).isEqualTo(1020);
   }
 
   @Test
   void revocationFencesTheHolderButKeepsTheKey() {
-    acquire();
-    apply(Command.newBuilder().setRevoke(FIRST_HOLDER), 0);
-    assertThat(write(Command.WriteState.newBuilder()).getRefusal()).isEqualTo(FailureCode.FENCED);
-    assertThat(acquire().getRefusal()).isEqualTo(FailureCode.LEASE_HELD);
+    acquireLease();
+    applyCommand(Command.newBuilder().setRevoke(FIRST_HOLDER), 0);
+    assertThat(writeState(Command.WriteState.newBuilder()).getRefusal())
+        .isEqualTo(FailureCode.FENCED);
+    assertThat(acquireLease().getRefusal()).isEqualTo(FailureCode.LEASE_HELD);
   }
 
   @Test
   void delayedWriteCannotReplaceALaterOne() {
-    acquire();
-    assertThat(write(Command.WriteState.newBuilder().setSequence(2))).isEqualTo(Outcomes.accept(1));
-    assertThat(write(Command.WriteState.newBuilder().setSequence(1)).getRefusal())
+    acquireLease();
+    assertThat(writeState(Command.WriteState.newBuilder().setSequence(2)))
+        .isEqualTo(Outcomes.createAcceptance(1));
+    assertThat(writeState(Command.WriteState.newBuilder().setSequence(1)).getRefusal())
         .isEqualTo(FailureCode.SUPERSEDED);
   }
 
   @Test
   void versionsContinueAfterADelete() {
-    acquire();
-    assertThat(write(Command.WriteState.newBuilder().setExpectedVersion(0)))
-        .isEqualTo(Outcomes.accept(1));
-    assertThat(write(Command.WriteState.newBuilder().setExpectedVersion(0)).getRefusal())
+    acquireLease();
+    assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)))
+        .isEqualTo(Outcomes.createAcceptance(1));
+    assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)).getRefusal())
         .isEqualTo(FailureCode.VERSION_MISMATCH);
-    apply(
+    applyCommand(
         Command.newBuilder().setWriteState(Command.WriteState.newBuilder().setHolder(FIRST_HOLDER)),
         0);
     assertThat(entry.getKey().hasValue()).isFalse();
-    assertThat(write(Command.WriteState.newBuilder().setExpectedVersion(0)))
-        .isEqualTo(Outcomes.accept(3));
+    assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)))
+        .isEqualTo(Outcomes.createAcceptance(3));
   }
 
   @Test
   void receiptOfAnotherTaskIsFenced() {
-    acquire();
+    acquireLease();
     Command.Complete.Builder complete =
         Command.Complete.newBuilder().setHolder(FIRST_HOLDER.toBuilder().setTask(TASK));
-    assertThat(apply(Command.newBuilder().setComplete(complete), 0).getRefusal())
+    assertThat(applyCommand(Command.newBuilder().setComplete(complete), 0).getRefusal())
         .isEqualTo(FailureCode.FENCED);
   }
 
   @Test
   void onlyAnUnclaimedEarlierReservationIsSuperseded() {
-    KeyState key = KeyRules.grant(entry, reserve(10, 3, 0).getLease(), 0).getKey();
-    assertThat(KeyRules.isSuperseded(key, reserve(10, 4, 0))).isTrue();
-    assertThat(KeyRules.isSuperseded(key, reserve(11, 1, 0))).isTrue();
-    assertThat(KeyRules.isSuperseded(key, reserve(9, 99, 0))).isFalse();
-    assertThat(KeyRules.isSuperseded(key, reserve(11, 1, key.getToken()))).isFalse();
+    KeyState key = KeyRules.grantLease(entry, reserveKey(10, 3, 0).getLease(), 0).getKey();
+    assertThat(KeyRules.isSuperseded(key, reserveKey(10, 4, 0))).isTrue();
+    assertThat(KeyRules.isSuperseded(key, reserveKey(11, 1, 0))).isTrue();
+    assertThat(KeyRules.isSuperseded(key, reserveKey(9, 99, 0))).isFalse();
+    assertThat(KeyRules.isSuperseded(key, reserveKey(11, 1, key.getToken()))).isFalse();
   }
 
-  private static Command.AcquireTask reserve(long term, long number, long deliveredToken) {
+  private static Command.AcquireTask reserveKey(long term, long number, long deliveredToken) {
     Lease.Builder lease =
         Lease.newBuilder()
             .setTask(TASK)
@@ -103,20 +108,21 @@ class KeyRulesTest {
         .build();
   }
 
-  private Outcome acquire() {
-    return apply(Command.newBuilder().setAcquire(Command.Acquire.newBuilder().setTtlMs(1000)), 0);
+  private Outcome acquireLease() {
+    return applyCommand(
+        Command.newBuilder().setAcquire(Command.Acquire.newBuilder().setTtlMs(1000)), 0);
   }
 
-  private Outcome write(Command.WriteState.Builder write) {
-    return apply(
+  private Outcome writeState(Command.WriteState.Builder write) {
+    return applyCommand(
         Command.newBuilder()
             .setWriteState(write.setHolder(FIRST_HOLDER))
             .setNewState(NewState.getDefaultInstance()),
         0);
   }
 
-  private Outcome apply(Command.Builder command, long clockMillis) {
-    KeyRules.Change change = KeyRules.apply(entry, command.build(), clockMillis);
+  private Outcome applyCommand(Command.Builder command, long clockMillis) {
+    KeyRules.Change change = KeyRules.applyCommand(entry, command.build(), clockMillis);
     entry = change.entry();
     return change.outcome();
   }

@@ -28,8 +28,8 @@ class RunsTest {
               .build());
     }
     List<NewMessage> actual = new ArrayList<>();
-    for (NewRun whole : Runs.encode(expected)) {
-      for (NewRun run : Runs.split(whole, maxCount)) {
+    for (NewRun whole : Runs.encodeMessages(expected)) {
+      for (NewRun run : Runs.splitRun(whole, maxCount)) {
         assertThat(run.getMessageCount()).isBetween(1, maxCount);
         Runs.Reader reader = new Runs.Reader(run.getData(), 0);
         for (int index = 0; index < run.getMessageCount(); index++) {

@@ -21,27 +21,28 @@ class RequestRecordsTest {
   @Test
   void findsEachRecordAndNoOther() {
     for (int number = 0; number < 300_000; number++) {
-      records.add(createRequest(number), Outcomes.accept(number), number);
+      records.addRecord(createRequest(number), Outcomes.createAcceptance(number), number);
     }
     for (int number = 0; number < 300_000; number += 7) {
-      assertThat(records.find(createRequest(number))).isEqualTo(Outcomes.accept(number));
-      assertThat(records.find(createRequest(-1 - number))).isNull();
+      assertThat(records.findOutcome(createRequest(number)))
+          .isEqualTo(Outcomes.createAcceptance(number));
+      assertThat(records.findOutcome(createRequest(-1 - number))).isNull();
     }
   }
 
   @Test
   void reportsAnotherFingerprintAsConflict() {
-    records.add(createRequest(1), Outcomes.ACCEPTED, 0);
-    assertThat(records.find(createRequest(1).toBuilder().setFingerprint(2).build()))
-        .isEqualTo(Outcomes.refuse(FailureCode.REQUEST_ID_CONFLICT));
+    records.addRecord(createRequest(1), Outcomes.ACCEPTED, 0);
+    assertThat(records.findOutcome(createRequest(1).toBuilder().setFingerprint(2).build()))
+        .isEqualTo(Outcomes.createRefusal(FailureCode.REQUEST_ID_CONFLICT));
   }
 
   @Test
   void keepsGenerationUntilItsNewestRecordExpires() {
-    records.add(createRequest(1), Outcomes.ACCEPTED, 0);
-    records.add(createRequest(2), Outcomes.ACCEPTED, 1000);
+    records.addRecord(createRequest(1), Outcomes.ACCEPTED, 0);
+    records.addRecord(createRequest(2), Outcomes.ACCEPTED, 1000);
     records.removeExpired(1000 + RequestRecords.RETENTION_MILLIS);
-    assertThat(records.find(createRequest(2))).isNotNull();
+    assertThat(records.findOutcome(createRequest(2))).isNotNull();
     records.removeExpired(1001 + RequestRecords.RETENTION_MILLIS);
     assertThat(records.getGenerations()).isEmpty();
   }

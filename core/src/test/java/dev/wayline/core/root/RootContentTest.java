@@ -33,7 +33,7 @@ class RootContentTest {
       changeEntries(random, idCount);
       if (random.nextInt(10) > 0) {
         objects.put(flush.getObject().getNonce(), flush.getBody());
-        flush.publish();
+        flush.publishObject();
       }
       changeEntries(random, idCount);
       RootVersion version = content.buildNextVersion(random.nextLong(), round);
@@ -41,7 +41,8 @@ class RootContentTest {
       assertThat(RootContent.listParts(version)).hasSizeLessThan(50);
       if (random.nextInt(20) == 0) {
         content = new RootContent(_ -> {});
-        content.load(version, Lists.transform(RootContent.listParts(version), this::readPayload));
+        content.loadVersion(
+            version, Lists.transform(RootContent.listParts(version), this::readPayload));
         assertContentIsExpected();
       }
     }
@@ -56,12 +57,12 @@ class RootContentTest {
             .newEntry()
             .setRelayMark(1)
             .setDeadlineMs(5000);
-    previous.put(lease.setRevision(1).build());
-    content.table.put(lease.setRevision(1).build());
+    previous.putEntry(lease.setRevision(1).build());
+    content.table.putEntry(lease.setRevision(1).build());
     content.table.inheritExpiries(previous, -3000);
     assertThat(content.table.getNextExpiryMillis()).isEqualTo(2000);
 
-    content.table.put(lease.setRevision(2).build());
+    content.table.putEntry(lease.setRevision(2).build());
     content.table.inheritExpiries(previous, -3000);
     assertThat(content.table.getNextExpiryMillis()).isEqualTo(5000);
   }
@@ -69,21 +70,23 @@ class RootContentTest {
   private void changeEntries(Random random, int idCount) {
     for (int change = random.nextInt(6); change > 0; change--) {
       EntryId id = new EntryId(Entry.RELAY_MARK_FIELD_NUMBER, 0, random.nextInt(idCount));
-      Entry existing = content.table.get(id);
+      Entry existing = content.table.getEntry(id);
       int action = random.nextInt(3);
       if (action == 0) {
-        content.table.remove(id);
+        content.table.removeEntry(id);
         expectedPayloads.remove(id);
       } else if (action == 1 && existing != null) {
-        content.table.put(existing.toBuilder().setRelayMark(random.nextInt(100)).build());
+        content.table.putEntry(existing.toBuilder().setRelayMark(random.nextInt(100)).build());
       } else {
         ByteString data = ByteString.copyFromUtf8("value " + random.nextInt());
-        content.table.put(
+        content.table.putEntry(
             id.newEntry().setRelayMark(1).setPayload(Payloads.createInline(data)).build());
         expectedPayloads.put(id, data);
       }
-      content.records.add(
-          RequestRecordsTest.createRequest(requestCount), Outcomes.accept(requestCount), 0);
+      content.records.addRecord(
+          RequestRecordsTest.createRequest(requestCount),
+          Outcomes.createAcceptance(requestCount),
+          0);
       requestCount++;
     }
   }
@@ -93,10 +96,10 @@ class RootContentTest {
     content.table.forEach(
         entry -> actualPayloads.put(EntryId.of(entry), readPayload(entry.getPayload())));
     assertThat(actualPayloads).isEqualTo(expectedPayloads);
-    assertThat(objects.keySet()).allMatch(content.space::contains);
+    assertThat(objects.keySet()).allMatch(content.space::containsObject);
     for (int number = 0; number < requestCount; number++) {
-      assertThat(content.records.find(RequestRecordsTest.createRequest(number)))
-          .isEqualTo(Outcomes.accept(number));
+      assertThat(content.records.findOutcome(RequestRecordsTest.createRequest(number)))
+          .isEqualTo(Outcomes.createAcceptance(number));
     }
   }
 

@@ -15,12 +15,14 @@ class EnvelopeTest {
   private static final RootVersion VERSION =
       RootVersion.newBuilder().setSequence(7).setCommitId(42).build();
   private static final ByteString BODY =
-      Envelope.encode(Envelope.Kind.ROOT, List.of(ByteString.copyFromUtf8("payload")), VERSION);
+      Envelope.encodeObject(
+          Envelope.Kind.ROOT, List.of(ByteString.copyFromUtf8("payload")), VERSION);
 
   @Test
   void decodesWhatItEncoded() throws CorruptObjectException {
-    assertThat(Envelope.decode(BODY).payloads().toStringUtf8()).isEqualTo("payload");
-    assertThat(Envelope.decode(BODY, Envelope.Kind.ROOT, RootVersion.parser())).isEqualTo(VERSION);
+    assertThat(Envelope.decodeObject(BODY).payloads().toStringUtf8()).isEqualTo("payload");
+    assertThat(Envelope.decodeObject(BODY, Envelope.Kind.ROOT, RootVersion.parser()))
+        .isEqualTo(VERSION);
   }
 
   @Test
@@ -29,9 +31,9 @@ class EnvelopeTest {
       byte[] damaged = BODY.toByteArray();
       damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
       ByteString truncated = BODY.substring(0, bit / Byte.SIZE);
-      assertThatThrownBy(() -> Envelope.decode(ByteString.copyFrom(damaged)))
+      assertThatThrownBy(() -> Envelope.decodeObject(ByteString.copyFrom(damaged)))
           .isInstanceOf(CorruptObjectException.class);
-      assertThatThrownBy(() -> Envelope.decode(truncated))
+      assertThatThrownBy(() -> Envelope.decodeObject(truncated))
           .isInstanceOf(CorruptObjectException.class);
     }
   }
@@ -40,13 +42,13 @@ class EnvelopeTest {
   void refusesNewerFormatVersionByName() {
     byte[] newer = BODY.toByteArray();
     newer[4] = Envelope.FORMAT_VERSION + 1;
-    assertThatThrownBy(() -> Envelope.decode(ByteString.copyFrom(newer)))
+    assertThatThrownBy(() -> Envelope.decodeObject(ByteString.copyFrom(newer)))
         .hasMessageContaining("format version 2");
   }
 
   @Test
   void refusesAnotherKind() {
-    assertThatThrownBy(() -> Envelope.decode(BODY, Envelope.Kind.FORMAT, Format.parser()))
+    assertThatThrownBy(() -> Envelope.decodeObject(BODY, Envelope.Kind.FORMAT, Format.parser()))
         .hasMessageContaining("ROOT");
   }
 
@@ -62,7 +64,7 @@ class EnvelopeTest {
       ByteBuffer.wrap(bytes)
           .putInt(5, Digests.computeCrc32c(ByteString.copyFrom(bytes).substring(9)));
       try {
-        Envelope.decode(ByteString.copyFrom(bytes), Envelope.Kind.ROOT, RootVersion.parser());
+        Envelope.decodeObject(ByteString.copyFrom(bytes), Envelope.Kind.ROOT, RootVersion.parser());
       } catch (CorruptObjectException e) {
         rejectedCount++;
       }

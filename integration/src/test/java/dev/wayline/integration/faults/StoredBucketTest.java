@@ -68,7 +68,7 @@ class StoredBucketTest extends ClusterFixture {
     Set<String> lines =
         cluster.getStore().listObjects("").stream()
             .map(object -> ByteString.copyFrom(cluster.getStore().readObject(object.name())))
-            .flatMap(body -> ObjectInspector.describe(body).lines())
+            .flatMap(body -> ObjectInspector.describeObject(body).lines())
             .map(String::strip)
             .filter(line -> line.matches(".* (\\{|[A-Z_]+)"))
             .collect(toSet());

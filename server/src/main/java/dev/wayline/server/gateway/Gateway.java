@@ -83,7 +83,7 @@ public final class Gateway {
   }
 
   /** See {@link Service#call}. */
-  public Cancellable call(Principal caller, Request request, Consumer<Response> callback) {
+  public Cancellable handleRequest(Principal caller, Request request, Consumer<Response> callback) {
     OpenCall call = new OpenCall(request.getOperationCase(), getWaitMillis(request) > 0, callback);
     try {
       Authorization.checkRequest(caller, request);

@@ -82,7 +82,7 @@ final class ExchangeStream implements StreamObserver<RequestBatch>, DrainListene
               + MAX_OPEN_CALL_COUNT
               + " open calls. Open another stream.");
     } else if (Gateway.getWaitMillis(request) == 0) {
-      gateway.call(caller, request, response -> finishCall(callId, response));
+      gateway.handleRequest(caller, request, response -> finishCall(callId, response));
     } else if (waitingCalls.putIfAbsent(callId, Cancellable.NONE) != null) {
       refuseCall(
           callId,
@@ -90,7 +90,7 @@ final class ExchangeStream implements StreamObserver<RequestBatch>, DrainListene
           "call_id " + Long.toUnsignedString(callId) + " belongs to an open call on this stream.");
     } else {
       Cancellable call =
-          gateway.call(
+          gateway.handleRequest(
               caller,
               request,
               response -> {

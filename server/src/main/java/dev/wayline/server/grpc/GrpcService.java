@@ -83,7 +83,7 @@ public final class GrpcService implements BindableService {
               Cancellable call =
                   currentGateway
                       .get()
-                      .call(
+                      .handleRequest(
                           getCaller(),
                           request.build(),
                           response -> sendResult(response, resultField, output));

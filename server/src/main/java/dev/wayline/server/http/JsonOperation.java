@@ -71,7 +71,8 @@ final class JsonOperation implements Upload {
     try {
       Request request = JsonCodec.parseRequest(route, target, body);
       return () ->
-          call.cancelOnDisconnect(call.getGateway().call(caller, request, this::sendResult));
+          call.cancelOnDisconnect(
+              call.getGateway().handleRequest(caller, request, this::sendResult));
     } catch (RefusedException exception) {
       return () -> call.sendFailure(exception.getFailure());
     } finally {

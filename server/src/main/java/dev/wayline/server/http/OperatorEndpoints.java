@@ -73,7 +73,7 @@ final class OperatorEndpoints {
     if (path.equals("/metrics") && isRead(call)) {
       // While the core refuses calls, the process's own metrics are still reported.
       call.getGateway()
-          .call(
+          .handleRequest(
               caller,
               LOCAL_STATUS_REQUEST,
               response ->
