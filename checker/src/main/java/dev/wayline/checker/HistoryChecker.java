@@ -22,9 +22,24 @@ public final class HistoryChecker implements Consumer<Event> {
   private final Findings findings = new Findings();
   private final Collection<Event> purges = new CopyOnWriteArrayList<>();
   private final LongAdder eventCount = new LongAdder();
-  private final List<HistoryShard> shards =
-      Stream.generate(() -> new HistoryShard(purges, findings)).limit(SHARD_COUNT).toList();
+  private final List<HistoryShard> shards;
   private volatile long watermarkMicros = Long.MIN_VALUE;
+
+  /** Creates a checker that checks each event as soon as the watermark has passed it. */
+  public HistoryChecker() {
+    this(0);
+  }
+
+  /**
+   * Creates a checker that waits {@code checkDelayMicros} longer, so that one pass checks several
+   * events of a key or message.
+   */
+  public HistoryChecker(long checkDelayMicros) {
+    shards =
+        Stream.generate(() -> new HistoryShard(purges, findings, checkDelayMicros))
+            .limit(SHARD_COUNT)
+            .toList();
+  }
 
   @Override
   public void accept(Event event) {

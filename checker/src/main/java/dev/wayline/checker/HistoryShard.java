@@ -24,6 +24,7 @@ final class HistoryShard {
   private final Queue<EventLog> uncheckedLogs = new ArrayDeque<>();
   private final Collection<Event> purges;
   private final Findings findings;
+  private final long checkDelayMicros;
 
   /** One subject's events. They are kept serialized, which takes a third of the memory. */
   private static final class EventLog {
@@ -71,9 +72,10 @@ final class HistoryShard {
     }
   }
 
-  HistoryShard(Collection<Event> purges, Findings findings) {
+  HistoryShard(Collection<Event> purges, Findings findings, long checkDelayMicros) {
     this.purges = purges;
     this.findings = findings;
+    this.checkDelayMicros = checkDelayMicros;
   }
 
   synchronized void addEvent(Event event) {
@@ -144,7 +146,7 @@ final class HistoryShard {
   private void scheduleCheck(EventLog log, Event event) {
     if (!log.isQueued) {
       log.isQueued = true;
-      log.dueMicros = Events.getReceiveMicros(event);
+      log.dueMicros = Events.getReceiveMicros(event) + checkDelayMicros;
       uncheckedLogs.add(log);
     }
   }

@@ -23,8 +23,11 @@ import java.util.function.Consumer;
 public final class SharedHistory {
   private static final int ROUND_MILLIS = 200;
 
+  /** Most messages are acknowledged within this time, and then need only one pass. */
+  private static final long CHECK_DELAY_MICROS = 2 * RunClock.MICROS_PER_SECOND;
+
   private final GeneratorGroup group;
-  private final HistoryChecker checker = new HistoryChecker();
+  private final HistoryChecker checker = new HistoryChecker(CHECK_DELAY_MICROS);
   private final List<Queue<Event>> outboxes = new ArrayList<>();
   private final HistoryRecorder recorder;
   private final Thread exchanger;
