@@ -44,6 +44,7 @@ final class LocalGenerators implements AutoCloseable {
               "--sun-misc-unsafe-memory-access=allow",
               "-XX:+UseCompactObjectHeaders",
               "-XX:MaxNewSize=2g",
+              "-XX:MaxTenuringThreshold=1",
               "-XX:+ExitOnOutOfMemoryError",
               BenchCommand.class.getName(),
               "--generator-index=" + index,
