@@ -1,9 +1,8 @@
 package dev.wayline.bench;
 
-import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
-
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.bench.group.GeneratorGroup;
 import dev.wayline.bench.group.RunClock;
 import dev.wayline.bench.group.SharedHistory;
@@ -13,17 +12,12 @@ import dev.wayline.bench.load.ConnectionPool;
 import dev.wayline.bench.load.Generator;
 import dev.wayline.bench.load.Topology;
 import dev.wayline.bench.load.Trial;
-import dev.wayline.bench.measure.Figures;
 import dev.wayline.bench.measure.IntervalCounters;
-import dev.wayline.bench.measure.Measurements;
-import dev.wayline.bench.measure.Snapshot;
 import dev.wayline.bench.measure.Timeline;
 import dev.wayline.bench.measure.TimelineSampler;
 import dev.wayline.bench.measure.TrialReport;
-import dev.wayline.bench.measure.Window;
 import dev.wayline.bench.target.LocalTarget;
 import dev.wayline.bench.target.Target;
-import dev.wayline.bench.workload.Fault;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.checker.proto.Report;
 import dev.wayline.checker.proto.Violation;
@@ -32,7 +26,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +37,6 @@ final class BenchRun {
   /** Partition counts are fixed when a queue is created, so a search plans for this much load. */
   private static final double SEARCH_HEADROOM = 3;
 
-  /** The time in which the logical clients start, before the warm-up. */
-  private static final int START_DELAY_SECONDS = 2;
-
   private final RunOptions options;
   private final Workload workload;
   private final Target target;
@@ -57,15 +47,13 @@ final class BenchRun {
   private final RunClock clock;
   private final SharedHistory history;
   private final Topology topology;
+  private final Generator.Environment environment;
   private final Generator generator;
   private final IntervalCounters counters = new IntervalCounters();
   private final ObjectNode report = JsonNodeFactory.instance.objectNode();
 
   /** Null except in the coordinator. */
   private @Nullable Timeline timeline;
-
-  private @Nullable TrialReport reportedTrial;
-  private long coldStartMicros;
 
   BenchRun(
       RunOptions options,
@@ -96,12 +84,8 @@ final class BenchRun {
                 options.taskQueueCount,
                 options.taskPartitionCount,
                 options.followUpPartitionCount));
-    generator =
-        new Generator(
-            workload,
-            options.api,
-            topology,
-            new Generator.Environment(group, clock, supervisor, history, output));
+    environment = new Generator.Environment(group, clock, supervisor, history, counters, output);
+    generator = new Generator(workload, options.api, topology, environment);
   }
 
   /** Returns the exit status, which is 0 in every generator but the coordinator. */
@@ -123,14 +107,13 @@ final class BenchRun {
         timeline == null ? null : new TimelineSampler.Destination(timeline, target::sampleUsage);
     Thread samplerThread =
         supervisor.startPlatformThread("timeline", () -> sampler.runSampling(destination));
+    TrialReport trial;
     BulkPhases.AuditResult audit;
     try (generator) {
       try (BulkPhases preload = new BulkPhases(generator, endpoints, counters)) {
         preload.runPreload();
       }
-      restartServers(target::restartForTrials);
-      report.put("cold_start_ms", (clock.getMicros() - coldStartMicros) / 1000);
-      runTrials();
+      trial = runTrials();
       audit = runAudit();
     }
     if (timeline != null) {
@@ -142,115 +125,36 @@ final class BenchRun {
     sampler.stopSampling();
     samplerThread.join();
     Report checks = history.finishChecks(audit.undrainedQueueCount() == 0);
-    if (reportedTrial == null) {
+    if (trial == null) {
       return 0;
     }
     report.put("timeline_file", timelineFile.toString());
-    return printReport(reportedTrial, audit, checks, outputDirectory);
+    return printReport(trial, audit, checks, outputDirectory);
   }
 
-  private void restartServers(Runnable restart) {
+  /** Returns the time at which the restart began. */
+  @CanIgnoreReturnValue
+  private long restartServers(Runnable restart) {
     group.awaitBarrier();
     setPhaseFromNow("restart");
-    coldStartMicros = clock.getMicros();
+    long startMicros = clock.getMicros();
     restart.run();
     group.awaitBarrier();
+    return startMicros;
   }
 
-  /** Runs the one trial, or the search; reports the fastest trial that passed, or else the last. */
-  private void runTrials() throws InterruptedException {
+  /** Starts the servers cold, and returns the trial to report in the coordinator. */
+  private @Nullable TrialReport runTrials() throws InterruptedException {
+    long coldStartMicros = restartServers(target::restartForTrials);
+    report.put("cold_start_ms", (clock.getMicros() - coldStartMicros) / 1000);
     int connectionCount = Math.max(1, group.countOwned(options.getConnectionCount(workload)));
-    RateSearch search = new RateSearch();
-    boolean hasAnyPassed = false;
     try (ConnectionPool connections = new ConnectionPool(generator, endpoints, connectionCount)) {
-      long seed = workload.seed();
-      for (double factor = 1; factor > 0; seed++) {
-        TrialReport trial = runTrial(scaleWorkload(factor), connections, seed);
-        double nextFactor = 0;
-        if (trial != null) {
-          boolean hasPassed = trial.meetsLimits() && trial.isOnSchedule();
-          hasAnyPassed |= hasPassed;
-          if (hasPassed || !hasAnyPassed) {
-            reportedTrial = trial;
-          }
-          if (options.findsMaximum) {
-            recordSearchStep(factor, trial);
-            nextFactor = search.chooseNextFactor(factor, hasPassed);
-          }
-        }
-        factor = Double.longBitsToDouble(group.broadcastValue(Double.doubleToLongBits(nextFactor)));
-      }
+      var runner =
+          new TrialRunner(generator, environment, connections, target, timeline, coldStartMicros);
+      return options.findsMaximum
+          ? runner.findMaximum(workload, report.putArray("search"))
+          : runner.runTrial(workload, Trial.Drain.ALL_TASKS);
     }
-  }
-
-  /** A search has enough workers for every cycle to use the whole wait limit. */
-  private Workload scaleWorkload(double factor) {
-    if (!options.findsMaximum) {
-      return workload;
-    }
-    double cycleSeconds =
-        workload.job().workMillis().getMean() / 1000 + Measurements.WAIT_LIMIT_MICROS / 1e6;
-    double requiredCount = workload.getPeakCyclesPerSecond() * factor * cycleSeconds;
-    double workerFactor = requiredCount / Math.max(1, workload.workers());
-    return workload.withScale(factor, Math.max(1, Math.max(factor, workerFactor)), 1);
-  }
-
-  private void recordSearchStep(double factor, TrialReport trial) {
-    ObjectNode step = report.withArrayProperty("search").addObject();
-    Figures.putFigure(step, "rate_factor", factor);
-    step.setAll(
-        trial
-            .toJson()
-            .retain(
-                "cycles_per_second",
-                "messages_per_second",
-                "wait_p50_ms",
-                "wait_p99_ms",
-                "delivery_p99_ms",
-                "server_cpu_ms_per_cycle",
-                "meets_limits",
-                "backlog_flat",
-                "generator_lag_max_ms"));
-    output.println("Trial: " + step);
-  }
-
-  private @Nullable TrialReport runTrial(Workload scaled, ConnectionPool connections, long seed)
-      throws InterruptedException {
-    group.awaitBarrier();
-    int warmupSecond = (int) group.broadcastValue(getCurrentSecond() + (long) START_DELAY_SECONDS);
-    Window window =
-        new Window(
-            warmupSecond + scaled.warmupSeconds(), scaled.durationSeconds(), scaled.faults());
-    List<Thread> faults = new ArrayList<>();
-    if (timeline != null) {
-      timeline.setPhase(warmupSecond, "warm-up");
-      timeline.setPhase(window.startSecond(), "measure");
-      timeline.setPhase(window.startSecond() + window.durationSeconds(), "drain");
-      for (Fault fault : scaled.faults()) {
-        faults.add(scheduleFault(window, fault, faults.size()));
-      }
-    }
-    Measurements measurements = new Measurements(window, counters);
-    new Trial(generator, scaled, connections, measurements, coldStartMicros).runTrial(seed);
-    Supervisor.joinThreads(faults);
-    List<byte[]> frames = group.gatherFrames(measurements.takeSnapshot().encodeFrame());
-    return timeline == null
-        ? null
-        : new TrialReport(
-            scaled,
-            window,
-            Snapshot.mergeFrames(frames),
-            timeline.awaitRows(window.startSecond(), getCurrentSecond() + 1));
-  }
-
-  private Thread scheduleFault(Window window, Fault fault, int faultIndex) {
-    return supervisor.startPlatformThread(
-        "fault",
-        () -> {
-          clock.sleepUntil(window.getStartMicros() + fault.atSecond() * MICROS_PER_SECOND);
-          output.printf("%4d s %s is due%n", getCurrentSecond(), fault.kind());
-          target.runFault(fault, faultIndex);
-        });
   }
 
   private BulkPhases.AuditResult runAudit() {
@@ -304,11 +208,7 @@ final class BenchRun {
 
   private void setPhaseFromNow(String phase) {
     if (timeline != null) {
-      timeline.setPhase(getCurrentSecond(), phase);
+      timeline.setPhase(clock.getSecond(), phase);
     }
-  }
-
-  private int getCurrentSecond() {
-    return (int) (clock.getMicros() / MICROS_PER_SECOND);
   }
 }

@@ -1,39 +1,72 @@
 package dev.wayline.bench;
 
-/** Finds the highest load factor that passes: geometric steps, then bisection. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the highest load factor that passes. Short probes bracket it by geometric steps and
+ * bisection; only a trial of the full duration gives the result.
+ */
 final class RateSearch {
-  private static final double STEP = 1.5;
-  private static final double RESOLUTION = 1.06;
+  static final Step FIRST_STEP = new Step(Kind.COLD_PROBE, 1);
+  static final double RESOLUTION = 1.06;
+
+  /** Three bisections narrow this to {@link #RESOLUTION}. */
+  private static final double GROWTH = 1.58;
+
   private static final double MIN_FACTOR = 1.0 / 64;
   private static final double MAX_FACTOR = 1024;
 
-  private boolean isWarm;
+  enum Kind {
+    /** Has the workload's whole warm-up. Its failure is no bound for warm servers. */
+    COLD_PROBE,
+    PROBE,
+    FULL
+  }
+
+  record Step(Kind kind, double factor) {}
+
   private double highestPassed;
   private double lowestFailed = Double.POSITIVE_INFINITY;
+  private int passCountSinceFailure;
+  private double decrease = RESOLUTION;
 
-  /** Records a trial, and returns the next factor to try, or 0 when the search has ended. */
-  double chooseNextFactor(double factor, boolean hasPassed) {
-    // Only the first trial starts cold, so its failure is no bound for the others.
-    boolean hasFailedCold = !isWarm && !hasPassed;
-    isWarm = true;
-    if (hasFailedCold) {
-      return factor;
+  /** Records the result of {@code step}. Returns null when the search has ended. */
+  @Nullable Step chooseNextStep(Step step, boolean hasPassed) {
+    if (step.kind == Kind.FULL) {
+      if (hasPassed || step.factor <= MIN_FACTOR) {
+        return null;
+      }
+      Step next = new Step(Kind.FULL, step.factor / decrease);
+      decrease *= RESOLUTION;
+      return next;
     }
     if (hasPassed) {
-      highestPassed = factor;
+      highestPassed = step.factor;
+      passCountSinceFailure++;
+    } else if (step.kind == Kind.COLD_PROBE) {
+      return new Step(Kind.PROBE, step.factor);
     } else {
-      lowestFailed = factor;
+      lowestFailed = step.factor;
+      passCountSinceFailure = 0;
     }
-    if (lowestFailed <= highestPassed * RESOLUTION
-        || factor <= MIN_FACTOR
-        || factor >= MAX_FACTOR) {
-      return 0;
-    }
+    return step.factor <= MIN_FACTOR || step.factor >= MAX_FACTOR
+        ? new Step(Kind.FULL, step.factor)
+        : chooseStepFromBounds();
+  }
+
+  private Step chooseStepFromBounds() {
     if (highestPassed == 0) {
-      return factor / STEP;
+      return new Step(Kind.PROBE, lowestFailed / GROWTH);
+    } else if (Double.isInfinite(lowestFailed)) {
+      return new Step(Kind.PROBE, highestPassed * GROWTH);
+    } else if (lowestFailed > highestPassed * RESOLUTION) {
+      return new Step(Kind.PROBE, Math.sqrt(highestPassed * lowestFailed));
+    } else if (passCountSinceFailure < 3) {
+      return new Step(Kind.FULL, highestPassed);
     }
-    return Double.isInfinite(lowestFailed)
-        ? factor * STEP
-        : Math.sqrt(highestPassed * lowestFailed);
+    // Every bisection passed, so the one failure may have been a stall of the machine.
+    Step repetition = new Step(Kind.PROBE, lowestFailed);
+    lowestFailed = Double.POSITIVE_INFINITY;
+    return repetition;
   }
 }

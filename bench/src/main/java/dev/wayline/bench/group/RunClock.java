@@ -43,6 +43,10 @@ public record RunClock(long originNanos, long errorMicros) {
     return (System.nanoTime() - originNanos) / 1000;
   }
 
+  public int getSecond() {
+    return (int) (getMicros() / MICROS_PER_SECOND);
+  }
+
   public void sleepUntil(long deadlineMicros) {
     for (long now = getMicros(); now < deadlineMicros; now = getMicros()) {
       LockSupport.parkNanos((deadlineMicros - now) * 1000);

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  */
 public final class BulkPhases implements AutoCloseable {
   // Many calls on few connections, so that they travel in batches.
-  private static final int KEY_CONCURRENCY = 2048;
+  private static final int KEY_CONCURRENCY = 8192;
   private static final int CONNECTIONS_PER_SERVER = 4;
   private static final int ENQUEUE_CONCURRENCY = 32;
   private static final int MAX_ENQUEUE_BATCH_SIZE = 500;

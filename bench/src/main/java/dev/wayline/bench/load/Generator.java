@@ -6,6 +6,7 @@ import dev.wayline.bench.group.GeneratorGroup;
 import dev.wayline.bench.group.RunClock;
 import dev.wayline.bench.group.SharedHistory;
 import dev.wayline.bench.group.Supervisor;
+import dev.wayline.bench.measure.IntervalCounters;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.bench.workload.ZipfDistribution;
 import dev.wayline.client.EventLoops;
@@ -32,6 +33,7 @@ public final class Generator implements AutoCloseable {
   final SharedHistory history;
   final Payloads payloads;
   final KeyTable keys;
+  final TaskTable tasks = new TaskTable();
   final ZipfDistribution keyDistribution;
   final ZipfDistribution queueDistribution;
 
@@ -52,6 +54,7 @@ public final class Generator implements AutoCloseable {
       RunClock clock,
       Supervisor supervisor,
       SharedHistory history,
+      IntervalCounters counters,
       PrintWriter log) {}
 
   public Generator(Workload workload, Api api, Topology topology, Environment environment) {

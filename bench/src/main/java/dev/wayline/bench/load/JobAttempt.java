@@ -30,7 +30,7 @@ abstract class JobAttempt {
   /** After this time past the window, work and pauses are accelerated to shorten the drain. */
   private static final long ACCELERATION_DELAY_MICROS = 2 * MICROS_PER_SECOND;
 
-  private static final int ACCELERATION_FACTOR = 10;
+  private static final int ACCELERATION_FACTOR = 30;
 
   final Generator generator;
   final Worker worker;
@@ -57,12 +57,7 @@ abstract class JobAttempt {
   private boolean hasLostLease;
 
   /** What all attempts of one logical worker share. */
-  record Worker(
-      Generator generator,
-      Measurements measurements,
-      TaskTable tasks,
-      Session session,
-      String queue) {}
+  record Worker(Generator generator, Measurements measurements, Session session, String queue) {}
 
   JobAttempt(Worker worker, Delivery task) {
     this.worker = worker;
@@ -72,7 +67,7 @@ abstract class JobAttempt {
     measurements = worker.measurements;
     job = generator.workload.job();
     header = Payloads.parseHeader(task.getBody());
-    taskEntry = worker.tasks.getTask(header);
+    taskEntry = generator.tasks.getTask(header);
     keyIndex = header.keyIndex();
     key = generator.topology.formatJobKey(keyIndex);
     random = new SplittableRandom(taskEntry.seed + task.getAttempt());
@@ -141,7 +136,7 @@ abstract class JobAttempt {
     measurements.addCount(Counter.ATTEMPTS_ENDED, 1);
     if (isFinished) {
       measurements.addCount(Counter.CYCLES, 1);
-      worker.tasks.removeTask(header.id());
+      generator.tasks.removeTask(header.id());
     }
     if (isDisrupted) {
       return;

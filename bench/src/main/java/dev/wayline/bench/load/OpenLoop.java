@@ -22,7 +22,7 @@ final class OpenLoop {
   private final Workload workload;
   private final Measurements measurements;
   private final IntFunction<Session> sessions;
-  private final TaskTable tasks;
+  private final AtomicLong openCallCount = new AtomicLong();
   private final List<Topology.QueueSpec> taskQueues;
 
   /** {@code seed} determines everything else about the arrival. */
@@ -32,13 +32,11 @@ final class OpenLoop {
       Generator generator,
       Workload workload,
       Measurements measurements,
-      IntFunction<Session> sessions,
-      TaskTable tasks) {
+      IntFunction<Session> sessions) {
     this.generator = generator;
     this.workload = workload;
     this.measurements = measurements;
     this.sessions = sessions;
-    this.tasks = tasks;
     taskQueues = generator.selectOwned(generator.topology.taskQueues());
   }
 
@@ -69,11 +67,11 @@ final class OpenLoop {
         name, () -> runSchedule(schedule, random, action));
   }
 
+  /** {@code action} must not block, and must decrement {@link #openCallCount} when it ends. */
   private void runSchedule(
       ArrivalSchedule schedule, RandomGenerator random, Consumer<Arrival> action) {
     long originMicros =
         measurements.getWindow().getStartMicros() - workload.warmupSeconds() * MICROS_PER_SECOND;
-    AtomicLong openCount = new AtomicLong();
     for (long index = 0; ; index++) {
       double seconds = schedule.computeArrivalSeconds(index);
       if (Double.isInfinite(seconds)) {
@@ -90,15 +88,11 @@ final class OpenLoop {
       }
       // Rounded up, so that one wake-up starts a millisecond's arrivals.
       generator.clock.sleepUntil(Math.ceilDiv(arrival.scheduledMicros, 1000) * 1000);
-      openCount.incrementAndGet();
-      generator.supervisor.startVirtualThread(
-          () -> {
-            measurements.recordScheduleLag(arrival.scheduledMicros, generator.clock.getMicros());
-            action.accept(arrival);
-            openCount.decrementAndGet();
-          });
+      openCallCount.incrementAndGet();
+      measurements.recordScheduleLag(arrival.scheduledMicros, generator.clock.getMicros());
+      action.accept(arrival);
     }
-    while (openCount.get() > 0) {
+    while (openCallCount.get() > 0) {
       generator.clock.sleepMillis(10);
     }
   }
@@ -113,26 +107,35 @@ final class OpenLoop {
     String queue = taskQueues.get(random.nextInt(taskQueues.size())).name();
     String key =
         generator.api == Api.TASKS ? generator.topology.formatJobKey(arrival.keyIndex) : "";
-    TaskTable.Entry entry = tasks.addTask(id, random.nextLong(), generator.clock.getMicros());
-    if (arrival
-        .session
-        .runCall(Requests.createEnqueue(queue, key, List.of(body)))
-        .response()
-        .hasEnqueue()) {
-      entry.recordEnqueueAcknowledged(generator.clock.getMicros());
-    }
+    TaskTable.Entry entry =
+        generator.tasks.addTask(id, random.nextLong(), generator.clock.getMicros());
+    arrival.session.startCall(
+        Requests.createEnqueue(queue, key, List.of(body)),
+        List.of(),
+        reply -> {
+          if (reply.response().hasEnqueue()) {
+            entry.recordEnqueueAcknowledged(generator.clock.getMicros());
+          }
+          openCallCount.decrementAndGet();
+        });
   }
 
   private void enqueueMessage(Arrival arrival) {
     RandomGenerator random = new SplittableRandom(arrival.seed);
     ByteString body = generator.createMessage(arrival.scheduledMicros, random);
-    arrival.session.runCall(
-        Requests.createEnqueue(generator.drawFollowUpQueue(random), "", List.of(body)));
+    arrival.session.startCall(
+        Requests.createEnqueue(generator.drawFollowUpQueue(random), "", List.of(body)),
+        List.of(),
+        _ -> openCallCount.decrementAndGet());
   }
 
   /** Draws another key, so that generators also read what the others write. */
   private void readState(Arrival arrival) {
     int keyIndex = generator.keyDistribution.drawIndex(new SplittableRandom(arrival.seed));
-    arrival.session.readState(generator.topology.formatJobKey(keyIndex));
+    generator.supervisor.startVirtualThread(
+        () -> {
+          arrival.session.readState(generator.topology.formatJobKey(keyIndex));
+          openCallCount.decrementAndGet();
+        });
   }
 }

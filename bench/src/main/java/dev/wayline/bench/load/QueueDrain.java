@@ -18,14 +18,14 @@ record QueueDrain(Generator generator, IntFunction<Session> sessions) {
   private static final int AUDIT_BATCH_SIZE = 100;
   private static final long MIN_STALL_TIMEOUT_MILLIS = 60_000;
 
-  /** Waits for the running workers or consumers. */
-  void awaitEmptyQueues(List<Topology.QueueSpec> queues) {
-    drainQueues(queues, (_, _) -> () -> generator.clock.sleepMillis(POLL_MILLIS));
+  /** Waits until the running clients have left at most {@code maxCount} messages in each queue. */
+  void awaitDrain(List<Topology.QueueSpec> queues, long maxCount) {
+    drainQueues(queues, maxCount, (_, _) -> () -> generator.clock.sleepMillis(POLL_MILLIS));
   }
 
   /** Dequeues and acknowledges every message, and returns the number of queues that keep some. */
   int consumeQueues(List<Topology.QueueSpec> queues) {
-    return drainQueues(queues, this::createConsumer);
+    return drainQueues(queues, 0, this::createConsumer);
   }
 
   private Runnable createConsumer(Session session, Topology.QueueSpec queue) {
@@ -39,8 +39,7 @@ record QueueDrain(Generator generator, IntFunction<Session> sessions) {
               nextPartition.getAndIncrement(),
               AUDIT_BATCH_SIZE,
               new StopSignal());
-      List<Delivery> messages =
-          reader.dequeueMessages(POLL_MILLIS).response().getDequeue().getMessagesList();
+      List<Delivery> messages = QueueReader.getMessages(reader.dequeueMessages(POLL_MILLIS));
       if (!messages.isEmpty()) {
         session.runCall(Requests.createAck(queue.name(), messages), messages);
       }
@@ -50,6 +49,7 @@ record QueueDrain(Generator generator, IntFunction<Session> sessions) {
   @CanIgnoreReturnValue
   private int drainQueues(
       List<Topology.QueueSpec> queues,
+      long maxCount,
       BiFunction<Session, Topology.QueueSpec, Runnable> stepFactory) {
     List<Topology.QueueSpec> owned = generator.selectOwned(queues);
     AtomicInteger stalledCount = new AtomicInteger();
@@ -59,14 +59,14 @@ record QueueDrain(Generator generator, IntFunction<Session> sessions) {
         index -> {
           Session session = sessions.apply(index);
           Topology.QueueSpec queue = owned.get(index);
-          if (!drainQueue(session, queue.name(), stepFactory.apply(session, queue))) {
+          if (!drainQueue(session, queue.name(), maxCount, stepFactory.apply(session, queue))) {
             stalledCount.incrementAndGet();
           }
         });
     return stalledCount.get();
   }
 
-  private boolean drainQueue(Session session, String queue, Runnable step) {
+  private boolean drainQueue(Session session, String queue, long maxCount, Runnable step) {
     Workload workload = generator.workload;
     // A crashed worker's task returns only when its leases have expired.
     long stallTimeoutMillis =
@@ -78,7 +78,7 @@ record QueueDrain(Generator generator, IntFunction<Session> sessions) {
     while (true) {
       Response response = session.runCall(Requests.createGetQueue(queue)).response();
       long count = response.hasGetQueue() ? countMessages(response.getGetQueue()) : Long.MAX_VALUE;
-      if (count == 0) {
+      if (count <= maxCount) {
         return true;
       } else if (count < lowestCount) {
         lowestCount = count;

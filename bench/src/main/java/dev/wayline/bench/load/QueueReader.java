@@ -1,9 +1,11 @@
 package dev.wayline.bench.load;
 
+import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.client.Reply;
+import java.util.List;
 
 /** One logical client's dequeues: it waits on its own partition, and follows hints to others. */
 final class QueueReader {
@@ -30,6 +32,10 @@ final class QueueReader {
             .setMaxMessages(batchSize)
             .setVisibilityMs(generator.workload.queues().visibilityMillis())
             .setPartition(ownPartition);
+  }
+
+  static List<Delivery> getMessages(Reply reply) {
+    return reply.response().getDequeue().getMessagesList();
   }
 
   /** Makes one call, which may return no messages. */

@@ -28,9 +28,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
-/** One connection. Every call blocks its virtual thread, and is recorded and measured. */
+/** One connection. Every call is recorded and measured. */
 final class Session {
   /** A larger checkpoint is streamed, so that it does not delay the connection's other calls. */
   static final int MAX_UNSTREAMED_BYTES = 1 << 20;
@@ -56,30 +56,26 @@ final class Session {
     this.recorder = generator.history.getRecorder();
   }
 
-  /** A call that has been sent. {@link #awaitReply} must be called exactly once. */
-  final class PendingCall {
+  /** A call that is about to be sent. {@link #endCall} must be called exactly once. */
+  private final class RecordedCall {
     private final Request request;
     private final HistoryRecorder.Attempt attempt;
     private final long startMicros = generator.clock.getMicros();
-    private final CompletableFuture<Reply> future = new CompletableFuture<>();
-    private final Call call;
 
-    private PendingCall(Request request, HistoryRecorder.Attempt attempt) {
+    RecordedCall(Request request, HistoryRecorder.Attempt attempt) {
       this.request = request;
       this.attempt = attempt;
-      call = client.send(request, future::complete);
     }
 
-    Reply awaitReply() {
-      return awaitReply(() -> false);
+    Reply runCall() {
+      return endCall(client.send(request).join(), /* isCancelled= */ false);
     }
 
-    private Reply awaitReply(BooleanSupplier isCancelled) {
-      Reply reply = future.join();
+    Reply endCall(Reply reply, boolean isCancelled) {
       boolean mayBlock = request.hasDequeue() || request.getAcquire().getWaitMs() > 0;
       String operation = requireNonNull(OPERATION_NAMES.get(request.getOperationCase()));
       // A cancelled call is not retried, so its failure is not the cluster's.
-      if (!isCancelled.getAsBoolean()) {
+      if (!isCancelled) {
         measureCall(operation, startMicros, mayBlock, reply);
       }
       countMessages(request, reply.response());
@@ -88,32 +84,46 @@ final class Session {
     }
   }
 
-  PendingCall startCall(Request request) {
-    return new PendingCall(request, recorder.begin(request));
+  /**
+   * Starts a call that carries the receipts of {@code deliveries}, if any. {@code callback} runs on
+   * the event loop, which saves waking a thread, and must not block.
+   */
+  void startCall(Request request, List<Delivery> deliveries, Consumer<Reply> callback) {
+    RecordedCall call = new RecordedCall(request, recorder.begin(request, deliveries));
+    client.send(
+        request,
+        reply -> {
+          try {
+            callback.accept(call.endCall(reply, /* isCancelled= */ false));
+          } catch (RuntimeException e) {
+            generator.supervisor.failRun(e);
+          }
+        });
   }
 
   @CanIgnoreReturnValue
   Reply runCall(Request request) {
-    return startCall(request).awaitReply();
+    return runCall(request, List.of());
   }
 
   /** Runs a call that carries the receipts of {@code deliveries}. */
   @CanIgnoreReturnValue
   Reply runCall(Request request, List<Delivery> deliveries) {
-    return new PendingCall(request, recorder.begin(request, deliveries)).awaitReply();
+    return new RecordedCall(request, recorder.begin(request, deliveries)).runCall();
   }
 
   Reply runStagedComplete(Request request, Delivery task, String sha256) {
-    return new PendingCall(request, recorder.beginStagedComplete(request, task, sha256))
-        .awaitReply();
+    return new RecordedCall(request, recorder.beginStagedComplete(request, task, sha256)).runCall();
   }
 
   Reply runLongPoll(Request request, StopSignal stop) {
-    PendingCall pending = startCall(request);
-    stop.addCall(pending.call);
-    Reply reply = pending.awaitReply(stop::isRaised);
-    stop.removeCall(pending.call);
-    return reply;
+    RecordedCall recorded = new RecordedCall(request, recorder.begin(request));
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    Call call = client.send(request, future::complete);
+    stop.addCall(call);
+    Reply reply = future.join();
+    stop.removeCall(call);
+    return recorded.endCall(reply, stop.isRaised());
   }
 
   Reply writeState(PutStateRequest.Builder put, ByteString data) {

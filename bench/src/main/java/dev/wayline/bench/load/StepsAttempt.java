@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A job cycle with a call of its own for each step. */
@@ -74,13 +75,17 @@ final class StepsAttempt extends JobAttempt {
     }
     return timeCall(
         () -> {
-          List<Session.PendingCall> calls = new ArrayList<>();
+          List<CompletableFuture<Reply>> replies = new ArrayList<>();
           bodiesByQueue.forEach(
-              (queue, bodies) ->
-                  calls.add(session.startCall(Requests.createEnqueue(queue, "", bodies))));
+              (queue, bodies) -> {
+                CompletableFuture<Reply> reply = new CompletableFuture<>();
+                replies.add(reply);
+                session.startCall(
+                    Requests.createEnqueue(queue, "", bodies), List.of(), reply::complete);
+              });
           boolean hasSucceeded = true;
-          for (Session.PendingCall call : calls) {
-            hasSucceeded &= checkSuccess(call.awaitReply());
+          for (CompletableFuture<Reply> reply : replies) {
+            hasSucceeded &= checkSuccess(reply.join());
           }
           return hasSucceeded;
         });

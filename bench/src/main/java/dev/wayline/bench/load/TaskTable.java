@@ -51,7 +51,7 @@ final class TaskTable {
     return entry;
   }
 
-  /** A task is absent if an earlier trial sent it, or if it is delivered after its completion. */
+  /** A task is absent if it is delivered after its completion. */
   Entry getTask(Payloads.Header header) {
     Entry entry = entriesById.get(header.id());
     return entry == null ? new Entry(header.id(), header.scheduledMicros()) : entry;

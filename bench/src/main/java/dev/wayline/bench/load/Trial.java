@@ -25,8 +25,14 @@ public final class Trial {
   private final Measurements measurements;
   private final long coldStartMicros;
   private final IntFunction<Session> sessions;
-  private final TaskTable tasks = new TaskTable();
   private int clientCount;
+
+  /** Which tasks a trial waits for after its window. */
+  public enum Drain {
+    ALL_TASKS,
+    /** Leaves crashed workers' tasks to the next trial, instead of waiting for their leases. */
+    SKIP_ABANDONED_TASKS
+  }
 
   /** Logical clients that stop together. */
   private final class ClientGroup {
@@ -58,26 +64,36 @@ public final class Trial {
     sessions = connections.createSessions(measurements);
   }
 
-  /** Returns when the queues of all generators are empty, or have stopped shrinking. */
-  public void runTrial(long seed) {
+  /** Returns when the queues of all generators are drained, or have stopped shrinking. */
+  public void runTrial(Drain extent) {
     ClientGroup consumers = startConsumers();
     ClientGroup workers = startWorkers();
     ClientGroup contenders = startContenders();
     List<Thread> schedules =
-        new OpenLoop(generator, workload, measurements, sessions, tasks)
-            .startSchedules(new SplittableRandom(seed));
+        new OpenLoop(generator, workload, measurements, sessions)
+            .startSchedules(new SplittableRandom(workload.seed()));
     generator.clock.sleepUntil(measurements.getWindow().getEndMicros());
     contenders.stopClients();
     Supervisor.joinThreads(schedules);
 
     // The audit reports a queue that is left with messages.
     QueueDrain drain = new QueueDrain(generator, sessions);
-    drain.awaitEmptyQueues(generator.topology.taskQueues());
+    drain.awaitDrain(
+        generator.topology.taskQueues(),
+        extent == Drain.ALL_TASKS ? 0 : estimateAbandonedTaskCount());
     workers.stopClients();
     generator.group.awaitBarrier();
-    drain.awaitEmptyQueues(generator.topology.followUpQueues());
+    drain.awaitDrain(generator.topology.followUpQueues(), 0);
     generator.group.awaitBarrier();
     consumers.stopClients();
+  }
+
+  /** Returns twice the expected number for one queue, since other tasks wait for the same keys. */
+  private long estimateAbandonedTaskCount() {
+    double crashRate = workload.getPeakCyclesPerSecond() * workload.job().crashFraction();
+    double leaseSeconds = workload.queues().visibilityMillis() / 1000.0;
+    return (long)
+        (2 * crashRate * leaseSeconds / Math.max(1, generator.topology.taskQueues().size()));
   }
 
   private ClientGroup startWorkers() {
@@ -97,12 +113,12 @@ public final class Trial {
   }
 
   private void runWorker(Session session, Topology.QueueSpec queue, int index, StopSignal stop) {
-    var worker = new JobAttempt.Worker(generator, measurements, tasks, session, queue.name());
+    var worker = new JobAttempt.Worker(generator, measurements, session, queue.name());
     QueueReader reader = new QueueReader(generator, session, queue, index, 1, stop);
     long idleSinceMicros = generator.clock.getMicros();
     while (!stop.isRaised()) {
       Reply reply = reader.dequeueMessages(Requests.LONG_POLL_MILLIS);
-      for (Delivery task : reply.response().getDequeue().getMessagesList()) {
+      for (Delivery task : QueueReader.getMessages(reply)) {
         JobAttempt attempt =
             generator.api == Api.TASKS
                 ? new TasksAttempt(worker, task)
@@ -126,37 +142,13 @@ public final class Trial {
         int readerIndex = index;
         if (generator.group.ownsIndex(consumerCount++)) {
           consumers.startClient(
-              session -> runConsumer(session, queue, readerIndex, consumers.stop));
+              session ->
+                  new QueueConsumer(generator, measurements, session, coldStartMicros)
+                      .consumeQueue(queue, readerIndex, consumers.stop));
         }
       }
     }
     return consumers;
-  }
-
-  private void runConsumer(Session session, Topology.QueueSpec queue, int index, StopSignal stop) {
-    QueueReader reader =
-        new QueueReader(generator, session, queue, index, workload.queues().dequeueBatch(), stop);
-    while (!stop.isRaised()) {
-      List<Delivery> messages =
-          reader
-              .dequeueMessages(Requests.LONG_POLL_MILLIS)
-              .response()
-              .getDequeue()
-              .getMessagesList();
-      long nowMicros = generator.clock.getMicros();
-      // A redelivery counts too: the first delivery may never have reached a consumer.
-      for (Delivery message : messages) {
-        long scheduledMicros = Payloads.parseHeader(message.getBody()).scheduledMicros();
-        if (scheduledMicros == Payloads.UNSCHEDULED) {
-          measurements.recordBacklogDelivery(nowMicros - coldStartMicros);
-        } else {
-          measurements.recordDelivery(scheduledMicros, nowMicros, nowMicros - scheduledMicros);
-        }
-      }
-      if (!messages.isEmpty()) {
-        session.runCall(Requests.createAck(queue.name(), messages), messages);
-      }
-    }
   }
 
   /** All contenders for one key run in one generator, which can then check their order. */

@@ -96,6 +96,23 @@ public final class TrialReport {
     return report;
   }
 
+  /** Returns the figures that show why a step of a search passed or failed. */
+  public ObjectNode toSummaryJson() {
+    return toJson()
+        .retain(
+            "cycles_per_second",
+            "messages_per_second",
+            "wait_p50_ms",
+            "wait_p99_ms",
+            "delivery_p99_ms",
+            "server_cpu_ms_per_cycle",
+            "meets_limits",
+            "backlog_flat",
+            "store_cpu_cores",
+            "generator_cpu_cores",
+            "generator_lag_max_ms");
+  }
+
   private ObjectNode summarizeRows(Rows selected, String wait, String delivery) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     double cycleRate = selected.getMean(Counter.CYCLES);
