@@ -5,6 +5,7 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.Precondition;
@@ -21,11 +22,18 @@ import dev.wayline.core.storage.RootId;
 import dev.wayline.core.storage.Storage;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Reads some version of a root, with its segments and request records. */
+/**
+ * Reads some version of a root, with its segments and request records. While those parts are in
+ * transit it reads the root again, and changes to any newer version.
+ */
 final class RootLoader implements Cancellable {
   /** After this many stale reads, a CAS checks whether the version is really out of date. */
   private static final int MAX_STALE_READ_COUNT = 10;
+
+  /** Lets the load end although another server keeps writing the root. */
+  private static final int MAX_VERSION_READ_COUNT = 5;
 
   private final RootId id;
   private final Storage storage;
@@ -33,7 +41,9 @@ final class RootLoader implements Cancellable {
   private final Consumer<Loaded> onLoaded;
   private final Consumer<Failure> onFailure;
   private Cancellable rootRead = Cancellable.NONE;
-  private boolean isCancelled;
+  private long selectedSequence = -1;
+  private int versionReadCount;
+  private boolean isFinished;
 
   /**
    * A version that may be stale.
@@ -62,44 +72,57 @@ final class RootLoader implements Cancellable {
 
   /** Starts the load. Versions before {@code minSequence} are known to be stale. */
   void start(long minSequence, Priority priority) {
-    String name = ObjectNames.getRootName(id);
     rootRead =
         storage
             .store()
             .getObject(
-                name,
+                ObjectNames.getRootName(id),
                 priority,
                 (result, request) -> {
                   if (result instanceof Failed) {
                     return false;
                   }
-                  RootVersion version = RootVersion.getDefaultInstance();
-                  Precondition precondition = new IfAbsent();
-                  if (result instanceof Found found) {
-                    try {
-                      version =
-                          Envelope.decodeObject(
-                              found.body(), Envelope.Kind.ROOT, RootVersion.parser());
-                    } catch (CorruptObjectException e) {
-                      failLoad(storage.store().reportCorruption(name, e.getMessage()));
-                      return true;
-                    }
-                    precondition = new IfMatch(found.tag());
+                  RootVersion version = decodeVersion(result);
+                  if (version == null) {
+                    return true;
                   }
                   if (version.getSequence() < minSequence
                       && request.getResultCount() < MAX_STALE_READ_COUNT) {
                     storage.counters().incrementCounter(Counter.STALE_READS);
                     return false;
                   }
-                  readParts(version, precondition);
+                  if (version.getSequence() > selectedSequence) {
+                    selectedSequence = version.getSequence();
+                    readParts(
+                        version,
+                        result instanceof Found found ? new IfMatch(found.tag()) : new IfAbsent());
+                  }
+                  // A stale version would cost a lost CAS, or seconds if its parts are deleted.
+                  if (!isFinished && ++versionReadCount < MAX_VERSION_READ_COUNT) {
+                    start(0, priority);
+                  }
                   return true;
                 });
   }
 
   @Override
   public void cancel() {
-    isCancelled = true;
+    isFinished = true;
     rootRead.cancel();
+  }
+
+  /** Returns null after it has failed the load. */
+  private @Nullable RootVersion decodeVersion(GetResult result) {
+    try {
+      return result instanceof Found found
+          ? Envelope.decodeObject(found.body(), Envelope.Kind.ROOT, RootVersion.parser())
+          : RootVersion.getDefaultInstance();
+    } catch (CorruptObjectException e) {
+      cancel();
+      onFailure.accept(
+          storage.store().reportCorruption(ObjectNames.getRootName(id), e.getMessage()));
+      return null;
+    }
   }
 
   private void readParts(RootVersion version, Precondition precondition) {
@@ -111,16 +134,22 @@ final class RootLoader implements Cancellable {
         (part, onData, onPartFailure) ->
             storage.reader().readPayload(id, part, Extent.RANGE, onData, onPartFailure),
         parts -> {
-          if (!isCancelled) {
+          if (tryFinish(version)) {
             onLoaded.accept(new Loaded(version, parts, precondition, knownSinceMillis));
           }
         },
-        this::failLoad);
+        failure -> {
+          if (tryFinish(version)) {
+            onFailure.accept(failure);
+          }
+        });
   }
 
-  private void failLoad(Failure failure) {
-    if (!isCancelled) {
-      onFailure.accept(failure);
+  private boolean tryFinish(RootVersion version) {
+    if (isFinished || version.getSequence() != selectedSequence) {
+      return false;
     }
+    cancel();
+    return true;
   }
 }
