@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -22,6 +23,11 @@ final class Dispatcher {
   static final int TICK_MILLIS = 250;
 
   private static final String CLOSED_MESSAGE = "the client is closed";
+
+  /** A client with one worker has at most a call and a renewal open. */
+  private static final int MIN_OPEN_CALLS_FOR_STANDBY = 3;
+
+  private static final int MEAN_MAINTENANCE_TICKS = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   final ClientOptions options;
@@ -40,6 +46,8 @@ final class Dispatcher {
   private final AtomicLong idCounter = new AtomicLong();
   private final Future<?> ticker;
   private long lastCallId;
+  private int peakOpenCallCount;
+  private int ticksUntilMaintenance = drawMaintenanceTicks();
   private boolean closed;
 
   Dispatcher(ClientOptions options) {
@@ -78,6 +86,7 @@ final class Dispatcher {
     Connection connection = selectConnection(call, nowNanos);
     if (connection != null) {
       connection.sendAttempt(call, ++lastCallId);
+      peakOpenCallCount = Math.max(peakOpenCallCount, connection.getOpenCallCount());
     } else if (call.isExpired(nowNanos)) {
       call.abandonCall(
           endpoints.stream()
@@ -88,20 +97,16 @@ final class Dispatcher {
     }
   }
 
-  /**
-   * Returns the first healthy endpoint's connection, else any ready one, or null to wait. Passing a
-   * failed endpoint reconnects it in the background, which is how calls return to it.
-   */
+  /** Returns the first healthy endpoint's connection, else any ready one, or null to wait. */
   private @Nullable Connection selectConnection(RetryingCall call, long nowNanos) {
+    for (Endpoint endpoint : endpoints) {
+      if (endpoint.isHealthy(nowNanos) && !call.shouldAvoid(endpoint.address)) {
+        return endpoint.acquireConnection(nowNanos);
+      }
+    }
     Connection fallback = null;
     for (Endpoint endpoint : endpoints) {
       Connection connection = endpoint.acquireConnection(nowNanos);
-      if (connection == null && endpoint.hasFailed()) {
-        continue;
-      }
-      if (!endpoint.isEjected(nowNanos) && !call.shouldAvoid(endpoint.address)) {
-        return connection;
-      }
       if (connection != null && (fallback == null || call.shouldAvoid(fallback.getAddress()))) {
         fallback = connection;
       }
@@ -154,7 +159,34 @@ final class Dispatcher {
     for (int index = 1; index < endpoints.size(); index++) {
       endpoints.get(index).disconnectIfIdle(nowNanos);
     }
+    if (--ticksUntilMaintenance == 0) {
+      maintainConnections(nowNanos);
+      peakOpenCallCount = connections.stream().mapToInt(Connection::getOpenCallCount).sum();
+      ticksUntilMaintenance = drawMaintenanceTicks();
+    }
     dispatchWaiting();
+  }
+
+  /**
+   * Reconnects the failed endpoints that precede the one in use, which is how calls return to them.
+   * A busy client also keeps a standby connection, because handshakes are slow just when all of a
+   * lost server's clients need one.
+   */
+  private void maintainConnections(long nowNanos) {
+    int neededCount =
+        peakOpenCallCount >= MIN_OPEN_CALLS_FOR_STANDBY ? 2 : Math.min(1, peakOpenCallCount);
+    for (int index = 0; index < endpoints.size() && neededCount > 0; index++) {
+      Endpoint endpoint = endpoints.get(index);
+      endpoint.acquireConnection(nowNanos);
+      neededCount -= endpoint.isHealthy(nowNanos) ? 1 : 0;
+    }
+  }
+
+  /**
+   * The jitter spreads the clients' return to a restarted server, whose code is not compiled yet.
+   */
+  private static int drawMaintenanceTicks() {
+    return MEAN_MAINTENANCE_TICKS / 2 + ThreadLocalRandom.current().nextInt(MEAN_MAINTENANCE_TICKS);
   }
 
   private static List<RetryingCall> removeAll(Set<RetryingCall> calls) {

@@ -40,13 +40,17 @@ final class Endpoint {
     return connection != null && connection.isReady() ? connection : null;
   }
 
-  /** Returns whether calls should use other endpoints instead of waiting for this one. */
-  boolean hasFailed() {
+  /** Returns whether calls should use this endpoint, or wait for its handshake. */
+  boolean isHealthy(long nowNanos) {
+    return !hasFailed() && !isEjected(nowNanos);
+  }
+
+  private boolean hasFailed() {
     return disconnectionCount > 0 || (connection != null && connection.isHandshakeOverdue());
   }
 
   /** Returns whether the server answers but fails every call, as an isolated server does. */
-  boolean isEjected(long nowNanos) {
+  private boolean isEjected(long nowNanos) {
     return consecutiveFailureCount >= FAILURES_BEFORE_EJECTION && nowNanos - ejectedUntilNanos < 0;
   }
 

@@ -12,10 +12,11 @@ import java.util.function.Consumer;
 /**
  * The asynchronous client: a {@link Request} in, a {@link Reply} out. Thread-safe.
  *
- * <p>It holds one connection while its preferred endpoint is healthy, and sends concurrent calls in
- * batches. It fills in {@code call_id}, and {@code request_id} with {@code first_attempt} when the
- * ID is empty. A caller that supplies an ID also decides {@code first_attempt}. Retryable failures
- * are retried, on other endpoints if necessary, until the call's timeout.
+ * <p>It sends concurrent calls in batches on one connection, and keeps an idle standby connection
+ * while it has three or more calls open. It fills in {@code call_id}, and {@code request_id} with
+ * {@code first_attempt} when the ID is empty. A caller that supplies an ID also decides {@code
+ * first_attempt}. Retryable failures are retried, on other endpoints if necessary, until the call's
+ * timeout.
  *
  * <p>Callbacks run on the client's event loop, never inside {@code send}, and must not block.
  */

@@ -62,6 +62,21 @@ final class FailoverTest extends ClientTestBase {
   }
 
   @Test
+  void busyClientFailsOverWithoutHandshake() throws Exception {
+    ExchangeClient client = createFailoverClient().getExchangeClient();
+    Future<Reply> reply = client.send(createAcquireRequest(60_000));
+    client.send(createAcquireRequest(60_000), other -> {});
+    client.send(createAcquireRequest(60_000), other -> {});
+    waitUntil(() -> standby.streams.size() == 1);
+    assertThat(standby.requests).isEmpty();
+
+    server.killServer();
+
+    assertThat(reply.get().response().hasAcquire()).isTrue();
+    assertThat(standby.streams).hasSize(1);
+  }
+
+  @Test
   void isolatedServerIsLeftAndUsedAgainAfterRecovery() throws Exception {
     server.setHandler(ACQUIRE, request -> createFailure(FailureCode.UNAVAILABLE));
     ExchangeClient client = createFailoverClient().getExchangeClient();

@@ -58,7 +58,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
 
   final Queue<Request> requests = new ConcurrentLinkedQueue<>();
   final Queue<Long> cancelledCallIds = new ConcurrentLinkedQueue<>();
-  private final Set<StreamObserver<ResponseBatch>> streams = ConcurrentHashMap.newKeySet();
+  final Set<StreamObserver<ResponseBatch>> streams = ConcurrentHashMap.newKeySet();
   final AtomicInteger pingCount = new AtomicInteger();
   final AtomicInteger batchCount = new AtomicInteger();
   volatile boolean answersHandshakes = true;
