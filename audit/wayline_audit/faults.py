@@ -11,7 +11,7 @@ from random import Random
 
 from .cluster import Cluster, Server
 from .history import Json
-from .proxy import PARTITION_MODES
+from .proxy import PARTITION_MODES, Proxy
 
 MILD_STORE_FAULTS: Json = {
     "stale_read_fraction": 0.3,
@@ -91,24 +91,29 @@ def freeze_server(cluster: Cluster, random: Random) -> Iterator[str]:
 
 
 @contextmanager
+def partition_links(proxies_by_address: dict[str, Proxy], random: Random) -> Iterator[str]:
+    mode = random.choice(PARTITION_MODES)
+    with ExitStack() as partitions:
+        for proxy in proxies_by_address.values():
+            partitions.enter_context(proxy.partition_link(mode))
+        yield f"{mode}: {list(proxies_by_address)}"
+
+
+@contextmanager
 def partition_peers(cluster: Cluster, random: Random) -> Iterator[str]:
     """Blocks the connections to some servers, or to all, so that each owns every root."""
     servers = random.sample(cluster.servers, random.choice([1, 2, 3, 3]))
-    mode = random.choice(PARTITION_MODES)
-    with ExitStack() as partitions:
-        for server in servers:
-            partitions.enter_context(server.peer_proxy.partition_link(mode))
-        yield f"{mode}: {[server.address for server in servers]}"
+    proxies_by_address = {server.address: server.peer_proxy for server in servers}
+    with partition_links(proxies_by_address, random) as description:
+        yield description
 
 
 @contextmanager
 def partition_store(cluster: Cluster, random: Random) -> Iterator[str]:
     servers = random.sample(cluster.servers, random.choice([1, 1, 2, 3]))
-    mode = random.choice(PARTITION_MODES)
-    with ExitStack() as partitions:
-        for server in servers:
-            partitions.enter_context(server.store_proxy.partition_link(mode))
-        yield f"{mode}: {[server.address for server in servers]}"
+    proxies_by_address = {server.address: server.store_proxy for server in servers}
+    with partition_links(proxies_by_address, random) as description:
+        yield description
 
 
 @contextmanager
