@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import random
 import socket
 import subprocess
 from dataclasses import dataclass
@@ -14,18 +13,16 @@ LAUNCHER = REPOSITORY / "wayline"
 
 @contextlib.contextmanager
 def reserve_ports(count):
-    """Yields consecutive free ports below the ephemeral range.
-
-    As in `dev.wayline.cluster.Ports`, a bound UDP port reserves the TCP port of the same number.
-    """
-    for first_port in random.SystemRandom().sample(range(20_000, 32_000), 100):
-        ports = range(first_port, first_port + count)
+    """Yields consecutive free ports. `dev.wayline.cluster.Ports` explains the reservation."""
+    for _ in range(100):
         with contextlib.ExitStack() as reservations:
+            ports = []
             try:
-                for port in ports:
-                    reservation = reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-                    reservation.bind(("127.0.0.1", port))
-                    socket.create_server(("127.0.0.1", port)).close()
+                while len(ports) < count:
+                    reservation = reservations.enter_context(socket.socket())
+                    reservation.bind(("127.0.0.1", ports[0] - 1 if ports else 0))
+                    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                    ports.insert(0, reservation.getsockname()[1])
             except OSError:
                 continue
             yield ports

@@ -1,46 +1,61 @@
 package dev.wayline.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
-/** TCP ports on the loopback interface. */
+/**
+ * TCP ports on the loopback interface.
+ *
+ * <p>A reservation is a socket that is bound and does not listen. The kernel then assigns its port
+ * to no other socket, outgoing connections included, but a server can listen on it with
+ * SO_REUSEADDR.
+ */
 public final class Ports {
   static final String HOST = "127.0.0.1";
 
-  // Below the ephemeral range, so that no outgoing connection takes the port of a stopped process.
-  private static final int MIN_PORT = 20_000;
-  private static final int MAX_PORT = 32_767;
-  private static final int MAX_ATTEMPTS = 1000;
+  private static final int MAX_ATTEMPT_COUNT = 100;
 
-  /** A bound UDP port with the same number tells other processes that a TCP port is reserved. */
-  private static final List<DatagramChannel> reservations = new ArrayList<>();
+  /** Keeps the garbage collector from closing the sockets. */
+  private static final List<Socket> reservations = new ArrayList<>();
 
   private Ports() {}
 
-  /** Returns a free port that no other caller, in any process, gets while this process runs. */
-  public static synchronized int reservePort() {
-    IOException failure = null;
-    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT + 1);
+  /** Returns a free port, which stays reserved while this process runs. */
+  public static int reservePort() {
+    return reserveConsecutivePorts(1);
+  }
+
+  /** Like {@link #reservePort} for {@code portCount} consecutive ports. Returns the first. */
+  public static synchronized int reserveConsecutivePorts(int portCount) {
+    for (int attempt = 1; ; attempt++) {
       try {
-        DatagramChannel reservation = DatagramChannel.open();
-        reservations.add(reservation);
-        reservation.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
-        if (isFree(port)) {
-          return port;
+        int firstPort = bindReservation(0);
+        for (int offset = 1; offset < portCount; offset++) {
+          firstPort = bindReservation(firstPort - 1);
         }
+        return firstPort;
       } catch (IOException e) {
-        failure = e;
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw new UncheckedIOException("cannot reserve " + portCount + " consecutive ports", e);
+        }
       }
     }
-    throw new IllegalStateException("no free port from " + MIN_PORT + " to " + MAX_PORT, failure);
+  }
+
+  private static int bindReservation(int port) throws IOException {
+    Socket reservation = new Socket();
+    reservations.add(reservation);
+    // The wildcard address, because BSD lets two sockets share a port only on different addresses.
+    reservation.bind(new InetSocketAddress(port));
+    // Set after the bind, which must fail on another process's reservation.
+    reservation.setReuseAddress(true);
+    return reservation.getLocalPort();
   }
 
   static boolean isFree(int port) {

@@ -1,10 +1,8 @@
 package dev.wayline.integration;
 
+import dev.wayline.cluster.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** A {@code wayline dev} process. It ends with its {@link Shell}. */
@@ -13,13 +11,7 @@ record DevCluster(Shell.Script script, List<String> endpoints) {
 
   /** Starts {@code launcher dev}, and makes it the cluster of the shell's later scripts. */
   static DevCluster start(Shell shell, String launcher) throws IOException, InterruptedException {
-    // The ports must be consecutive, so they come from below the range that Ports reserves from.
-    int firstPort =
-        ThreadLocalRandom.current()
-            .ints(1_000, 10_000, 19_000)
-            .filter(port -> IntStream.range(port, port + SERVER_COUNT).allMatch(DevCluster::isFree))
-            .findFirst()
-            .orElseThrow();
+    int firstPort = Ports.reserveConsecutivePorts(SERVER_COUNT);
     List<String> endpoints =
         IntStream.range(firstPort, firstPort + SERVER_COUNT)
             .mapToObj(port -> "127.0.0.1:" + port)
@@ -28,13 +20,5 @@ record DevCluster(Shell.Script script, List<String> endpoints) {
     script.awaitOutput(String.join(",", endpoints));
     shell.setEndpoints(endpoints);
     return new DevCluster(script, endpoints);
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 }
