@@ -153,6 +153,38 @@ def test_renewal_that_is_fenced_by_its_own_release_is_not_a_loss(fake, fake_clie
     assert not fake.requests["release"]
 
 
+def test_lease_is_invalid_while_a_write_that_releases_it_is_in_flight(fake, fake_client):
+    validities = []
+
+    def refuse_write():
+        validities.append(lease.is_valid)
+        return create_failure("VERSION_MISMATCH")
+
+    fake.set_replies("acquire", create_grant())
+    fake.set_replies("state", refuse_write)
+    with fake_client.lease("key") as lease:
+        with pytest.raises(wayline.VersionMismatchError):
+            lease.write_state_and_release(b"done")
+        validities.append(lease.is_valid)
+    assert validities == [False, True]
+
+
+def test_interrupted_write_that_releases_leaves_the_lease_invalid(fake, fake_client, monkeypatch):
+    def interrupt_read(response):
+        raise KeyboardInterrupt
+
+    fake.set_replies("acquire", create_grant())
+    with fake_client.lease("key") as lease:
+        with monkeypatch.context() as patch:
+            patch.setattr(wayline._transport.Response, "read_json", interrupt_read)
+            with pytest.raises(KeyboardInterrupt):
+                lease.write_state_and_release(b"done")
+        assert not lease.is_valid
+        with pytest.raises(wayline.OutcomeUnknownError):
+            lease.check_valid()
+    assert fake.get_values("release", "token") == [7]
+
+
 def test_forked_child_leaves_the_leases_and_sockets_of_its_parent_alone(fake, fake_client):
     fake.set_replies("acquire", create_grant())
     lease = fake_client.lease("key")

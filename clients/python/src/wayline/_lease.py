@@ -39,12 +39,12 @@ class LeaseHandle:
     @property
     def is_valid(self) -> bool:
         """Turns False before anyone else can get the lease, with or without a server's reply."""
-        return self._renewer.get_remaining() > 0
+        return self.remaining > 0
 
     @property
     def remaining(self) -> float:
         """The seconds for which the lease stays valid if no further renewal succeeds."""
-        return self._renewer.get_remaining()
+        return 0 if self._renewer.may_have_ended() else self._renewer.get_remaining()
 
     def check_valid(self) -> None:
         """Raises `LeaseLostError` if the lease has ended."""
@@ -124,9 +124,9 @@ class LeaseHandle:
 
     def _end_lease(self, request: Request) -> None:
         """Invalidates the handle, then sends `request` unless the lease had ended already."""
-        was_valid = self.is_valid
+        may_be_held = self._renewer.get_remaining() > 0
         self._renewer.stop()
-        if was_valid:
+        if may_be_held:
             request.deadline = self._renewer.expires_at
             try:
                 self._caller.call_json(request)

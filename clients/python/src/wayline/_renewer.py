@@ -100,19 +100,34 @@ class Renewer:
     def guard_call(self, *, ends_lease: bool = False) -> Iterator[None]:
         """Surrounds a call that needs the lease, and applies its result to the lease."""
         self.check_valid()
-        with self._ending_lock if ends_lease else contextlib.nullcontext():
+        with self._guard_ending() if ends_lease else contextlib.nullcontext():
             try:
                 yield
             except LeaseLostError as error:
                 self.stop(error.message)
                 raise
+
+    def may_have_ended(self) -> bool:
+        """Returns whether a call that ends the lease is in flight, or ended without a result."""
+        return self._unknown_ending is not None
+
+    @contextlib.contextmanager
+    def _guard_ending(self) -> Iterator[None]:
+        """Another client can get the lease once the call is sent, so only a refusal restores it."""
+        with self._ending_lock:
+            self.check_valid()
+            self._unknown_ending = f"a call that ends the lease on {self._name} has no result"
+            try:
+                yield
             except OutcomeUnknownError as error:
-                if ends_lease:
-                    self._unknown_ending = error.message
-                    self.stop("a call that releases it has an unknown outcome")
+                self._unknown_ending = error.message
+                self.stop("a call that releases it has an unknown outcome")
                 raise
-            if ends_lease:
-                self.stop()
+            except WaylineError:
+                self._unknown_ending = None
+                raise
+            self.stop()
+            self._unknown_ending = None
 
     def _run(self) -> None:
         renew_at = self.expires_at - self._ttl * 2 / 3
