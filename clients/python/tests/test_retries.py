@@ -75,6 +75,7 @@ def test_retry_goes_to_another_server_with_the_same_request_id(fake, queue, firs
         ("UNAUTHENTICATED", wayline.OutcomeUnknownError),
         ("DATA_CORRUPTED", wayline.OutcomeUnknownError),
         ("INVALID_ARGUMENT", wayline.OutcomeUnknownError),
+        ("TOO_LARGE", wayline.OutcomeUnknownError),
         ("FENCED", wayline.LeaseLostError),
         ("VERSION_MISMATCH", wayline.VersionMismatchError),
     ],

@@ -40,7 +40,6 @@ _SETTLING_CODES = {
     "SUPERSEDED",
     "NOT_FOUND",
     "REQUEST_ID_CONFLICT",
-    "TOO_LARGE",
 }
 
 # Workers that all call random.seed(0), or that fork, must not retry in step.
