@@ -111,9 +111,11 @@ def test_child_that_a_handler_forks_neither_completes_nor_takes_tasks(fake, queu
     assert len(fake.requests["dequeue"]) == len(fake.requests["complete"]) == 1
 
 
-def test_worker_outlasts_an_outage_but_not_a_refused_token(fake, queue, monkeypatch):
+def test_worker_outlasts_an_outage_and_corruption_but_not_a_refused_token(fake, queue, monkeypatch):
     monkeypatch.setattr(wayline._queue, "_WORKER_POLL_DURATION", 0.01)
     outage = create_failure("UNAVAILABLE", retry_after_ms=3_600_000)
-    fake.set_replies("dequeue", outage, create_failure("UNAUTHENTICATED"))
+    fake.set_replies(
+        "dequeue", outage, create_failure("DATA_CORRUPTED"), create_failure("UNAUTHENTICATED")
+    )
     with pytest.raises(wayline.AccessDeniedError):
         queue.run_worker(pytest.fail)

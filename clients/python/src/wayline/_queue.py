@@ -10,7 +10,13 @@ import urllib.parse
 from collections.abc import Callable, Iterable, Iterator
 
 from ._caller import Caller, Request, jitter
-from ._errors import LeaseLostError, OutcomeUnknownError, UnavailableError, create_error
+from ._errors import (
+    DataCorruptedError,
+    LeaseLostError,
+    OutcomeUnknownError,
+    UnavailableError,
+    create_error,
+)
 from ._models import (
     Message,
     NewMessage,
@@ -60,9 +66,8 @@ class Queue:
         request_id: str | None = None,
     ) -> str:
         """Enqueues one message, a task if it has a `key`, and returns its ID."""
-        return self.enqueue_batch([NewMessage(body, key=key, delay=delay)], request_id=request_id)[
-            0
-        ]
+        message = NewMessage(body, key=key, delay=delay)
+        return self.enqueue_batch([message], request_id=request_id)[0]
 
     def enqueue_batch(
         self, messages: Iterable[bytes | NewMessage], *, request_id: str | None = None
@@ -138,7 +143,8 @@ class Queue:
         while not stop.is_set() and os.getpid() == process_id:
             try:
                 task = self.receive_task(visibility=visibility, wait=_WORKER_POLL_DURATION)
-            except (OutcomeUnknownError, UnavailableError) as error:
+            except (DataCorruptedError, OutcomeUnknownError, UnavailableError) as error:
+                # A damaged object holds only some of the messages; the others are delivered.
                 logger.warning("dequeue from queue %r failed: %s", self.name, error)
                 stop.wait(jitter.uniform(0, _WORKER_POLL_DURATION))
                 continue

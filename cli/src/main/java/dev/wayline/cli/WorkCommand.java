@@ -6,6 +6,7 @@ import com.google.gson.JsonObject;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.client.ReceivedMessage;
 import dev.wayline.client.WaylineException;
 import dev.wayline.client.WorkQueue;
@@ -126,14 +127,18 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
     }
   }
 
-  /** A worker without {@code --wait} is a service, so it outlasts an outage of the cluster. */
+  /**
+   * A worker without {@code --wait} is a service, so it outlasts an outage of the cluster, and a
+   * damaged object that holds only some of the messages.
+   */
   private List<ReceivedMessage> dequeueMessage(WorkQueue queue) throws InterruptedException {
     while (true) {
       try {
         return queue.dequeue(1, options.ttl, wait).getOrThrow();
       } catch (WaylineException e) {
-        if (!Failures.isRetryable(e.getFailure().getCode())
-            || !wait.equals(DurationConverter.UNLIMITED)) {
+        FailureCode code = e.getFailure().getCode();
+        boolean maySucceedLater = Failures.isRetryable(code) || code == FailureCode.DATA_CORRUPTED;
+        if (!maySucceedLater || !wait.equals(DurationConverter.UNLIMITED)) {
           throw e;
         }
         ExitStatus.reportException(e, getErrors());

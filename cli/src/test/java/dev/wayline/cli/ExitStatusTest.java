@@ -2,7 +2,6 @@ package dev.wayline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ObjectArrays;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
@@ -16,13 +15,16 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs a command against a server that answers every call with one failure. */
+/** Runs a command against a server that answers with scripted failures. */
 @Timeout(120)
 class ExitStatusTest {
   private final StringWriter errors = new StringWriter();
@@ -46,33 +48,39 @@ class ExitStatusTest {
     assertThat(errors.toString()).startsWith("wayline: " + code).doesNotContain("--request-id");
   }
 
+  @Test
+  void workerOutlastsADamagedObjectButNotARefusedToken() throws IOException {
+    assertThat(runCommand("work q true", FailureCode.DATA_CORRUPTED, FailureCode.PERMISSION_DENIED))
+        .isEqualTo(84);
+    assertThat(errors.toString()).contains("wayline: DATA_CORRUPTED");
+  }
+
   private int enqueueMessage(FailureCode code, String... options) throws IOException {
+    return runCommand("queue enqueue q body " + String.join(" ", options), code);
+  }
+
+  /** The last of {@code codes} repeats. */
+  private int runCommand(String command, FailureCode... codes) throws IOException {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
-            .addService(createService(code))
+            .addService(createService(new ArrayDeque<>(List.of(codes))))
             .build()
             .start();
     try {
       return Main.runCommand(
           new PrintWriter(Writer.nullWriter()),
           new PrintWriter(errors),
-          ObjectArrays.concat(
-              ("queue enqueue q body --timeout 8s --endpoints 127.0.0.1:" + server.getPort())
-                  .split(" ", -1),
-              options,
-              String.class));
+          (command + " --timeout 8s --endpoints 127.0.0.1:" + server.getPort()).split(" +", -1));
     } finally {
       server.shutdownNow();
     }
   }
 
-  private WaylineGrpc.WaylineImplBase createService(FailureCode code) {
+  private WaylineGrpc.WaylineImplBase createService(Queue<FailureCode> codes) {
     return new StartupTraining() {
       @Override
       Response createResponse(Request request) {
-        if (!request.hasEnqueue()) {
-          return super.createResponse(request);
-        }
+        FailureCode code = codes.size() > 1 ? codes.remove() : codes.element();
         receivedRequestId.set(request.getEnqueue().getRequestId());
         return Response.newBuilder()
             .setCallId(request.getCallId())
