@@ -4,6 +4,7 @@ import dev.wayline.api.v1.ClusterStatus;
 import dev.wayline.api.v1.ContendedLease;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.queue.QueueCounts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ final class ClusterCommand extends ClientCommand {
     List<ContendedLease> leases = new ArrayList<>();
     for (ServerStatus server : status.getServersList()) {
       for (GetQueueResponse queue : server.getQueuesList()) {
-        queues.merge(queue.getQueue(), queue, ClusterCommand::addCounts);
+        queues.merge(queue.getQueue(), queue, QueueCounts::mergeCounts);
       }
       leases.addAll(server.getContendedLeasesList());
     }
@@ -40,16 +41,6 @@ final class ClusterCommand extends ClientCommand {
         + formatServers(status.getServersList())
         + (queues.isEmpty() ? "" : "\n" + formatQueues(List.copyOf(queues.values())))
         + (leases.isEmpty() ? "" : "\n" + formatLeases(leases));
-  }
-
-  private static GetQueueResponse addCounts(GetQueueResponse first, GetQueueResponse second) {
-    return first.toBuilder()
-        .setReadyCount(first.getReadyCount() + second.getReadyCount())
-        .setInFlightCount(first.getInFlightCount() + second.getInFlightCount())
-        .setDelayedCount(first.getDelayedCount() + second.getDelayedCount())
-        .setDeadCount(first.getDeadCount() + second.getDeadCount())
-        .setOldestAgeMs(Math.max(first.getOldestAgeMs(), second.getOldestAgeMs()))
-        .build();
   }
 
   private static String formatServers(List<ServerStatus> servers) {

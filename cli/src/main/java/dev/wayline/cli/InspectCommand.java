@@ -6,15 +6,12 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.client.WaylineException;
 import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.storage.ObjectNames;
 import dev.wayline.store.FutureStore;
-import dev.wayline.store.NettyTransport;
-import dev.wayline.store.S3StoreFactory;
+import dev.wayline.store.StandaloneStore;
 import dev.wayline.store.StoreOptions;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -59,7 +56,7 @@ final class InspectCommand {
     useStore(
         options,
         store -> {
-          for (int digit = 0; digit < 16; digit++) {
+          for (int digit = 0; digit < ObjectNames.PREFIX_COUNT; digit++) {
             listPrefix(store, Integer.toHexString(digit) + "/");
           }
         });
@@ -85,12 +82,8 @@ final class InspectCommand {
   }
 
   private static void useStore(StoreOptions options, Consumer<FutureStore> action) {
-    EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "inspect");
-    try (S3StoreFactory factory = new S3StoreFactory(options.toConfig())) {
-      EventLoop loop = group.next();
-      action.accept(new FutureStore(factory.createStore(loop), loop));
-    } finally {
-      group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    try (StandaloneStore standalone = new StandaloneStore(options.toConfig())) {
+      action.accept(standalone.getStore());
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.wayline.store;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.GsonBuilder;
@@ -10,8 +9,6 @@ import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
 import dev.wayline.store.StoreMeasurement.Summary;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -57,23 +54,15 @@ public final class DoctorCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the report as one JSON object.")
   private boolean printsJson;
 
-  public static void main(String[] arguments) {
-    System.exit(new CommandLine(new DoctorCommand()).execute(arguments));
-  }
-
   @Override
   public Integer call() throws InterruptedException {
     StoreConfig config = storeOptions.toConfig();
-    EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "doctor");
-    try (S3StoreFactory factory = new S3StoreFactory(config)) {
-      EventLoop loop = group.next();
-      Report report = checkStore(config.getUrl(), new FutureStore(factory.createStore(loop), loop));
+    try (StandaloneStore standalone = new StandaloneStore(config)) {
+      Report report = checkStore(config.getUrl(), standalone.getStore());
       PrintWriter output = getCommandLine().getOut();
       output.println(printsJson ? formatJson(report) : formatText(report));
       output.flush();
       return report.reason() == null && !report.hasBrokenOperation() ? 0 : 1;
-    } finally {
-      group.shutdownGracefully(0, 5, SECONDS).await();
     }
   }
 
