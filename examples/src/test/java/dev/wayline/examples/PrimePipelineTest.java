@@ -84,13 +84,15 @@ final class PrimePipelineTest {
     int frozenIndex = round % 3;
     int killedIndex = (round + 1) % 3;
     Thread.sleep(5_000);
-    workers.get(frozenIndex).sendSignal("STOP");
-    cluster.pauseServer(frozenIndex);
-    cluster.getStore().setFaults(STORE_FAULTS.withOutage(round == 1).withUnresponsive(round == 2));
-    Thread.sleep(4_000);
-    cluster.getStore().setFaults(STORE_FAULTS);
-    cluster.resumeServer(frozenIndex);
-    workers.get(frozenIndex).sendSignal("CONT");
+    try (var _ = workers.get(frozenIndex).pauseProcess()) {
+      cluster.pauseServer(frozenIndex);
+      cluster
+          .getStore()
+          .setFaults(STORE_FAULTS.withOutage(round == 1).withUnresponsive(round == 2));
+      Thread.sleep(4_000);
+      cluster.getStore().setFaults(STORE_FAULTS);
+      cluster.resumeServer(frozenIndex);
+    }
     workers.get(killedIndex).killAndRestart();
     cluster.restartServer(killedIndex);
   }

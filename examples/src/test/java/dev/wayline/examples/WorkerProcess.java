@@ -3,6 +3,7 @@ package dev.wayline.examples;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.cluster.LocalCluster;
+import dev.wayline.cluster.ProcessPause;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -35,9 +36,8 @@ final class WorkerProcess implements AutoCloseable {
     process = builder.start();
   }
 
-  void sendSignal(String signal) throws IOException, InterruptedException {
-    String command = "kill -" + signal + " " + process.pid();
-    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  ProcessPause pauseProcess() {
+    return new ProcessPause(process);
   }
 
   @Override
