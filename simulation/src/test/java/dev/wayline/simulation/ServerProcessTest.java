@@ -32,6 +32,29 @@ final class ServerProcessTest {
   }
 
   @Test
+  void countsOverlappingPausesOnceAndAddsSeparatePauses() {
+    serveStream(_ -> {});
+    for (long startMillis : List.of(10_000L, 20_000L, 200_000L, 340_000L)) {
+      scheduler.scheduleMillis(startMillis, () -> process.pauseForMillis(30_000));
+    }
+
+    assertThatThrownBy(() -> scheduler.runForMillis(2_000_000))
+        .hasMessageContaining("missed a deadline");
+    assertThat(scheduler.getMillis() - 100_000).isBetween(298_000L, 305_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10000", "5000, 10000", "60000, 61000"})
+  void extendsUnaryDeadlineOnlyToTheEndOfAPause(long pauseMillis, long expectedDeadlineMillis) {
+    serveCall(new ServerProcess.Timeout(10_000, /* excludesPauses= */ false), _ -> {});
+    scheduler.scheduleMillis(1_000, () -> process.pauseForMillis(pauseMillis));
+
+    assertThatThrownBy(() -> scheduler.runForMillis(2_000_000))
+        .hasMessageContaining("missed a deadline");
+    assertThat(scheduler.getMillis() - expectedDeadlineMillis).isBetween(0L, 2_100L);
+  }
+
+  @Test
   void onlyResetsConnectionWhenKilledDuringTask() {
     serveStream(
         respond -> {
@@ -56,10 +79,14 @@ final class ServerProcessTest {
   }
 
   private void serveStream(Consumer<Consumer<String>> handler) {
+    serveCall(StateStreams.TIMEOUT, handler);
+  }
+
+  private void serveCall(ServerProcess.Timeout timeout, Consumer<Consumer<String>> handler) {
     process.<String>serveCall(
         process.drawLoop(),
         Request.getDefaultInstance(),
-        StateStreams.TIMEOUT,
+        timeout,
         (_, respond) -> handler.accept(respond),
         outcomes::add,
         () -> outcomes.add("reset"));
