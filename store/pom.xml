@@ -127,7 +127,7 @@
 
   <build>
     <plugins>
-      <!-- The integration module starts real stores with StoreProcess. -->
+      <!-- The integration module tests real stores through TestClient. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

@@ -105,7 +105,7 @@ final class S3StoreFactoryTest {
         new CredentialsCache(
             () ->
                 switch (callCount.incrementAndGet()) {
-                  case 1 -> StoreProcess.CREDENTIALS;
+                  case 1 -> TestClient.CREDENTIALS;
                   case 2 -> throw new IllegalStateException("thrown by the test");
                   default -> blockedRefresh.join();
                 },
@@ -118,7 +118,7 @@ final class S3StoreFactoryTest {
       assertThat(client.store.put("format", BODY, new IfAbsent()).get())
           .isEqualTo(new Written("tag"));
     } finally {
-      blockedRefresh.complete(StoreProcess.CREDENTIALS);
+      blockedRefresh.complete(TestClient.CREDENTIALS);
     }
   }
 

@@ -7,17 +7,12 @@ import dev.wayline.store.FakeStore.Version;
 import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import picocli.CommandLine;
 
 @Timeout(600)
 final class StoreProbeTest {
@@ -79,21 +74,6 @@ final class StoreProbeTest {
 
     assertThat(runProbe(store)).isEqualTo(new Safe(false));
     assertThat(store.objects).containsOnlyKeys("3/probe/running", "3/key/old");
-  }
-
-  @Test
-  void doctorRejectsSeaweedFs409(@TempDir Path directory) throws Exception {
-    try (StoreProcess process = StoreProcess.start(StoreProcess.Kind.SEAWEEDFS_4_09, directory)) {
-      StringWriter output = new StringWriter();
-      int exitCode =
-          new CommandLine(new DoctorCommand())
-              .setOut(new PrintWriter(output))
-              .execute("--store=s3://wayline", "--store-endpoint=" + process.getEndpointUrl());
-
-      assertThat(output.toString())
-          .startsWith("s3://wayline/ is unsafe: the store accepted two concurrent writes");
-      assertThat(exitCode).isEqualTo(1);
-    }
   }
 
   private static ProbeResult runProbe(FakeStore store) throws InterruptedException {

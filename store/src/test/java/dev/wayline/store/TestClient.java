@@ -13,15 +13,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
 /** The adapter on an event loop of its own. */
 final class TestClient implements AutoCloseable {
+  /** The build puts the same credentials in the tests' environment. */
+  static final AwsCredentials CREDENTIALS =
+      AwsBasicCredentials.create("wayline-test", "wayline-test-secret");
+
   /** Timeouts that a busy machine does not reach. */
   static final ClientLimits LONG_TIMEOUTS =
       new ClientLimits(Duration.ofMinutes(2), Duration.ofMinutes(2), 32);
 
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "test-client");
-  private final S3StoreFactory factory;
+  final S3StoreFactory factory;
   final EventLoop loop = group.next();
   final ObjectStore loopStore;
   final FutureStore store;
@@ -46,7 +52,7 @@ final class TestClient implements AutoCloseable {
   }
 
   static CredentialsCache createStaticCredentials() {
-    return new CredentialsCache(() -> StoreProcess.CREDENTIALS, Duration.ofHours(1));
+    return new CredentialsCache(() -> CREDENTIALS, Duration.ofHours(1));
   }
 
   /** Returns seeded random bytes, as a rope with leaves of uneven sizes. */

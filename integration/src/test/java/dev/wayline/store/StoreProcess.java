@@ -4,20 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.cluster.Ports;
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
 /** A real S3-compatible server on loopback with one bucket, from {@code .ci/install-stores}. */
@@ -37,9 +33,7 @@ public final class StoreProcess implements AutoCloseable {
 
   public static final String BUCKET = "wayline";
 
-  /** The build puts the same credentials in the tests' environment. */
-  public static final AwsCredentials CREDENTIALS =
-      AwsBasicCredentials.create("wayline-test", "wayline-test-secret");
+  public static final AwsCredentials CREDENTIALS = TestClient.CREDENTIALS;
 
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final List<String> SEAWEEDFS_PORT_FLAGS =
@@ -52,8 +46,6 @@ public final class StoreProcess implements AutoCloseable {
           "volume.port.grpc",
           "filer.port",
           "filer.port.grpc");
-
-  private static final List<DatagramSocket> reservations = new ArrayList<>();
 
   private final Process process;
   private final int port;
@@ -69,7 +61,8 @@ public final class StoreProcess implements AutoCloseable {
     Path executable = Path.of("..", ".tools", kind.executable).toAbsolutePath().normalize();
     assumeTrue(Files.isExecutable(executable), executable + " is missing: run .ci/install-stores");
     Files.createDirectories(directory.resolve("data"));
-    List<Integer> ports = reservePorts(SEAWEEDFS_PORT_FLAGS.size());
+    List<Integer> ports =
+        Stream.generate(Ports::reservePort).limit(SEAWEEDFS_PORT_FLAGS.size()).toList();
     ProcessBuilder builder =
         kind == Kind.MINIO
             ? configureMinio(executable, ports.getFirst())
@@ -140,31 +133,6 @@ public final class StoreProcess implements AutoCloseable {
       builder.command().add("-" + SEAWEEDFS_PORT_FLAGS.get(i) + "=" + ports.get(i));
     }
     return builder;
-  }
-
-  /**
-   * Follows the protocol of {@code dev.wayline.cluster.Ports}, whose module depends on this one.
-   * Ports are below the ephemeral range, so no outgoing connection takes one before the store binds
-   * it, and a bound UDP port reserves the TCP port with its number.
-   */
-  private static synchronized List<Integer> reservePorts(int count) {
-    return ThreadLocalRandom.current()
-        .ints(1000, 20_000, 32_768)
-        .filter(StoreProcess::tryReservePort)
-        .limit(count)
-        .boxed()
-        .toList();
-  }
-
-  private static boolean tryReservePort(int port) {
-    InetAddress address = InetAddress.ofLiteral("127.0.0.1");
-    try {
-      reservations.add(new DatagramSocket(port, address));
-      new ServerSocket(port, 1, address).close();
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
   }
 
   /** Repeats a PUT until it succeeds. An empty {@code key} creates the bucket. */
