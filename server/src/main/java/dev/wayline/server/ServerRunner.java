@@ -7,6 +7,7 @@ import dev.wayline.core.port.NodeConfig;
 import dev.wayline.server.peer.PeerClient;
 import dev.wayline.store.NettyTransport;
 import dev.wayline.store.ProbeResult;
+import dev.wayline.store.RoutingCheck;
 import dev.wayline.store.S3StoreFactory;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreProbe;
@@ -15,6 +16,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +78,12 @@ record ServerRunner(
     ProbeResult probe = probeUntilReachable(resources.getFirst());
     if (probe instanceof ProbeResult.Unsafe(String reason)) {
       LOGGER.error("The store is not safe to use: {}", reason);
+      return ExitCode.SOFTWARE;
+    }
+    Optional<String> mismatch =
+        RoutingCheck.findMismatch(stores.createEndpointStores(loops.getFirst().getEventLoop()));
+    if (mismatch.isPresent()) {
+      LOGGER.error("Cannot use the bucket: {}", mismatch.get());
       return ExitCode.SOFTWARE;
     }
     NodeConfig nodeConfig = createNodeConfig.apply(((ProbeResult.Safe) probe).hasMd5Tags());

@@ -176,9 +176,13 @@ final class S3ObjectStore implements ObjectStore {
     getPool(name).submitExchange(new Exchange(request, onResponse, onFailure));
   }
 
-  /** Shards by the first character as a hexadecimal digit, or as 0 if it is not one. */
   private ConnectionPool getPool(String name) {
-    return pools.get(Math.max(0, Character.digit(name.charAt(0), 16)) % pools.size());
+    return pools.get(getEndpointIndex(name.charAt(0), pools.size()));
+  }
+
+  /** Shards by a name's first character as a hexadecimal digit, or as 0 if it is not one. */
+  static int getEndpointIndex(char firstCharacter, int endpointCount) {
+    return Math.max(0, Character.digit(firstCharacter, 16)) % endpointCount;
   }
 
   private String encodeKey(String name) {

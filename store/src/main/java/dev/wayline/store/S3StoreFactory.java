@@ -57,6 +57,20 @@ public final class S3StoreFactory implements AutoCloseable {
   /** Returns a store for {@code loop}, which comes from {@link NettyTransport}. */
   public ObjectStore createStore(EventLoop loop) {
     poolCount.addAndGet(connectors.size());
+    return new S3ObjectStore(loop, config.prefix(), createPools(loop));
+  }
+
+  /**
+   * Returns a store for each endpoint, which sends every name there. These serve only the {@link
+   * RoutingCheck}, so they take no share of the connection limit.
+   */
+  public List<FutureStore> createEndpointStores(EventLoop loop) {
+    return createPools(loop).stream()
+        .map(pool -> new FutureStore(new S3ObjectStore(loop, config.prefix(), List.of(pool)), loop))
+        .toList();
+  }
+
+  private List<ConnectionPool> createPools(EventLoop loop) {
     List<ConnectionPool> pools = new ArrayList<>();
     for (Connector connector : connectors) {
       RequestSigner signer =
@@ -64,12 +78,12 @@ public final class S3StoreFactory implements AutoCloseable {
       pools.add(
           new ConnectionPool(loop, connector, signer, credentials, limits, this::getPoolLimit));
     }
-    return new S3ObjectStore(loop, config.prefix(), pools);
+    return pools;
   }
 
   /** Equal shares keep an endpoint that hangs from taking the other endpoints' connections. */
   private int getPoolLimit() {
-    return Math.max(1, limits.maxConnectionCount() / poolCount.get());
+    return Math.max(1, limits.maxConnectionCount() / Math.max(1, poolCount.get()));
   }
 
   private static SslContext buildSslContext(SslContextBuilder builder) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.port.Layout;
+import dev.wayline.store.RoutingCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +68,7 @@ class StoredBucketTest extends ClusterFixture {
   private void assertEveryStructureIsStored(Layout layout) {
     Set<String> lines =
         cluster.getStore().listObjects("").stream()
+            .filter(object -> !object.name().startsWith(RoutingCheck.NAME_PREFIX))
             .map(object -> ByteString.copyFrom(cluster.getStore().readObject(object.name())))
             .flatMap(body -> ObjectInspector.describeObject(body).lines())
             .map(String::strip)

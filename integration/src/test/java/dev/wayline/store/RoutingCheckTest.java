@@ -1,0 +1,133 @@
+package dev.wayline.store;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.wayline.cluster.ClusterOptions;
+import dev.wayline.cluster.ClusterOptions.StoreAccess;
+import dev.wayline.cluster.LocalCluster;
+import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.integration.support.Waits;
+import dev.wayline.simulator.model.Faults;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A string such as "ab" is an endpoint list, with a letter for each of three stores. */
+@Timeout(300)
+final class RoutingCheckTest {
+  private static final String MISMATCH = "--store-endpoint must list the stores";
+
+  @AutoClose
+  private static final LocalCluster stores =
+      LocalCluster.newBuilder().setServerCount(0).setStoreCount(3).start();
+
+  private final String storeUrl = stores.getStoreAccess().url() + "/" + UUID.randomUUID();
+
+  @AfterEach
+  void clearFaults() {
+    stores.getStore().setFaults(Faults.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ab,ba", "ab,a", "ab,b", "ab,abc", "ab,ac", "ab,cb", "a,ab", "a,ba", "abc,acb"})
+  void refusesAnotherListAndStillAcceptsTheFirst(String firstList, String otherList) {
+    assertThat(findMismatch(firstList)).isEmpty();
+
+    assertThat(findMismatch(otherList)).get().asString().contains(MISMATCH);
+    assertThat(findMismatch(firstList)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a,aaa", "aa,a", "ab,abab"})
+  void acceptsAnotherListThatReachesTheSameData(String firstList, String otherList) {
+    assertThat(findMismatch(firstList)).isEmpty();
+    assertThat(findMismatch(otherList)).isEmpty();
+  }
+
+  @Test
+  void acceptsConcurrentFirstStartsUnderStoreFaults() {
+    stores
+        .getStore()
+        .setFaults(Faults.NONE.withFixedReadLag(1_000).withErrors(0.3).withConflicts(0.2));
+
+    assertThat(selectAcceptedLists(List.of("ab", "ab", "ab", "ab"))).hasSize(4);
+    assertThat(findMismatch("ba")).isPresent();
+  }
+
+  @RepeatedTest(10)
+  void acceptsAtMostOneOfConcurrentDifferentLists() {
+    assertThat(selectAcceptedLists(List.of("ab", "ba", "a", "ca"))).hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void refusesANewerFormatVersion() {
+    try (TestClient client = openClient("a")) {
+      client
+          .store
+          .put(
+              "endpoint/routing",
+              copyFromUtf8("Wayline routing, format version 2\n"),
+              new IfAbsent())
+          .join();
+    }
+
+    assertThat(findMismatch("a")).get().asString().contains("newer format version");
+  }
+
+  @Test
+  void serverExitsWhenItsEndpointsAreInAnotherOrder() {
+    assertThat(findMismatch("ab")).isEmpty();
+    ClusterOptions options =
+        LocalCluster.newBuilder()
+            .setServerCount(1)
+            .setLogDirectory(Path.of("target", "cluster-logs", "routing-check"))
+            .setExternalStore(new StoreAccess(storeUrl, getEndpoints("ba"), "key", "secret"));
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> options.start().close())
+        .withMessageContainingAll("server-0 exited", MISMATCH);
+  }
+
+  private List<String> selectAcceptedLists(List<String> lists) {
+    List<String> acceptedLists = new CopyOnWriteArrayList<>();
+    Waits.runConcurrently(
+        lists.size(),
+        index -> {
+          if (findMismatch(lists.get(index)).isEmpty()) {
+            acceptedLists.add(lists.get(index));
+          }
+        });
+    return acceptedLists;
+  }
+
+  private Optional<String> findMismatch(String list) {
+    try (TestClient client = openClient(list)) {
+      return RoutingCheck.findMismatch(client.factory.createEndpointStores(client.loop));
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private TestClient openClient(String list) {
+    return new TestClient(
+        storeUrl, getEndpoints(list).stream().map(URI::toString).toArray(String[]::new));
+  }
+
+  private static List<URI> getEndpoints(String list) {
+    return list.chars()
+        .mapToObj(letter -> stores.getStoreAccess().endpoints().get(letter - 'a'))
+        .toList();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.wayline.store;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.core.port.ObjectStore.PreconditionFailed;
+import dev.wayline.core.port.ObjectStore.Written;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks that this server sends each name to the same storage as the bucket's first server did.
+ * Otherwise it would find no root where it looks, create a second one, and issue its tokens again.
+ *
+ * <p>Each endpoint has two objects that are created once: a random ID, and the routing table from
+ * each hexadecimal digit to an ID. No URL is stored, so addresses may change, and gateways to the
+ * same data have the same ID. See journal/store-routing.md.
+ */
+public final class RoutingCheck {
+  /** The prefix of the objects. They are text, without the envelope of the core's objects. */
+  public static final String NAME_PREFIX = "endpoint/";
+
+  private static final Logger logger = LoggerFactory.getLogger(RoutingCheck.class);
+  private static final String ID_NAME = NAME_PREFIX + "id";
+  private static final String ROUTING_NAME = NAME_PREFIX + "routing";
+  private static final String ROUTING_HEADER = "Wayline routing, format version 1\n";
+  private static final long MIN_BACKOFF_MILLIS = 20;
+  private static final long MAX_BACKOFF_MILLIS = 1000;
+  private static final int ATTEMPTS_PER_WARNING = 20;
+
+  private RoutingCheck() {}
+
+  /**
+   * Returns the reason why the server must not use {@code endpoints}, if there is one. Blocks until
+   * each of them has answered; do not call it on an event loop.
+   */
+  public static Optional<String> findMismatch(List<FutureStore> endpoints)
+      throws InterruptedException {
+    List<String> ids = getOrCreateTexts(endpoints, ID_NAME, () -> UUID.randomUUID().toString());
+    String expectedRouting = formatRouting(ids);
+    List<String> routings = getOrCreateTexts(endpoints, ROUTING_NAME, () -> expectedRouting);
+    return IntStream.range(0, routings.size())
+        .filter(index -> !routings.get(index).equals(expectedRouting))
+        .mapToObj(index -> describeMismatch(index, routings.get(index)))
+        .findFirst();
+  }
+
+  private static String formatRouting(List<String> ids) {
+    StringBuilder routing = new StringBuilder(ROUTING_HEADER);
+    for (char digit : "0123456789abcdef".toCharArray()) {
+      String id = ids.get(S3ObjectStore.getEndpointIndex(digit, ids.size()));
+      routing.append(digit).append(' ').append(id).append('\n');
+    }
+    return routing.toString();
+  }
+
+  private static String describeMismatch(int endpointIndex, String routing) {
+    String cause =
+        routing.startsWith(ROUTING_HEADER)
+            ? "--store-endpoint must list the stores that the bucket was first used with, in the same order"
+            : "it is damaged, or has a newer format version than this release reads";
+    return "The object %s on the endpoint at index %d does not match: %s"
+        .formatted(ROUTING_NAME, endpointIndex, cause);
+  }
+
+  /** Runs in parallel, so that the start-up time does not grow with the number of endpoints. */
+  private static List<String> getOrCreateTexts(
+      List<FutureStore> endpoints, String name, Supplier<String> proposeText)
+      throws InterruptedException {
+    List<Callable<String>> tasks = new ArrayList<>();
+    for (FutureStore endpoint : endpoints) {
+      tasks.add(() -> getOrCreateText(endpoint, name, proposeText.get()));
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      return executor.invokeAll(tasks).stream().map(Future::resultNow).toList();
+    }
+  }
+
+  /** Writes first, because a read that finds nothing proves nothing. */
+  private static String getOrCreateText(FutureStore store, String name, String proposedText)
+      throws InterruptedException {
+    boolean exists = false;
+    long backoffMillis = MIN_BACKOFF_MILLIS;
+    for (int attempt = 1; ; attempt++) {
+      Object result =
+          exists
+              ? store.get(name, null).join()
+              : store.put(name, ByteString.copyFromUtf8(proposedText), new IfAbsent()).join();
+      switch (result) {
+        case Written _ -> {
+          return proposedText;
+        }
+        case Found found -> {
+          return found.body().toStringUtf8();
+        }
+        case PreconditionFailed _ -> exists = true;
+        default -> {
+          if (attempt % ATTEMPTS_PER_WARNING == 0) {
+            String reason = result instanceof Failed failed ? failed.reason() : "stale read";
+            logger.warn("Waiting for the store's object {}: {}", name, reason);
+          }
+          Thread.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis)));
+          backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+        }
+      }
+    }
+  }
+}
