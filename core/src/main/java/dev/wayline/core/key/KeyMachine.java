@@ -47,7 +47,7 @@ public final class KeyMachine implements StateMachine {
     EntryId id = getId(call);
     Entry entry = getEntry(id, call);
     switch (call.getCommand().getOperationCase()) {
-      case ACQUIRE -> acquireLease(entry, call);
+      case ACQUIRE -> acquireLease(id, entry, call);
       case RENEW, RELEASE, REVOKE, WRITE_STATE, STAGE_STATE, COMPLETE -> {
         runRules(entry, call);
         serveWaiters(id);
@@ -56,7 +56,13 @@ public final class KeyMachine implements StateMachine {
           root.confirmReply(call, Reply.newBuilder().setLease(describeLease(entry)).build());
 
       case GET_STATE -> getState(entry, call);
-      case ACQUIRE_TASK -> acquireTask(entry, call);
+      case ACQUIRE_TASK -> {
+        if (isReserved(id)) {
+          getWaiterQueue(entry).deferCall(call);
+        } else {
+          acquireTask(entry, call);
+        }
+      }
       case CHECK_TASK -> checkTask(entry, call, call.getCommand().getCheckTask());
       case ABANDON_TASK -> abandonTask(entry, call);
       case AWAIT_RELEASE -> awaitRelease(entry, call);
@@ -74,14 +80,20 @@ public final class KeyMachine implements StateMachine {
   // Waiters are refused last, so that none misses its turn in the commit that refuses it.
   @Override
   public void prepareCommit() {
-    for (Call call : endedWaits) {
-      EntryId id = getId(call);
-      WaiterQueue waiters = waiterQueues.get(id);
-      if (waiters != null && waiters.suspendCall(call) && call.isLive()) {
-        runRules(getEntry(id, call), call);
-      }
+    endedWaits.removeIf(this::tryRefuseWaiter);
+  }
+
+  /** Returns false while the key is reserved: it has no holder, so a refusal would be false. */
+  private boolean tryRefuseWaiter(Call call) {
+    EntryId id = getId(call);
+    if (isReserved(id)) {
+      return false;
     }
-    endedWaits.clear();
+    WaiterQueue waiters = waiterQueues.get(id);
+    if (waiters != null && waiters.suspendCall(call) && call.isLive()) {
+      runRules(getEntry(id, call), call);
+    }
+    return true;
   }
 
   @Override
@@ -106,9 +118,13 @@ public final class KeyMachine implements StateMachine {
         });
   }
 
-  private void acquireLease(Entry entry, Call call) {
-    if (!entry.getKey().hasLease() || call.getRemainingWaitMillis() == 0 || root.hasRecord(call)) {
+  private void acquireLease(EntryId id, Entry entry, Call call) {
+    boolean canWait = call.getRemainingWaitMillis() > 0;
+    boolean isBlocked = isReserved(id) || (canWait && entry.getKey().hasLease());
+    if (!isBlocked || root.hasRecord(call)) {
       runRules(entry, call);
+    } else if (!canWait) {
+      getWaiterQueue(entry).deferCall(call);
     } else if (getWaiterQueue(entry).tryAdd(call)) {
       root.checkFreshness(call);
       call.awaitWaitEnd(
@@ -116,6 +132,7 @@ public final class KeyMachine implements StateMachine {
             endedWaits.add(call);
             root.requestCommit();
           });
+      serveWaiters(id);
     } else {
       call.sendFailure(
           FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
@@ -153,8 +170,8 @@ public final class KeyMachine implements StateMachine {
   private void sendReply(Entry entry, Call call, Outcome outcome) {
     Command command = call.getCommand();
     if (Outcomes.isRefusal(outcome)) {
-      root.confirmReply(
-          call, KeyReplies.describeRefusal(outcome.getRefusal(), call, entry.getKey()));
+      confirmRefusal(
+          entry, call, KeyReplies.describeRefusal(outcome.getRefusal(), call, entry.getKey()));
     } else if (command.hasAcquire()) {
       confirmWithState(entry, call, reportValidity(entry, call, outcome.getValues(0)));
     } else if (command.hasRenew()) {
@@ -164,6 +181,22 @@ public final class KeyMachine implements StateMachine {
       root.confirmReply(
           call,
           Outcomes.createNumberReply(outcome.getValuesCount() == 0 ? 0 : outcome.getValues(0)));
+    }
+  }
+
+  /**
+   * Delays the refusals of a contended key's pollers. Otherwise the same commit's grant would queue
+   * behind them, and its release behind their next calls. See journal/hot-lease.md.
+   */
+  private void confirmRefusal(Entry entry, Call call, Reply refusal) {
+    WaiterQueue waiters = waiterQueues.get(EntryId.of(entry));
+    boolean isPoll = call.getCommand().hasAcquire() && call.getCommand().getWaitMs() == 0;
+    if (isPoll && waiters != null && waiters.getWaiterCount() > 0) {
+      root.confirmReply(
+          call,
+          () -> root.getLoop().schedule(Root.MAX_LINGER_MILLIS, () -> call.sendReply(refusal)));
+    } else {
+      root.confirmReply(call, refusal);
     }
   }
 
@@ -224,17 +257,33 @@ public final class KeyMachine implements StateMachine {
   /** Grants a free key to its first waiter, in the same commit as the release. */
   private void serveWaiters(EntryId id) {
     WaiterQueue waiters = waiterQueues.get(id);
-    while (waiters != null && !requireNonNull(root.getTable().getEntry(id)).getKey().hasLease()) {
+    if (waiters == null) {
+      return;
+    }
+    while (!requireNonNull(root.getTable().getEntry(id)).getKey().hasLease()) {
       Call call = waiters.pollCall();
+      if (waiters.isReserved()) {
+        return;
+      }
       if (call == null) {
         waiters.notifyWatchers();
-        return;
+        break;
       }
       if (call.isLive()) {
         runRules(getEntry(id, call), call);
         root.expectRelease(call.getCommand().getKey());
       }
     }
+    for (Call call : waiters.takeDeferredCalls()) {
+      if (call.isLive()) {
+        applyCall(call);
+      }
+    }
+  }
+
+  private boolean isReserved(EntryId id) {
+    WaiterQueue waiters = waiterQueues.get(id);
+    return waiters != null && waiters.isReserved();
   }
 
   private void acquireTask(Entry entry, Call call) {
@@ -302,7 +351,9 @@ public final class KeyMachine implements StateMachine {
   private WaiterQueue getWaiterQueue(Entry entry) {
     return waiterQueues.computeIfAbsent(
         EntryId.of(entry),
-        id -> new WaiterQueue(root, waiters -> waiterQueues.remove(id, waiters)));
+        id ->
+            new WaiterQueue(
+                root, () -> serveWaiters(id), waiters -> waiterQueues.remove(id, waiters)));
   }
 
   private Entry getEntry(EntryId id, Call call) {

@@ -2,40 +2,59 @@ package dev.wayline.core.key;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.root.Call;
 import dev.wayline.core.root.Root;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that wait for one key. It exists only in the owner's memory. */
+/**
+ * The calls that wait for one key. It exists only in the owner's memory. A free key is
+ * <em>reserved</em> while its first waiter is between two calls.
+ */
 final class WaiterQueue {
   /** How long a {@code waiter_id} keeps its position between two calls. */
   private static final long POSITION_RETENTION_MILLIS = 30_000;
 
-  /** First in, first out. A position whose call is null is skipped, but not lost. */
+  /** How long after a confirmed refusal the waiter's next call is expected. */
+  private static final long NEXT_CALL_TIMEOUT_MILLIS = 250;
+
+  /**
+   * Follows an unused reservation, so waiters that give up idle a key a tenth of the time at most.
+   */
+  private static final long RESERVATION_BACKOFF_MILLIS = 10 * NEXT_CALL_TIMEOUT_MILLIS;
+
+  /** First in, first out. A position whose next call is overdue is skipped, but not lost. */
   private final Map<String, Position> positions = new LinkedHashMap<>();
 
   /** Partitions that have a task for the key. */
   private final Set<Call> watchers = new LinkedHashSet<>();
 
+  /** Calls that do not wait, and would take the reserved key. */
+  private final List<Call> deferredCalls = new ArrayList<>();
+
   private final Root root;
+  private final Runnable onReservationExpired;
   private final Consumer<WaiterQueue> onEmpty;
   private int waiterCount;
+  private @Nullable Position reservedPosition;
+  private long backoffEndMillis = Long.MIN_VALUE;
 
   private static final class Position {
     @Nullable Call call;
-    Cancellable expiry = Cancellable.NONE;
+    boolean isOverdue;
   }
 
-  WaiterQueue(Root root, Consumer<WaiterQueue> onEmpty) {
+  WaiterQueue(Root root, Runnable onReservationExpired, Consumer<WaiterQueue> onEmpty) {
     this.root = root;
+    this.onReservationExpired = onReservationExpired;
     this.onEmpty = onEmpty;
   }
 
@@ -43,32 +62,51 @@ final class WaiterQueue {
     return waiterCount;
   }
 
+  boolean isReserved() {
+    return reservedPosition != null;
+  }
+
+  void deferCall(Call call) {
+    deferredCalls.add(call);
+  }
+
+  List<Call> takeDeferredCalls() {
+    List<Call> calls = List.copyOf(deferredCalls);
+    deferredCalls.clear();
+    return calls;
+  }
+
   boolean tryAdd(Call call) {
     String waiterId = getWaiterId(call);
     if (positions.size() >= Limits.MAX_WAITER_COUNT && !positions.containsKey(waiterId)) {
       return false;
     }
-    Position position = positions.computeIfAbsent(waiterId, _ -> new Position());
-    Call replaced = position.call;
+    Position position = new Position();
     position.call = call;
-    position.expiry.cancel();
-    if (replaced == null) {
+    Position replaced = positions.put(waiterId, position);
+    if (replaced == null || replaced.call == null) {
       waiterCount++;
     } else {
-      replaced.sendFailure(
+      replaced.call.sendFailure(
           FailureCode.UNAVAILABLE, "was replaced by a later call of the same waiter");
     }
     return true;
   }
 
-  /** Removes and returns the first waiting call. */
+  /** Removes and returns the first waiting call, or reserves the free key for an earlier waiter. */
   @Nullable Call pollCall() {
+    reservedPosition = null;
+    boolean mayReserve = root.getClockMillis() >= backoffEndMillis;
     for (Position position : positions.values()) {
       Call call = position.call;
       if (call != null) {
         waiterCount--;
         removePosition(getWaiterId(call));
         return call;
+      }
+      if (mayReserve && !position.isOverdue) {
+        reservedPosition = position;
+        break;
       }
     }
     return null;
@@ -86,8 +124,8 @@ final class WaiterQueue {
     if (call.getCommand().getWaiterId().isEmpty()) {
       removePosition(waiterId);
     } else {
-      position.expiry =
-          root.scheduleTask(POSITION_RETENTION_MILLIS, () -> removePosition(waiterId));
+      root.afterCommit(
+          () -> root.scheduleTask(NEXT_CALL_TIMEOUT_MILLIS, () -> markOverdue(waiterId, position)));
     }
     return true;
   }
@@ -107,6 +145,23 @@ final class WaiterQueue {
     watchers.forEach(call -> call.sendReply(Reply.getDefaultInstance()));
     watchers.clear();
     checkEmpty();
+  }
+
+  private void markOverdue(String waiterId, Position position) {
+    if (!position.equals(positions.get(waiterId))) {
+      return;
+    }
+    position.isOverdue = true;
+    root.scheduleTask(
+        POSITION_RETENTION_MILLIS,
+        () -> {
+          positions.remove(waiterId, position);
+          checkEmpty();
+        });
+    if (position.equals(reservedPosition)) {
+      backoffEndMillis = root.getClockMillis() + RESERVATION_BACKOFF_MILLIS;
+      onReservationExpired.run();
+    }
   }
 
   private void removePosition(String waiterId) {

@@ -38,7 +38,6 @@ final class Committer {
   private static final long KEY_EVICTION_MILLIS = 6000;
 
   private static final long SHARED_EVICTION_MILLIS = 2 * RequestRecords.RETENTION_MILLIS;
-  private static final long MAX_LINGER_MILLIS = 10;
   private static final long RETIRE_TIMEOUT_MILLIS = 500;
   private static final int MAX_CONFLICT_COUNT = 6;
 
@@ -238,7 +237,7 @@ final class Committer {
     unconfirmedBatches.clear();
     // A release that just misses a write would halve the rate at which a hot key changes hands.
     long lingerMillis =
-        expectedReleaseKey == null ? 0 : Math.min(MAX_LINGER_MILLIS, writeMillis / 6);
+        expectedReleaseKey == null ? 0 : Math.min(Root.MAX_LINGER_MILLIS, writeMillis / 6);
     if (lingerMillis > 0) {
       phase = Phase.LINGERING;
       activity = loop.schedule(lingerMillis, this::becomeReady);

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * #afterCommit}.
  */
 public final class Root {
+  /** The longest delay of {@link #expectRelease}. */
+  public static final long MAX_LINGER_MILLIS = 10;
+
   private final RootId id;
   private final Storage storage;
   private final Committer committer;
