@@ -152,7 +152,8 @@ final class BenchRun {
       var runner =
           new TrialRunner(generator, environment, connections, target, timeline, coldStartMicros);
       return options.findsMaximum
-          ? runner.findMaximum(workload, report.putArray("search"))
+          ? runner.findMaximum(
+              workload, new RateSearch(options.expectedRateFactor), report.putArray("search"))
           : runner.runTrial(workload, Trial.Drain.ALL_TASKS);
     }
   }

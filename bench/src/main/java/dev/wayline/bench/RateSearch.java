@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 final class RateSearch {
   static final Step FIRST_STEP = new Step(Kind.COLD_PROBE, 1);
   static final double RESOLUTION = 1.06;
+  static final double MAX_FACTOR = 1024;
 
   /** Three bisections narrow this to {@link #RESOLUTION}. */
-  private static final double GROWTH = 1.58;
+  private static final double MAX_GROWTH = 1.58;
 
   private static final double MIN_FACTOR = 1.0 / 64;
-  private static final double MAX_FACTOR = 1024;
 
   enum Kind {
     /** Has the workload's whole warm-up. Its failure is no bound for warm servers. */
@@ -25,10 +25,18 @@ final class RateSearch {
 
   record Step(Kind kind, double factor) {}
 
+  private final double expectedFactor;
+  private double growth;
   private double highestPassed;
   private double lowestFailed = Double.POSITIVE_INFINITY;
   private int passCountSinceFailure;
   private double decrease = RESOLUTION;
+
+  /** The warm probes start in small steps at {@code expectedFactor}, unless it is 0. */
+  RateSearch(double expectedFactor) {
+    this.expectedFactor = expectedFactor;
+    growth = expectedFactor > 0 ? Math.pow(MAX_GROWTH, 1.0 / 8) : MAX_GROWTH;
+  }
 
   /** Records the result of {@code step}. Returns null when the search has ended. */
   @Nullable Step chooseNextStep(Step step, boolean hasPassed) {
@@ -40,7 +48,9 @@ final class RateSearch {
       decrease *= RESOLUTION;
       return next;
     }
-    if (hasPassed) {
+    if (step.kind == Kind.COLD_PROBE && expectedFactor > 0) {
+      return new Step(Kind.PROBE, expectedFactor);
+    } else if (hasPassed) {
       highestPassed = step.factor;
       passCountSinceFailure++;
     } else if (step.kind == Kind.COLD_PROBE) {
@@ -56,9 +66,9 @@ final class RateSearch {
 
   private Step chooseStepFromBounds() {
     if (highestPassed == 0) {
-      return new Step(Kind.PROBE, lowestFailed / GROWTH);
+      return new Step(Kind.PROBE, lowestFailed / advanceGrowth());
     } else if (Double.isInfinite(lowestFailed)) {
-      return new Step(Kind.PROBE, highestPassed * GROWTH);
+      return new Step(Kind.PROBE, highestPassed * advanceGrowth());
     } else if (lowestFailed > highestPassed * RESOLUTION) {
       return new Step(Kind.PROBE, Math.sqrt(highestPassed * lowestFailed));
     } else if (passCountSinceFailure < 3) {
@@ -68,5 +78,11 @@ final class RateSearch {
     Step repetition = new Step(Kind.PROBE, lowestFailed);
     lowestFailed = Double.POSITIVE_INFINITY;
     return repetition;
+  }
+
+  private double advanceGrowth() {
+    double current = growth;
+    growth = Math.min(MAX_GROWTH, growth * growth);
+    return current;
   }
 }

@@ -49,6 +49,12 @@ final class RunOptions {
   boolean findsMaximum;
 
   @Option(
+      names = "--expected-factor",
+      paramLabel = "X",
+      description = "Shortens --find-max, which then starts at X times the workload's rate.")
+  double expectedRateFactor;
+
+  @Option(
       names = "--task-queues",
       paramLabel = "N",
       description = "Default: one for each generator.")
@@ -83,6 +89,12 @@ final class RunOptions {
     checkArgument(scale > 0 && Double.isFinite(scale), "--scale is %s; it must be positive", scale);
     checkArgument(
         auditFraction <= 1, "--audit-fraction is %s; it must be at most 1", auditFraction);
+    checkArgument(findsMaximum || expectedRateFactor == 0, "--expected-factor needs --find-max");
+    checkArgument(
+        expectedRateFactor <= RateSearch.MAX_FACTOR,
+        "--expected-factor is %s; it must be at most %s",
+        expectedRateFactor,
+        RateSearch.MAX_FACTOR);
     Workload file = WorkloadReader.readWorkload(workloadFile);
     checkArgument(
         !findsMaximum || file.getPeakCyclesPerSecond() + file.queues().enqueuesPerSecond() > 0,

@@ -63,19 +63,17 @@ final class TrialRunner {
   }
 
   /** Returns the last trial of a {@link RateSearch}, and adds each step to {@code summaries}. */
-  @Nullable TrialReport findMaximum(Workload workload, ArrayNode summaries)
+  @Nullable TrialReport findMaximum(Workload workload, RateSearch search, ArrayNode summaries)
       throws InterruptedException {
     TrialReport trial = null;
     long seed = workload.seed();
-    RateSearch search = new RateSearch();
     RateSearch.Step step = RateSearch.FIRST_STEP;
     while (step != null) {
+      boolean isFull = step.kind() == RateSearch.Kind.FULL;
       trial =
           runTrial(
               scaleLoad(scheduleStep(workload, step.kind(), seed++), step.factor()),
-              step.kind() == RateSearch.Kind.FULL
-                  ? Trial.Drain.ALL_TASKS
-                  : Trial.Drain.SKIP_ABANDONED_TASKS);
+              isFull ? Trial.Drain.ALL_TASKS : Trial.Drain.SKIP_ABANDONED_TASKS);
       if (trial != null) {
         ObjectNode summary = summaries.addObject();
         summary.put("kind", step.kind().name().toLowerCase(Locale.ROOT));
@@ -83,7 +81,10 @@ final class TrialRunner {
         summary.setAll(trial.toSummaryJson());
         environment.log().println("Trial: " + summary);
       }
-      boolean hasPassed = trial != null && trial.meetsLimits() && trial.isOnSchedule();
+      boolean hasPassed =
+          trial != null
+              && (isFull ? trial.meetsLimits() : trial.meetsProbeLimits())
+              && trial.isOnSchedule();
       step = search.chooseNextStep(step, group.broadcastValue(hasPassed ? 1 : 0) == 1);
     }
     return trial;

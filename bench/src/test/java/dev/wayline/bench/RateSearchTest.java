@@ -35,9 +35,19 @@ class RateSearchTest {
     assertThat(runSearch((_, _) -> false)).isLessThan(0.02);
   }
 
-  /** Returns the factor of the last step, which must be a full trial. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 1, 2.9, 3.1, 50})
+  void findsTheCapacityFromAnyExpectedFactor(double expectedFactor) {
+    assertThat(runSearch(new RateSearch(expectedFactor), (step, _) -> step.factor() <= 3))
+        .isBetween(3 / RateSearch.RESOLUTION, 3.0);
+  }
+
   private static double runSearch(BiPredicate<Step, Integer> passes) {
-    RateSearch search = new RateSearch();
+    return runSearch(new RateSearch(0), passes);
+  }
+
+  /** Returns the factor of the last step, which must be a full trial. */
+  private static double runSearch(RateSearch search, BiPredicate<Step, Integer> passes) {
     Step step = RateSearch.FIRST_STEP;
     for (int index = 0; index < 30; index++) {
       Step next = search.chooseNextStep(step, passes.test(step, index));

@@ -18,6 +18,7 @@ public final class TrialReport {
   /** A backlog is flat if it grows by at most this fraction of the enqueued messages. */
   private static final double FLAT_BACKLOG_FRACTION = 0.01;
 
+  private static final double PROBE_BACKLOG_FRACTION = 0.04;
   private static final long MAX_LAG_MILLIS = 1000;
 
   private final Workload workload;
@@ -37,9 +38,17 @@ public final class TrialReport {
 
   /** Returns whether the wait, the delivery delay and the backlog are within their limits. */
   public boolean meetsLimits() {
+    return meetsProbeLimits() && isBacklogFlat();
+  }
+
+  /**
+   * Like {@link #meetsLimits}, for a short probe that only steers a search. Its messages in flight
+   * still increase, because long jobs have not ended yet, and count as a growing backlog.
+   */
+  public boolean meetsProbeLimits() {
     return isWithinLimit(Measurements.WAIT, 99, Measurements.WAIT_LIMIT_MICROS / 1000)
         && isWithinLimit(Measurements.DELIVERY, 99, Measurements.DELIVERY_LIMIT_MICROS / 1000)
-        && isBacklogFlat()
+        && isBacklogGrowthWithin(PROBE_BACKLOG_FRACTION)
         // When every enqueue fails, there is no latency and no backlog to exceed a limit.
         && rowsWithDrain.getSum(Counter.FAILED_CALLS) <= 0.01 * rows.getSum(Counter.CALLS);
   }
@@ -108,6 +117,7 @@ public final class TrialReport {
             "server_cpu_ms_per_cycle",
             "meets_limits",
             "backlog_flat",
+            "backlog_trend_per_second",
             "store_cpu_cores",
             "generator_cpu_cores",
             "generator_lag_max_ms");
@@ -190,8 +200,12 @@ public final class TrialReport {
   }
 
   private boolean isBacklogFlat() {
+    return isBacklogGrowthWithin(FLAT_BACKLOG_FRACTION);
+  }
+
+  private boolean isBacklogGrowthWithin(double enqueueRateFraction) {
     return rows.getSlope(Timeline.BACKLOG)
-        <= FLAT_BACKLOG_FRACTION * rows.getMean(Counter.MESSAGES_ENQUEUED);
+        <= enqueueRateFraction * rows.getMean(Counter.MESSAGES_ENQUEUED);
   }
 
   private boolean isWithinLimit(String histogram, double percentile, long limitMillis) {
