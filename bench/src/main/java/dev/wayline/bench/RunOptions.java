@@ -63,13 +63,14 @@ final class RunOptions {
   @Option(
       names = "--task-partitions",
       paramLabel = "N",
-      description = "Over all task queues. Default: 4 for each server.")
+      description = "Over all task queues. Default: 4 for each server; fewer on an instant store.")
   int taskPartitionCount;
 
   @Option(
       names = "--queue-partitions",
       paramLabel = "N",
-      description = "Of each follow-up queue. Default: one for each 8,000 messages/s.")
+      description =
+          "Of each follow-up queue. Default: one for each 8,000 messages/s; fewer on an instant store.")
   int followUpPartitionCount;
 
   @Option(

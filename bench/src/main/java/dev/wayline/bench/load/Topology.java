@@ -1,6 +1,7 @@
 package dev.wayline.bench.load;
 
 import dev.wayline.api.Limits;
+import dev.wayline.bench.workload.RootSizing;
 import dev.wayline.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +13,6 @@ import java.util.List;
  */
 public record Topology(
     String namePrefix, List<QueueSpec> taskQueues, List<QueueSpec> followUpQueues) {
-  private static final int TASK_PARTITIONS_PER_SERVER = 4;
-  private static final int MESSAGES_PER_SECOND_PER_PARTITION = 8000;
-
   public record QueueSpec(String name, int partitionCount) {}
 
   /**
@@ -32,12 +30,13 @@ public record Topology(
       int serverCount,
       int generatorCount,
       Overrides overrides) {
+    RootSizing sizing = RootSizing.chooseSizing(workload.store(), serverCount);
     int taskQueueCount =
         generatorCount * Math.max(1, Math.ceilDiv(overrides.taskQueueCount, generatorCount));
     int taskPartitionCount =
         overrides.taskPartitionCount > 0
             ? overrides.taskPartitionCount
-            : TASK_PARTITIONS_PER_SERVER * serverCount;
+            : sizing.taskPartitionCount();
     List<QueueSpec> taskQueues = new ArrayList<>();
     for (int index = 0; workload.workers() > 0 && index < taskQueueCount; index++) {
       taskQueues.add(
@@ -59,7 +58,7 @@ public record Topology(
               namePrefix + "queue-" + followUpQueues.size(),
               fixedCount > 0
                   ? fixedCount
-                  : share * messageRate / MESSAGES_PER_SECOND_PER_PARTITION));
+                  : share * messageRate / sizing.messagesPerSecondPerPartition()));
     }
     return new Topology(namePrefix, taskQueues, followUpQueues);
   }

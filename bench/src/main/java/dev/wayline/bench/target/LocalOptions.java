@@ -3,6 +3,7 @@ package dev.wayline.bench.target;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.wayline.bench.workload.Fault;
+import dev.wayline.bench.workload.RootSizing;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.cluster.ClusterOptions;
 import dev.wayline.cluster.CoreAllocator;
@@ -20,8 +21,6 @@ import picocli.CommandLine.Option;
 
 /** The flags of a cluster that the bench starts itself. */
 public final class LocalOptions {
-  private static final int SHARDS_PER_SERVER = 16;
-
   @Option(names = "--layout", description = "objects (default) or packed.")
   Layout layout = Layout.OBJECTS;
 
@@ -31,7 +30,8 @@ public final class LocalOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Key roots of the packed layout. Default: 16 for each server.")
+      description =
+          "Key roots of the packed layout. Default: 16 for each server; fewer on an instant store.")
   int shardCount;
 
   @Option(
@@ -83,8 +83,8 @@ public final class LocalOptions {
           "An existing bucket at --store-endpoint; each run writes under a new prefix. Default: ${DEFAULT-VALUE}.")
   String storeBucket = "wayline";
 
-  int getShardCount() {
-    return shardCount > 0 ? shardCount : SHARDS_PER_SERVER * serverCount;
+  int getShardCount(Workload.Store store) {
+    return shardCount > 0 ? shardCount : RootSizing.chooseSizing(store, serverCount).shardCount();
   }
 
   boolean usesSimulator() {
@@ -106,7 +106,7 @@ public final class LocalOptions {
         LocalCluster.newBuilder()
             .setServerCount(serverCount)
             .setLayout(layout)
-            .addServerFlags("--shards=" + getShardCount())
+            .addServerFlags("--shards=" + getShardCount(workload.store()))
             .addServerFlags(serverFlags.toArray(String[]::new))
             .setServerHeapMebibytes(serverHeapMebibytes)
             .setCoresPerServer(coresPerServer)

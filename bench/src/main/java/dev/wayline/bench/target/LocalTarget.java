@@ -246,7 +246,7 @@ public final class LocalTarget implements Target {
     report.put("servers", options.serverCount);
     report.put("server_cores", options.coresPerServer);
     report.put("shared_cores", options.sharedCoreCount);
-    report.put("shards", options.layout == Layout.PACKED ? options.getShardCount() : 0);
+    report.put("shards", options.layout == Layout.PACKED ? options.getShardCount(store) : 0);
     report.put("store_profile", options.usesSimulator() ? store.profile() : "external");
     report.put("durable_store", options.isStoreDurable);
     report.put("restarts_and_faults_applied", true);
