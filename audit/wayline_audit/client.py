@@ -99,7 +99,9 @@ class Client:
         self._connections: dict[tuple[int, str], http.client.HTTPConnection] = {}
         self._replays: list[tuple[float, Request]] = []
 
-    def call(self, operation: str, *, is_unreliable: bool = True, **fields: object) -> Attempt:
+    def run_operation(
+        self, operation: str, *, is_unreliable: bool = True, **fields: object
+    ) -> Attempt:
         """Retries under one request ID until the outcome is settled.
 
         With `is_unreliable`, some first attempts are disconnected early, and some settled
@@ -109,10 +111,10 @@ class Client:
         start = time.monotonic()
         endpoints = itertools.cycle(random.sample(self.endpoints, len(self.endpoints)))
         timeout = random.uniform(0.001, 0.05) if is_unreliable and random.random() < 0.1 else None
-        attempt = self.send(request, next(endpoints), timeout)
+        attempt = self.send_attempt(request, next(endpoints), timeout)
         while not attempt.is_settled and time.monotonic() < start + CALL_TIMEOUT_SECONDS:
             time.sleep(attempt.response.get("retry_after_ms", 0) / 1000 + random.uniform(0, 0.1))
-            attempt = self.send(request, next(endpoints))
+            attempt = self.send_attempt(request, next(endpoints))
         # An empty dequeue is not committed, so its replay would be a new dequeue.
         is_replayable = "request_id" in request.fields and attempt.response.get("messages") != []
         if is_unreliable and is_replayable and attempt.is_settled and random.random() < 0.1:
@@ -123,7 +125,9 @@ class Client:
 
     def call_once(self, operation: str, **fields: object) -> Attempt:
         """Does not retry, so that the checker can test the outcomes `not_applied` and `unknown`."""
-        return self.send(self.create_request(operation, **fields), random.choice(self.endpoints))
+        return self.send_attempt(
+            self.create_request(operation, **fields), random.choice(self.endpoints)
+        )
 
     def send_due_replay(self) -> None:
         """Sends the replay that is due first, if any is."""
@@ -134,14 +138,16 @@ class Client:
             due_time, request = self._replays.pop()
         # A later replay could arrive outside the deduplication window.
         if time.monotonic() < due_time + 5:
-            self.send(request, random.choice(self.endpoints), ATTEMPT_TIMEOUT_SECONDS)
+            self.send_attempt(request, random.choice(self.endpoints), ATTEMPT_TIMEOUT_SECONDS)
 
     def create_request(self, operation: str, **fields: object) -> Request:
         if ROUTES[operation][0] != "GET":
             fields.setdefault("request_id", uuid.uuid4().hex)
         return Request(next(self._call_ids), operation, fields)
 
-    def send(self, request: Request, endpoint: str, timeout: float | None = None) -> Attempt:
+    def send_attempt(
+        self, request: Request, endpoint: str, timeout: float | None = None
+    ) -> Attempt:
         """Records one attempt. The returned copy has the bytes instead of their summaries."""
         if timeout is None:
             is_long = random.random() < 0.15

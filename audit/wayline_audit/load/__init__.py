@@ -44,7 +44,7 @@ def run_load(endpoints: list[str], duration_seconds: float, history_path: Path) 
             return [executor.submit(repeat_worker, worker, stop) for worker in workers]
 
         for queue, settings in context.queues.items():
-            reply = context.client.call("configure_queue", queue=queue, settings=settings)
+            reply = context.client.run_operation("configure_queue", queue=queue, settings=settings)
             if reply.code != "OK":
                 raise RuntimeError(f"configure_queue failed on {endpoints}: {reply.response}")
         try:
@@ -62,5 +62,5 @@ def run_load(endpoints: list[str], duration_seconds: float, history_path: Path) 
             consumer.result()
         leases.queue_waiters(context)
         for key in context.lease_keys + context.task_keys:
-            context.client.call("acquire", is_unreliable=False, key=key, wait_ms=60_000)
-            context.client.call("get_state", key=key)
+            context.client.run_operation("acquire", is_unreliable=False, key=key, wait_ms=60_000)
+            context.client.run_operation("get_state", key=key)

@@ -43,7 +43,7 @@ class Context:
     def call_with_optional_retry(self, operation: str, **fields: object) -> Attempt:
         if self.should_misbehave(0.2):
             return self.client.call_once(operation, **fields)
-        return self.client.call(operation, is_unreliable=True, **fields)
+        return self.client.run_operation(operation, is_unreliable=True, **fields)
 
 
 def choose_ttl_ms() -> int:

@@ -21,17 +21,17 @@ def hold_lease(context: Context) -> None:
     for step in range(random.randint(1, 4)):
         context.pause_randomly(ttl_ms)
         if random.random() < 0.3:
-            client.call("renew", **lease, ttl_ms=ttl_ms)
+            client.run_operation("renew", **lease, ttl_ms=ttl_ms)
         else:
             version = write_state(context, lease, version, step)
     if context.should_misbehave(0.04):
         return
     if random.random() < 0.5:
-        client.call("release", **lease)
+        client.run_operation("release", **lease)
     else:
-        client.call("put_state", **lease, data=create_state(), release=True)
+        client.run_operation("put_state", **lease, data=create_state(), release=True)
     if context.should_misbehave(0.1):
-        client.call("put_state", **lease, data=create_state())
+        client.run_operation("put_state", **lease, data=create_state())
 
 
 def write_state(context: Context, lease: Json, version: int, step: int) -> int:
@@ -43,24 +43,24 @@ def write_state(context: Context, lease: Json, version: int, step: int) -> int:
     ]
     fields = lease | random.choice(preconditions)
     if random.random() < 0.05:
-        reply = context.client.call("delete_state", **fields)
+        reply = context.client.run_operation("delete_state", **fields)
     else:
         reply = context.call_with_optional_retry("put_state", **fields, data=create_state())
         if reply.code == "OK" and context.should_misbehave(0.02):
             conflicting_fields: Json = reply.request | {"data": create_state()}
-            context.client.call("put_state", **conflicting_fields)
+            context.client.run_operation("put_state", **conflicting_fields)
     return int(reply.response.get("version", version))
 
 
 def hold_task_key(context: Context) -> None:
     """Competes with tasks for their keys."""
     key = random.choice(context.task_keys)
-    grant = context.client.call(
+    grant = context.client.run_operation(
         "acquire", key=key, ttl_ms=1000, wait_ms=500, owner=uuid.uuid4().hex
     )
     if grant.code == "OK":
         time.sleep(random.uniform(0, 0.5))
-        context.client.call("release", key=key, token=grant.response["token"])
+        context.client.run_operation("release", key=key, token=grant.response["token"])
 
 
 def read_key(context: Context) -> None:
@@ -68,7 +68,7 @@ def read_key(context: Context) -> None:
     context.client.call_once("get_state", key=key)
     lease = context.client.call_once("get_lease", key=key).response
     if lease.get("held") and context.should_misbehave(0.02):
-        context.client.call("revoke", key=key, token=lease["token"])
+        context.client.run_operation("revoke", key=key, token=lease["token"])
 
 
 def queue_waiters(context: Context) -> None:
@@ -76,18 +76,23 @@ def queue_waiters(context: Context) -> None:
     client, key, waiter_count = context.client, context.prefix + "fifo", 5
 
     def acquire_key() -> int:
-        reply = client.call("acquire", is_unreliable=False, key=key, ttl_ms=60_000, wait_ms=60_000)
+        reply = client.run_operation(
+            "acquire", is_unreliable=False, key=key, ttl_ms=60_000, wait_ms=60_000
+        )
         return int(reply.response.get("token", 0))
 
     def release_key(token: int) -> None:
         if token:
-            client.call("release", key=key, token=token)
+            client.run_operation("release", key=key, token=token)
 
     first_token = acquire_key()
     with ThreadPoolExecutor(waiter_count) as executor:
         for index in range(waiter_count):
             waiter = executor.submit(lambda: release_key(acquire_key()))
             while not waiter.done():
-                if client.call("get_lease", key=key).response.get("waiter_count", 0) > index:
+                if (
+                    client.run_operation("get_lease", key=key).response.get("waiter_count", 0)
+                    > index
+                ):
                     break
         release_key(first_token)

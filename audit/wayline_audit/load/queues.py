@@ -32,7 +32,7 @@ def produce_messages(context: Context) -> None:
             conflicting_fields: Json = reply.request | {
                 "messages": [create_message(context, queue)]
             }
-            context.client.call("enqueue", **conflicting_fields)
+            context.client.run_operation("enqueue", **conflicting_fields)
 
 
 def dequeue_messages(context: Context, queue: str, max_messages: int) -> tuple[list[Json], int]:
@@ -45,10 +45,10 @@ def dequeue_messages(context: Context, queue: str, max_messages: int) -> tuple[l
         "wait_ms": random.choice([0, 1000, 1000]),
         "is_unreliable": not context.draining.is_set(),
     }
-    response = context.client.call("dequeue", **fields).response
+    response = context.client.run_operation("dequeue", **fields).response
     if not response.get("messages") and "hint_partition" in response:
         fields["partition"] = response["hint_partition"]
-        response = context.client.call("dequeue", **fields).response
+        response = context.client.run_operation("dequeue", **fields).response
     return response.get("messages", []), visibility_ms
 
 
@@ -60,12 +60,14 @@ def consume_messages(context: Context) -> None:
         return
     context.pause_randomly(visibility_ms)
     if random.random() < 0.2:
-        context.client.call("extend", queue=queue, receipts=receipts, visibility_ms=visibility_ms)
+        context.client.run_operation(
+            "extend", queue=queue, receipts=receipts, visibility_ms=visibility_ms
+        )
         context.pause_randomly(visibility_ms)
     operation = "nack" if context.should_misbehave(0.1) else "ack"
-    context.client.call(operation, queue=queue, receipts=receipts)
+    context.client.run_operation(operation, queue=queue, receipts=receipts)
     if context.should_misbehave(0.1):
-        context.client.call("ack", queue=queue, receipts=receipts)
+        context.client.run_operation("ack", queue=queue, receipts=receipts)
 
 
 def consume_tasks(context: Context) -> None:
@@ -74,10 +76,10 @@ def consume_tasks(context: Context) -> None:
     for task in tasks:
         fields: Json = {"queue": queue, "receipts": [task["receipt"]]}
         if random.random() < 0.2:
-            context.client.call("extend", **fields, visibility_ms=visibility_ms)
+            context.client.run_operation("extend", **fields, visibility_ms=visibility_ms)
         context.pause_randomly(visibility_ms)
         if context.should_misbehave(0.08):
-            context.client.call(random.choice(["nack", "nack", "ack"]), **fields)
+            context.client.run_operation(random.choice(["nack", "nack", "ack"]), **fields)
         elif not context.should_misbehave(0.03):
             complete_task(context, queue, task)
         if context.should_misbehave(0.05):
@@ -88,7 +90,9 @@ def complete_task(context: Context, queue: str, task: Json) -> None:
     """Increments the completion count in the key's checkpoint."""
     client = context.client
     state = task.get("state", {"data": b"0"})
-    data = state.get("data") or client.call("get_state", key=task["key"]).response.get("data")
+    data = state.get("data") or client.run_operation("get_state", key=task["key"]).response.get(
+        "data"
+    )
     if not data:
         return
     completion_count = int(data.split(maxsplit=1)[0])
@@ -103,7 +107,7 @@ def complete_task(context: Context, queue: str, task: Json) -> None:
     ]
     fields: Json = {"state": create_state(completion_count + 1), "follow_ups": follow_ups}
     if len(fields["state"]) > 8 << 20 or random.random() < 0.1:
-        staged = client.call("put_state", **lease, data=fields.pop("state"), stage=True)
+        staged = client.run_operation("put_state", **lease, data=fields.pop("state"), stage=True)
         if staged.code != "OK":
             return
         fields["staged_state"] = staged.response["staged_state"]
@@ -113,18 +117,18 @@ def complete_task(context: Context, queue: str, task: Json) -> None:
 def clear_queue(context: Context) -> None:
     """Purges or deletes a new queue. A replay of that must not remove a later message."""
     client, queue = context.client, f"{context.prefix}cleared-{uuid.uuid4().hex[:8]}"
-    client.call("configure_queue", queue=queue, settings={"partitions": 2})
-    client.call("enqueue", queue=queue, messages=[create_message(context, queue)])
-    reply = client.call(random.choice(["purge", "delete_queue"]), queue=queue)
-    client.call("enqueue", queue=queue, messages=[create_message(context, queue)])
+    client.run_operation("configure_queue", queue=queue, settings={"partitions": 2})
+    client.run_operation("enqueue", queue=queue, messages=[create_message(context, queue)])
+    reply = client.run_operation(random.choice(["purge", "delete_queue"]), queue=queue)
+    client.run_operation("enqueue", queue=queue, messages=[create_message(context, queue)])
     replay = Request(reply.call_id, reply.operation, reply.request)
-    client.send(replay, random.choice(client.endpoints))
+    client.send_attempt(replay, random.choice(client.endpoints))
     remaining_poll_count = 60
     while remaining_poll_count:
         if context.draining.wait(0.2):
             remaining_poll_count -= 1
         for message in dequeue_messages(context, queue, max_messages=1)[0]:
-            ack = client.call("ack", queue=queue, receipts=[message["receipt"]])
+            ack = client.run_operation("ack", queue=queue, receipts=[message["receipt"]])
             if ack.code == "OK" and ack.response["results"][0]["ok"]:
                 return
 
@@ -132,7 +136,7 @@ def clear_queue(context: Context) -> None:
 def redrive_dead_letters(context: Context) -> None:
     for queue, settings in context.queues.items():
         if "max_attempts" in settings:
-            context.client.call("redrive", queue=queue)
+            context.client.run_operation("redrive", queue=queue)
     time.sleep(1)
 
 
@@ -142,7 +146,9 @@ def wait_until_drained(context: Context, timeout_seconds: float) -> None:
     empty_round_count = 0
     while empty_round_count < 3 and time.monotonic() < deadline:
         time.sleep(0.5)
-        replies = [context.client.call("get_queue", queue=queue) for queue in context.queues]
+        replies = [
+            context.client.run_operation("get_queue", queue=queue) for queue in context.queues
+        ]
         is_empty = all(
             reply.code == "OK" and not count_messages(reply.response) for reply in replies
         )

@@ -32,7 +32,7 @@ def test_hint_gets_a_new_request_id_and_its_retry_keeps_the_partition(fake, queu
     assert fake.get_values("dequeue", "partition") == [None, 0, 0]
 
 
-def test_endless_hints_do_not_outlast_the_wait(fake, queue):
+def test_endless_hints_do_not_extend_the_wait(fake, queue):
     fake.set_replies("dequeue", {"hint_partition": 1})
     assert queue.dequeue() == []
 
@@ -111,7 +111,7 @@ def test_child_that_a_handler_forks_neither_completes_nor_takes_tasks(fake, queu
     assert len(fake.requests["dequeue"]) == len(fake.requests["complete"]) == 1
 
 
-def test_worker_outlasts_an_outage_and_corruption_but_not_a_refused_token(fake, queue, monkeypatch):
+def test_worker_retries_outages_and_corruption_but_not_a_refused_token(fake, queue, monkeypatch):
     monkeypatch.setattr(wayline._queue, "_WORKER_POLL_DURATION", 0.01)
     outage = create_failure("UNAVAILABLE", retry_after_ms=3_600_000)
     fake.set_replies(

@@ -122,12 +122,14 @@ class Caller:
             endpoint.close()
 
     def call_json(self, request: Request) -> Json:
-        return self.call(request, Response.read_json)[0]
+        return self.send_request(request, Response.read_json)[0]
 
     def call_timed(self, request: Request) -> tuple[Json, float]:
-        return self.call(request, Response.read_json)
+        return self.send_request(request, Response.read_json)
 
-    def call(self, request: Request, read_response: Callable[[Response], _T]) -> tuple[_T, float]:
+    def send_request(
+        self, request: Request, read_response: Callable[[Response], _T]
+    ) -> tuple[_T, float]:
         """Returns the result of `read_response` and the send time of the attempt that it read."""
         is_mutation = request.method != "GET"
         fields = dict(request.fields)

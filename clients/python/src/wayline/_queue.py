@@ -91,7 +91,7 @@ class Queue:
         """
         if max_messages < 1:
             raise ValueError(f"max_messages must be at least 1, not {max_messages}")
-        for deliveries, sent_at in self._poll(max_messages, visibility, wait):
+        for deliveries, sent_at in self._poll_deliveries(max_messages, visibility, wait):
             messages = [parse_message(delivery, sent_at) for delivery in deliveries]
             now = time.monotonic()
             if valid_messages := [message for message in messages if now < message.expires_at]:
@@ -117,7 +117,7 @@ class Queue:
         self, *, visibility: float = DEFAULT_TTL, wait: float | None = 0
     ) -> Task | None:
         """Returns one delivery that extends itself, or None after `wait` seconds."""
-        for deliveries, sent_at in self._poll(1, visibility, wait):
+        for deliveries, sent_at in self._poll_deliveries(1, visibility, wait):
             with contextlib.suppress(LeaseLostError):  # It ended in transit, and is redelivered.
                 return Task(self._caller, self._path, deliveries[0], sent_at, visibility)
         return None
@@ -129,7 +129,7 @@ class Queue:
         visibility: float = DEFAULT_TTL,
         stop: threading.Event | None = None,
     ) -> None:
-        """Calls `handler` for one task at a time until `stop` is set, and outlasts outages.
+        """Calls `handler` for one task at a time until `stop` is set, also after outages.
 
         A task is completed when `handler` returns, unless `handler` has ended it. If `handler`
         raises, the exception is logged and the task returns to the queue with a backoff.
@@ -197,7 +197,7 @@ class Queue:
     def _count_messages(self, request: Request) -> int:
         return int(self._caller.call_json(request).get("message_count", 0))
 
-    def _poll(
+    def _poll_deliveries(
         self, max_messages: int, visibility: float, wait: float | None
     ) -> Iterator[tuple[list[Json], float]]:
         """Yields each non-empty dequeue result with its send time, until `wait` ends."""

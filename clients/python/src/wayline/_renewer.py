@@ -45,11 +45,11 @@ class Renewer:
         """Starts renewing. Raises `LeaseLostError` if the grant ended before it arrived."""
         if self.expires_at - time.monotonic() < self._ttl / 3:
             try:
-                self.expires_at = self._renew(time.monotonic() + self._ttl)
+                self.expires_at = self._send_renewal(time.monotonic() + self._ttl)
             except WaylineError as error:
                 self.stop(f"its grant arrived late and its renewal failed with {error}")
         self.check_valid()
-        threading.Thread(target=self._run, name="wayline-renewer", daemon=True).start()
+        threading.Thread(target=self._repeat_renewals, name="wayline-renewer", daemon=True).start()
 
     def stop(self, loss_reason: str | None = None) -> None:
         """Ends renewal, as a loss if there is a `loss_reason`. Only the first call counts."""
@@ -129,11 +129,11 @@ class Renewer:
             self.stop()
             self._unknown_ending = None
 
-    def _run(self) -> None:
+    def _repeat_renewals(self) -> None:
         renew_at = self.expires_at - self._ttl * 2 / 3
         while not self.wait_until_stopped(renew_at):
             try:
-                self.expires_at = max(self.expires_at, self._renew(self.expires_at))
+                self.expires_at = max(self.expires_at, self._send_renewal(self.expires_at))
             except LeaseLostError as error:
                 # A renewal that follows this client's own release or completion is not a loss.
                 with self._ending_lock:
@@ -143,6 +143,6 @@ class Renewer:
             earliest = time.monotonic() + self._ttl * jitter.uniform(0.05, 0.1)
             renew_at = max(self.expires_at - self._ttl * 2 / 3, earliest)
 
-    def _renew(self, deadline: float) -> float:
+    def _send_renewal(self, deadline: float) -> float:
         response, sent_at = self._caller.call_timed(replace(self._request, deadline=deadline))
         return compute_expiry(sent_at, get_single_result(response))

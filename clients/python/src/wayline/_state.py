@@ -76,7 +76,7 @@ def read_state(caller: Caller, key: str) -> State | None:
         return State(info.version, info.size, info.sha256, buffer.getvalue())
 
     try:
-        return caller.call(Request("GET", "/v1/state", {"key": key}), read_response)[0]
+        return caller.send_request(Request("GET", "/v1/state", {"key": key}), read_response)[0]
     except NotFoundError:
         return None
 
@@ -87,7 +87,7 @@ def download_state(caller: Caller, key: str, path: str | os.PathLike[str]) -> St
             return _copy_verified(key, response, file)
 
     try:
-        return caller.call(Request("GET", "/v1/state", {"key": key}), read_response)[0]
+        return caller.send_request(Request("GET", "/v1/state", {"key": key}), read_response)[0]
     except NotFoundError:
         return None
 

@@ -129,7 +129,9 @@ class Endpoint:
         timeout: float,
     ) -> Iterator[Response]:
         """Yields a successful response, or raises `AttemptError`. `timeout` limits inactivity."""
-        connection = self._take_connection() or self._connect(min(timeout, _CONNECT_TIMEOUT))
+        connection = self._take_connection() or self._open_connection(
+            min(timeout, _CONNECT_TIMEOUT)
+        )
         try:
             connection.sock.settimeout(timeout)
             connection.putrequest(method, target, skip_accept_encoding=True)
@@ -185,7 +187,7 @@ class Endpoint:
                     connection.close()
         return None
 
-    def _connect(self, timeout: float) -> http.client.HTTPConnection:
+    def _open_connection(self, timeout: float) -> http.client.HTTPConnection:
         connection = (
             http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
             if self._tls

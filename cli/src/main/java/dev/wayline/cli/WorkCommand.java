@@ -128,7 +128,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   }
 
   /**
-   * A worker without {@code --wait} is a service, so it outlasts an outage of the cluster, and a
+   * A worker without {@code --wait} is a service, so it retries after an outage, and after a
    * damaged object that holds only some of the messages.
    */
   private List<ReceivedMessage> dequeueMessage(WorkQueue queue) throws InterruptedException {

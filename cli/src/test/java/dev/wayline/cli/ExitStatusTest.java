@@ -49,7 +49,7 @@ class ExitStatusTest {
   }
 
   @Test
-  void workerOutlastsADamagedObjectButNotARefusedToken() throws IOException {
+  void workerRetriesAfterCorruptionButNotAfterARefusedToken() throws IOException {
     assertThat(runCommand("work q true", FailureCode.DATA_CORRUPTED, FailureCode.PERMISSION_DENIED))
         .isEqualTo(84);
     assertThat(errors.toString()).contains("wayline: DATA_CORRUPTED");

@@ -85,7 +85,7 @@ final class ChildProcess {
     return current != null && current.isAlive();
   }
 
-  synchronized void start(List<String> arguments, Map<String, String> environment) {
+  synchronized void startProcess(List<String> arguments, Map<String, String> environment) {
     checkState(!isRunning(), "%s is already running", name);
     checkState(Ports.isFree(port), "%s cannot listen on %s: port in use", name, getAddress());
     ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(commandPrefix));
@@ -121,17 +121,17 @@ final class ChildProcess {
   }
 
   /** Sends SIGKILL and waits for the exit. */
-  synchronized void kill() {
+  synchronized void killProcess() {
     if (process != null) {
       sampleCpuTime();
       process.destroyForcibly().onExit().join();
     }
-    resume();
+    resumeProcess();
   }
 
   /** Sends SIGTERM and waits for the exit. */
-  void terminate() {
-    resume();
+  void terminateProcess() {
+    resumeProcess();
     // Process.destroy would also close the standard input, on which ChildMain halts.
     requireNonNull(process).toHandle().destroy();
     waitUntil(
@@ -142,12 +142,12 @@ final class ChildProcess {
         });
   }
 
-  synchronized void pause() {
+  synchronized void pauseProcess() {
     checkState(isRunning() && pause == null, "%s is down or already paused", name);
     pause = new ProcessPause(requireNonNull(process));
   }
 
-  synchronized void resume() {
+  synchronized void resumeProcess() {
     if (pause != null) {
       pause.close();
       pause = null;

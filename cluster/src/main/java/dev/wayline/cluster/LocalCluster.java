@@ -151,7 +151,7 @@ public final class LocalCluster implements AutoCloseable {
       arguments.add("--seeds=" + String.join(",", getEndpoints()));
     }
     arguments.addAll(appendEnvironmentFlags(options.serverFlags, "WAYLINE_SERVER_FLAGS"));
-    server.start(
+    server.startProcess(
         arguments,
         Map.of(
             "AWS_ACCESS_KEY_ID",
@@ -203,16 +203,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL. */
   public void killServer(int index) {
-    servers.get(index).kill();
+    servers.get(index).killProcess();
   }
 
   public void killServers() {
-    servers.forEach(ChildProcess::kill);
+    servers.forEach(ChildProcess::killProcess);
   }
 
   /** Sends SIGTERM, and waits until the server has handed over and exited. */
   public void stopServer(int index) {
-    servers.get(index).terminate();
+    servers.get(index).terminateProcess();
   }
 
   /** Kills the server if it is running, and starts it. */
@@ -231,11 +231,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGSTOP. The server's connections stay open. */
   public void pauseServer(int index) {
-    servers.get(index).pause();
+    servers.get(index).pauseProcess();
   }
 
   public void resumeServer(int index) {
-    servers.get(index).resume();
+    servers.get(index).resumeProcess();
   }
 
   /** Cuts the server off from the store and, in both directions, its peers, but not its clients. */
@@ -262,12 +262,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Sends SIGKILL to the simulator. Without a data directory, its objects are lost. */
   public void killStore() {
     faultsBeforeKill = getStore().getFaults();
-    simulators.kill();
+    simulators.killProcesses();
   }
 
   /** Starts the simulator after {@link #killStore}, with the same faults and zeroed counters. */
   public synchronized void startStore() {
-    simulators.start(faultsBeforeKill);
+    simulators.startProcesses(faultsBeforeKill);
     isolatedServers.forEach(server -> storeControl.setCallerConnected(server.getName(), false));
   }
 
@@ -275,7 +275,7 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() {
     killServers();
-    simulators.kill();
+    simulators.killProcesses();
     storeControl.close();
   }
 

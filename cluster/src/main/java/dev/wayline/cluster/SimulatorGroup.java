@@ -48,7 +48,7 @@ final class SimulatorGroup {
   }
 
   /** Starts every process, and returns when they all listen. */
-  void start(Faults faults) {
+  void startProcesses(Faults faults) {
     for (int index = 0; index < processes.size(); index++) {
       ChildProcess process = processes.get(index);
       List<String> arguments = new ArrayList<>();
@@ -64,12 +64,12 @@ final class SimulatorGroup {
       if (options.dataDirectory != null) {
         arguments.add("--data-dir=" + options.dataDirectory.resolve(process.getName()));
       }
-      process.start(arguments, Map.of());
+      process.startProcess(arguments, Map.of());
     }
     processes.forEach(ChildProcess::waitUntilListening);
   }
 
-  void kill() {
-    processes.forEach(ChildProcess::kill);
+  void killProcesses() {
+    processes.forEach(ChildProcess::killProcess);
   }
 }

@@ -142,7 +142,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     } else {
       pool.releaseConnection(this);
     }
-    finished.complete(new S3Response(status, head.headers(), body));
+    finished.reportResponse(new S3Response(status, head.headers(), body));
   }
 
   @Override
@@ -161,7 +161,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     getChannel().close();
     if (failed != null) {
       // Deferred, because a write can fail inside sendRequest.
-      getChannel().eventLoop().execute(() -> failed.fail(new Failed(true, reason)));
+      getChannel().eventLoop().execute(() -> failed.reportFailure(new Failed(true, reason)));
     }
   }
 

@@ -149,7 +149,7 @@ final class ConnectionPool {
   /** Fails an exchange of which no byte was sent. */
   private void rejectExchange(Exchange exchange, String reason) {
     Failed failure = new Failed(false, connector.getEndpoint().hostHeader() + ": " + reason);
-    loop.execute(() -> exchange.fail(failure));
+    loop.execute(() -> exchange.reportFailure(failure));
   }
 
   private void scheduleScan() {

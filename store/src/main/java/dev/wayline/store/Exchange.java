@@ -9,11 +9,11 @@ import org.slf4j.LoggerFactory;
 record Exchange(S3Request request, Consumer<S3Response> onResponse, Consumer<Failed> onFailure) {
   private static final Logger logger = LoggerFactory.getLogger(Exchange.class);
 
-  void complete(S3Response response) {
+  void reportResponse(S3Response response) {
     runCallback(onResponse, response);
   }
 
-  void fail(Failed failure) {
+  void reportFailure(Failed failure) {
     runCallback(onFailure, failure);
   }
 
