@@ -1,8 +1,8 @@
 package dev.wayline.integration.scenarios;
 
-import static dev.wayline.integration.scenarios.Scenario.waitUntil;
 import static dev.wayline.integration.support.Requests.createAcquire;
 import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Waits.waitUntil;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

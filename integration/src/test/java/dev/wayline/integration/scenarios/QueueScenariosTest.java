@@ -1,12 +1,12 @@
 package dev.wayline.integration.scenarios;
 
-import static dev.wayline.integration.scenarios.Scenario.waitUntil;
 import static dev.wayline.integration.support.Requests.createAck;
 import static dev.wayline.integration.support.Requests.createDequeue;
 import static dev.wayline.integration.support.Requests.createEnqueue;
 import static dev.wayline.integration.support.Requests.createExtend;
 import static dev.wayline.integration.support.Requests.createNack;
 import static dev.wayline.integration.support.Requests.createRandomBytes;
+import static dev.wayline.integration.support.Waits.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,7 @@
 package dev.wayline.integration.scenarios;
 
 import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.FailureCode;
@@ -15,7 +16,6 @@ import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.control.StoreControl;
 import dev.wayline.simulator.model.WriteRule;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -154,16 +154,6 @@ final class Scenario implements AutoCloseable {
           }
           return null;
         });
-  }
-
-  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    long startNanos = System.nanoTime();
-    while (!condition.call()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .as("time until %s", description)
-          .isLessThan(Duration.ofMinutes(2));
-      Thread.sleep(50);
-    }
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.wayline.integration.scenarios;
 
-import static dev.wayline.integration.scenarios.Scenario.waitUntil;
 import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
 import static dev.wayline.integration.support.Requests.createAcquire;
 import static dev.wayline.integration.support.Requests.createEnqueue;
@@ -9,6 +8,7 @@ import static dev.wayline.integration.support.Requests.createRandomBytes;
 import static dev.wayline.integration.support.Requests.createRelease;
 import static dev.wayline.integration.support.Requests.createRenew;
 import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
+import static dev.wayline.integration.support.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;

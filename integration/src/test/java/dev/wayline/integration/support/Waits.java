@@ -1,13 +1,14 @@
 package dev.wayline.integration.support;
 
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Waits for conditions and for threads. */
@@ -17,17 +18,30 @@ public final class Waits {
 
   private Waits() {}
 
+  public static void waitUntil(String description, Callable<Boolean> condition) {
+    pollUntil(description, condition, Boolean::booleanValue);
+  }
+
   /** Returns the first value of {@code source} that satisfies {@code condition}. */
-  public static <T> T pollUntil(Supplier<T> source, Predicate<T> condition) {
+  public static <T> T pollUntil(Callable<T> source, Predicate<T> condition) {
+    return pollUntil("a condition", source, condition);
+  }
+
+  private static <T> T pollUntil(String description, Callable<T> source, Predicate<T> condition) {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    for (T value = source.get(); ; value = source.get()) {
-      if (condition.test(value)) {
-        return value;
+    try {
+      for (T value = source.call(); ; value = source.call()) {
+        if (condition.test(value)) {
+          return value;
+        }
+        assertThat(stopwatch.elapsed())
+            .as("wait for %s; the last value is %s", description, value)
+            .isLessThan(TIMEOUT);
+        Thread.sleep(POLL_INTERVAL);
       }
-      if (stopwatch.elapsed().compareTo(TIMEOUT) > 0) {
-        throw new AssertionError("the condition is false after " + stopwatch + " for: " + value);
-      }
-      sleepUninterruptibly(POLL_INTERVAL);
+    } catch (Exception e) {
+      Throwables.throwIfUnchecked(e);
+      throw new AssertionError("the wait for " + description + " failed", e);
     }
   }
 
