@@ -4,9 +4,12 @@ import static dev.wayline.integration.support.Requests.createAcquire;
 import static dev.wayline.integration.support.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
 import dev.wayline.client.ClientOptions;
 import dev.wayline.client.Reply;
 import dev.wayline.client.WaylineClient;
@@ -24,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The cluster, clients and threads of one test. */
@@ -125,6 +129,18 @@ final class Scenario implements AutoCloseable {
     assertThat(response.getFailure().getCode())
         .as("%s returned %s", request, response)
         .isEqualTo(expectedCode);
+  }
+
+  static void assertRetryableOr(Reply reply, Predicate<Response> isCorrect) {
+    assertThat(reply.response())
+        .matches(isCorrect.or(response -> Failures.isRetryable(response.getFailure().getCode())));
+  }
+
+  static void assertState(State state, int expectedVersion, ByteString expectedData) {
+    assertThat(state.getVersion()).isEqualTo(expectedVersion);
+    assertThat(state.getData().equals(expectedData))
+        .as("the data is that of version %d", expectedVersion)
+        .isTrue();
   }
 
   void waitUntilIntercepted(WriteRule rule) throws Exception {
