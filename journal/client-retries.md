@@ -19,8 +19,8 @@ connection are exempt, since reconnection has its own backoff.
 
 ## What settles an unknown attempt
 
-Only an answer that comes from the request records, or one that the first attempt must have received too (`INVALID_ARGUMENT`,
-`TOO_LARGE`). "Every code that is not retryable" is the tempting rule, and is wrong: `UNAUTHENTICATED`, `PERMISSION_DENIED` and
+Only an answer that comes from the request records. At first `INVALID_ARGUMENT` and `TOO_LARGE` counted too, since "the first attempt
+must have received them as well". A review disproved that: a file that changes after an applied upload fails its digest on the retry. "Every code that is not retryable" is the tempting rule, and is wrong: `UNAUTHENTICATED`, `PERMISSION_DENIED` and
 `DATA_CORRUPTED` end a call without anyone having looked at the records.
 
 A call lasts at most 3 minutes, of a 5-minute deduplication window. A streamed retry, or one in a suspended process, can last

@@ -182,9 +182,7 @@ final class Dispatcher {
     }
   }
 
-  /**
-   * The jitter spreads the clients' return to a restarted server, whose code is not compiled yet.
-   */
+  /** The jitter spreads the clients' handshakes. */
   private static int drawMaintenanceTicks() {
     return MEAN_MAINTENANCE_TICKS / 2 + ThreadLocalRandom.current().nextInt(MEAN_MAINTENANCE_TICKS);
   }

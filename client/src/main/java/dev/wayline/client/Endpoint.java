@@ -15,6 +15,7 @@ final class Endpoint {
   private static final int FAILURES_BEFORE_EJECTION = 3;
   private static final long EJECTION_NANOS = SECONDS.toNanos(2);
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long MAX_RETURN_DELAY_NANOS = SECONDS.toNanos(14);
 
   final String address;
   private final Dispatcher dispatcher;
@@ -24,6 +25,7 @@ final class Endpoint {
   private int consecutiveFailureCount;
   private long reconnectAtNanos;
   private long ejectedUntilNanos;
+  private long returnAtNanos = System.nanoTime();
   private long lastUsedNanos;
 
   Endpoint(Dispatcher dispatcher, String address) {
@@ -42,7 +44,7 @@ final class Endpoint {
 
   /** Returns whether calls should use this endpoint, or wait for its handshake. */
   boolean isHealthy(long nowNanos) {
-    return !hasFailed() && !isEjected(nowNanos);
+    return !hasFailed() && !isEjected(nowNanos) && nowNanos - returnAtNanos >= 0;
   }
 
   private boolean hasFailed() {
@@ -59,6 +61,11 @@ final class Endpoint {
   }
 
   void recordConnection() {
+    if (disconnectionCount > 0) {
+      // Clients return gradually, because a restarted server's code is not compiled yet.
+      returnAtNanos =
+          System.nanoTime() + ThreadLocalRandom.current().nextLong(MAX_RETURN_DELAY_NANOS);
+    }
     disconnectionCount = 0;
   }
 

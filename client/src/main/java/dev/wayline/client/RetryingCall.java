@@ -153,17 +153,11 @@ final class RetryingCall implements Call {
   }
 
   /** Returns whether a refusal with {@code code} also proves that no earlier attempt applies. */
-  private static boolean settlesEarlierAttempts(FailureCode code) {
+  private boolean settlesEarlierAttempts(FailureCode code) {
     return switch (code) {
-      case LEASE_HELD,
-          FENCED,
-          VERSION_MISMATCH,
-          SUPERSEDED,
-          NOT_FOUND,
-          REQUEST_ID_CONFLICT,
-          INVALID_ARGUMENT,
-          TOO_LARGE ->
-          true;
+      case LEASE_HELD, FENCED, VERSION_MISMATCH, SUPERSEDED, NOT_FOUND, REQUEST_ID_CONFLICT -> true;
+      // Validation precedes the request records, and a file can change between two attempts.
+      case INVALID_ARGUMENT, TOO_LARGE -> attemptCount == 1;
       default -> false;
     };
   }

@@ -2,6 +2,7 @@ package dev.wayline.client;
 
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -169,7 +170,9 @@ public final class Worker implements AutoCloseable {
       try {
         return threadQueue.dequeue(1, visibility, POLL_WAIT).getOrThrow();
       } catch (WaylineException e) {
-        if (!Failures.isRetryable(e.getFailure().getCode())) {
+        FailureCode code = e.getFailure().getCode();
+        // A damaged object does not affect the queue's other messages.
+        if (!Failures.isRetryable(code) && code != FailureCode.DATA_CORRUPTED) {
           throw e;
         }
         LOGGER.log(

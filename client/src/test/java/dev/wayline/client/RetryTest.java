@@ -74,7 +74,15 @@ final class RetryTest extends ClientTestBase {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"UNAVAILABLE", "OVERLOADED", "PERMISSION_DENIED", "DATA_CORRUPTED"})
+  @EnumSource(
+      names = {
+        "UNAVAILABLE",
+        "OVERLOADED",
+        "PERMISSION_DENIED",
+        "DATA_CORRUPTED",
+        "INVALID_ARGUMENT",
+        "TOO_LARGE"
+      })
   void outcomeStaysUnknownWhenRetriesDoNotSettleIt(FailureCode code) throws Exception {
     server.setHandler(
         ACQUIRE,

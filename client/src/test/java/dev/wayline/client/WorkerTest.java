@@ -134,6 +134,24 @@ final class WorkerTest extends ClientTestBase {
         .hasMessageStartingWith("PERMISSION_DENIED");
   }
 
+  @Test
+  void workerContinuesAfterDamagedObjectAndUsesConfiguredBackoff() throws Exception {
+    Handler handler =
+        message -> {
+          throw new IOException("scripted handler failure");
+        };
+    worker =
+        Worker.newBuilder(createClient().getQueue("queue"), handler)
+            .setBackoff(Duration.ofMillis(100), MINUTE)
+            .start();
+
+    server.takeCall().fail(FailureCode.DATA_CORRUPTED);
+    server.takeCall().sendResponse(createDelivery("key", 2, 60_000));
+    server.takeCall();
+
+    assertThat(server.getRequests(NACK).get(0).getNack().getDelayMs()).isBetween(100, 200);
+  }
+
   private void startWorker(Handler handler) {
     worker =
         Worker.newBuilder(createClient().getQueue("queue"), handler).setVisibility(MINUTE).start();
