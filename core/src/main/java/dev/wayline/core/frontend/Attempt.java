@@ -35,7 +35,7 @@ final class Attempt implements Cancellable {
   private @Nullable RequestKey requestKey;
   private Cancellable openWait = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
-  private boolean mayOutlastRecord;
+  private boolean recordMayBeExpired;
   private boolean isFinished;
 
   Attempt(
@@ -74,7 +74,7 @@ final class Attempt implements Cancellable {
   /** Lets the timeout count from now, because a streamed request has only now arrived in full. */
   void restartTimeout() {
     // Records are kept for the deduplication window plus the longest wait and one timeout.
-    mayOutlastRecord =
+    recordMayBeExpired =
         loop.getMonotonicMillis() - arrivalMillis > Limits.MAX_WAIT_MILLIS
             && requestKey != null
             && !requestKey.getFirstAttempt();
@@ -162,7 +162,7 @@ final class Attempt implements Cancellable {
   void sendFailure(Failure failure) {
     // A refusal would deny an earlier attempt that was applied, and whose record has expired.
     boolean isUnknown =
-        mayOutlastRecord
+        recordMayBeExpired
             && switch (failure.getCode()) {
               case FENCED, SUPERSEDED, VERSION_MISMATCH -> true;
               default -> false;

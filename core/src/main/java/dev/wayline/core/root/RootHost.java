@@ -63,7 +63,7 @@ public final class RootHost {
     committer.submitCall(call, dataBytes);
   }
 
-  /** Gives up the cached roots that match {@code isForeign}. */
+  /** Retires the cached roots that match {@code isForeign}. */
   public void retireRoots(Predicate<RootId> isForeign) {
     List<RootId> ids = committers.keySet().stream().filter(isForeign).toList();
     ids.forEach(id -> requireNonNull(committers.remove(id)).retireRoot());

@@ -257,8 +257,11 @@ public final class Table {
   }
 
   private static int compareExpiry(Slot first, Slot second) {
+    // Reading the IDs costs two more cache misses.
+    if (first.expiryMillis != second.expiryMillis) {
+      return Long.compare(first.expiryMillis, second.expiryMillis);
+    }
     return ComparisonChain.start()
-        .compare(first.expiryMillis, second.expiryMillis)
         .compare(first.id.low(), second.id.low())
         .compare(first.id.high(), second.id.high())
         .compare(first.id.kind(), second.id.kind())

@@ -2,6 +2,7 @@ package dev.wayline.server.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -16,7 +17,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +41,9 @@ abstract class FramedConnection extends ByteToMessageDecoder {
   private static final int HEARTBEAT_SECONDS = 2;
   private static final int READ_TIMEOUT_SECONDS = 10;
 
+  /** Protobuf is fastest on arrays, and would copy a direct buffer into a new one. */
+  private final byte[] readArray = new byte[BATCH_BYTES];
+
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf batch;
   private boolean authenticated;
@@ -49,7 +52,7 @@ abstract class FramedConnection extends ByteToMessageDecoder {
   abstract void readHandshake(ChannelHandlerContext context, ByteBuf input) throws IOException;
 
   /** Handles one frame, and ignores one of an unknown type. */
-  abstract void onFrame(byte type, long callId, ByteBuffer payload) throws IOException;
+  abstract void onFrame(byte type, long callId, CodedInputStream payload) throws IOException;
 
   final void finishHandshake() {
     authenticated = true;
@@ -73,14 +76,14 @@ abstract class FramedConnection extends ByteToMessageDecoder {
       batch = null;
     }
     if (batch == null) {
-      batch = channel.alloc().ioBuffer(Math.max(BATCH_BYTES, HEADER_BYTES + payloadBytes));
+      batch = channel.alloc().heapBuffer(Math.max(BATCH_BYTES, HEADER_BYTES + payloadBytes));
     }
     batch.writeInt(payloadBytes).writeByte(type).writeLong(callId);
     CodedOutputStream output =
-        CodedOutputStream.newInstance(batch.nioBuffer(batch.writerIndex(), payloadBytes));
+        CodedOutputStream.newInstance(
+            batch.array(), batch.arrayOffset() + batch.writerIndex(), payloadBytes);
     try {
       payload.writeTo(output);
-      output.flush();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -128,9 +131,9 @@ abstract class FramedConnection extends ByteToMessageDecoder {
       }
       byte type = input.skipBytes(Integer.BYTES).readByte();
       long callId = input.readLong();
-      ByteBuffer payload = input.nioBuffer(input.readerIndex(), payloadBytes);
-      input.skipBytes(payloadBytes);
-      onFrame(type, callId, payload);
+      byte[] payload = payloadBytes <= readArray.length ? readArray : new byte[payloadBytes];
+      input.readBytes(payload, 0, payloadBytes);
+      onFrame(type, callId, CodedInputStream.newInstance(payload, 0, payloadBytes));
     }
   }
 

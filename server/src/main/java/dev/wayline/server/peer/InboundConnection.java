@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.CodedInputStream;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.server.gateway.DrainListener;
@@ -18,7 +19,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +104,7 @@ public final class InboundConnection extends FramedConnection implements DrainLi
   }
 
   @Override
-  void onFrame(byte type, long callId, ByteBuffer payload) throws IOException {
+  void onFrame(byte type, long callId, CodedInputStream payload) throws IOException {
     if (type == REQUEST) {
       startCall(callId, PeerRequest.parseFrom(payload));
     } else if (type == CANCEL) {

@@ -3,6 +3,7 @@ package dev.wayline.server.peer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
@@ -13,7 +14,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -112,7 +112,7 @@ final class OutboundConnection extends FramedConnection {
   }
 
   @Override
-  void onFrame(byte type, long callId, ByteBuffer payload) throws IOException {
+  void onFrame(byte type, long callId, CodedInputStream payload) throws IOException {
     if (type == RESPONSE) {
       PeerResponse response = PeerResponse.parseFrom(payload);
       PeerTransport.Callback callback = openCalls.remove(callId);
