@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RootLoader implements Cancellable {
   /** After this many stale reads, a CAS checks whether the version is really out of date. */
-  private static final int MAX_STALE_READ_COUNT = 10;
+  private static final int MAX_STALE_READ_COUNT = 13;
 
   /** Lets the load end although another server keeps writing the root. */
   private static final int MAX_VERSION_READ_COUNT = 5;

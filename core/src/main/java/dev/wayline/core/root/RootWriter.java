@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * applied, and a failed precondition may be the effect of an earlier attempt.
  */
 final class RootWriter implements Cancellable {
-  private static final int MAX_READ_COUNT = 10;
+  private static final int MAX_READ_COUNT = 13;
 
   private final String name;
   private final Storage storage;

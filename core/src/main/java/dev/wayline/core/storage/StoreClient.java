@@ -32,7 +32,7 @@ public final class StoreClient {
   private static final long DATA_TIMEOUT_MILLIS = 9000;
 
   private static final Logger logger = LoggerFactory.getLogger(StoreClient.class);
-  private static final int MAX_NOT_FOUND_COUNT = 7;
+  private static final int MAX_NOT_FOUND_COUNT = 10;
   private static final long LOG_INTERVAL_MILLIS = 10_000;
 
   final Loop loop;

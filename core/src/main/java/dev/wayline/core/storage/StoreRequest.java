@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * fails and as a hedge when an attempt is slow, until its handler accepts a result.
  */
 public final class StoreRequest<R> implements Cancellable {
+  /** A stale read is no sign of overload, and the next one may reach another replica. */
+  private static final int PROMPT_REREAD_COUNT = 3;
+
   private final StoreClient client;
   private final Operation<R> operation;
   private final Priority priority;
@@ -117,7 +120,9 @@ public final class StoreRequest<R> implements Cancellable {
       cancel();
     } else if (!isFinished) {
       nextAttempt.cancel();
-      nextAttempt = Backoff.scheduleRetry(client.loop, resultCount, this::submitAttempt);
+      int failureCount =
+          result instanceof Failed ? resultCount : Math.max(0, resultCount - PROMPT_REREAD_COUNT);
+      nextAttempt = Backoff.scheduleRetry(client.loop, failureCount, this::submitAttempt);
     }
     client.gate.recordResult(!(result instanceof Failed));
   }
