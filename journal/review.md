@@ -85,3 +85,27 @@ and `Session` reports the `DATA_CORRUPTED` as `WRONG_CONTENT`. In both, the chec
 All 30 planted bugs apply and compile. Four were run again, and are caught within 400 seeds: `complete-ignores-token` (seed 2),
 `no-consult` (143), `reapply-old-epoch` (170) and `no-payload-checksum` (54). The last now fails first on a protobuf parse error
 instead of `WRONG_CONTENT`, so that seed is no evidence for the digest check; `detectsWrongValueAndWrongChecksum` is.
+
+A second reading of the pause deadline added two cases to `ServerProcessTest`, and both pass: overlapping pauses count once, and a
+unary call's deadline moves only to the end of a pause.
+
+## Defects found by reading the clients and the start-up
+
+No fault run had shown any of these, because each needs an operator's mistake, a second thread, a changing file or a damaged object.
+
+| Defect | Effect | Now |
+|---|---|---|
+| Nothing compared the servers' `--store-endpoint` lists | Repeated fencing tokens | Refused at start-up; see [store-routing.md](store-routing.md) |
+| Python's `is_valid` stayed true while `complete` or `write_state_and_release` was in flight, and after an interrupt of either | Two clients believed that they held a key | False from the send; only a refusal restores it |
+| `TOO_LARGE`, and in Java `INVALID_ARGUMENT`, settled an unknown attempt | An applied upload was reported as refused if its file changed before the retry | The outcome stays unknown |
+| The Java, Python and CLI workers exited on `DATA_CORRUPTED` | A partition reports a damaged item to one consumer each second, so it would end all of them | They log it and continue |
+
+The standby connection, the root loader's repeated read, the reservation of a free key, the peer protocol's shared read array and the
+prompt repeat of stale reads were read for wrong answers, lost data and hangs. None was found. Three delays were reported: the standby
+gets no ping, a waiter with no wait left is deferred behind its own reservation, and an ejected endpoint ranks equal to a restarted one.
+
+## Ports in tests
+
+`Ports`, `DevCluster` and `StoreProcess` each chose ports in their own way. `Ports` reserved a TCP port by binding the UDP port of the same number, which binds only processes
+that follow the convention. It now holds a bound TCP socket that does not listen, which the kernel respects for every automatic assignment,
+and the other two use it.
