@@ -68,3 +68,16 @@ two failures, and an endpoint is ejected for 1 to 2 s after three consecutive on
 In a profile of the first row, start-up included, the client's own methods with their callees took about 13% of the samples,
 the kernel 26% and the JIT compiler 28%. At 50 calls/s on a connection, almost every call needs its own write and read, so more
 load needs more loops. The NIO transport was kept, because it needs no native library on the user's JVM; epoll was not measured.
+
+## Standby connections
+
+At the full peak, no repeated call finished in the first 1.7 to 2 s after a kill. The lost server's 1,000 clients all made handshakes with two
+saturated servers, and each call that passed the failed endpoint started another connection to it. The listen queue did not overflow.
+
+| Option | Result |
+|---|---|
+| No speculative compilation on the servers (`PerMethodTrapLimit=0`), since the compiler was busy after each fault | Kill 2.2 s against 2.3 s in a comparable run; dropped |
+| A standby connection for every client | Not built: 30,000 single workers would hold 60,000 connections |
+| A standby for clients with three or more open calls, and reconnection only every 2 to 6 s | Chosen; step 12 of [server speed](server-speed.md) |
+
+The client does not ping its standby. The server's keepalive, every 30 s, keeps it open through a NAT.

@@ -25,3 +25,9 @@ six conflicts, so that clients try the other side.
 "A server that cannot reach the store stops owning" would, in a general outage, make every server drop every cache and waiter
 queue, and reload them all at the worst moment. A server now stops owning only if a peer reports that the store answers it, or if no
 peer is reachable. Both detectors count timer ticks and not time, so a server that wakes from a pause does not declare the others dead.
+
+## A server that stalls repeatedly
+
+A server that returns after a stall takes all its roots back at once. I tried to make it start again from an eighth, as a new server does, and
+froze one of three for 2 s in every 4 s at 3,200 cycles/s. The wait was 391 / 4,526 ms with the change and 415 / 3,789 without (one run each).
+A cycle touches several roots, and the server's own clients stall whatever it owns. The change was dropped.

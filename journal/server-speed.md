@@ -28,10 +28,29 @@ runs on a shared virtual machine, so only large differences mean anything. Where
 | 9 | `peer.json`: 4% in counting a backlog for a hint; 19 KB written for 2.3 KB of payload | Count at most 1,000; flush at 192 KB, not 768 KB | Not measured alone |
 | 10 | A restarted server stalled its third of the load for 5 s (wait p99 7 s, at 40% of the peak) | It takes its roots in eight steps | Rolling restart at the full peak: p99 1.3 s, no failed call. Not the same run, so not a clean comparison |
 | 11 | Servers from the launcher paused for 1.4 s under their first load: G1 had shrunk the idle heap to 160 MB, and pre-touched it again inside a pause | `MaxHeapFreeRatio=100` | |
+| 12 | Failover at the full peak: no repeated call finished in the first 2 s, because 1,000 clients made handshakes and kept reconnecting to the lost server | [Standby connections](client-failover.md), and a root load that changes to a newer version while its parts arrive (together) | Kill / freeze / isolation: 3.0 / 3.3 / 3.8 s to 0.9 / 3.2 / 2.6 s |
+| 13 | At 16,000 cycles/s, pauses stopped each server for 10% of the time. A cycle allocates 220 KB, so 640 MB filled in 0.5 s, and every open call and lease was copied twice | A 1,700 MB young generation; then G1's own choice | Pauses 4.5%, then 3% of the time. Wait 481 / 1,081 ms to 324 / 731 with 1,700 MB (430 / 1,063 in a profiled run of G1's choice). A pause grew from 56 to 75 ms |
+| 14 | The worst seconds of a rolling restart came 6 to 10 s after each start, when all clients had returned to uncompiled code | Clients return over 20 s | With step 13: wait p99 1,225 to 1,074 ms |
+| 15 | A load needs about 15 recent objects, each missing from 20% of the reads, and waits for the slowest | The first three repetitions of a stale read have the minimum backoff | Not measured alone; 110 ms for a part that is missed three times (calculated) |
 
-What is left is flat: system calls 20 to 30%, protobuf building and encoding about 20%, collection 10%, and no other item above 3%.
-At 18,000 cycles/s `packed` takes 0.47 ms a cycle. The next steps would be to encode an inline entry once and not in every commit (about
-5%), clients that route to the owner (two thirds of the peer traffic), and a warm standby for failover. None of them was built.
+What is left is flat: system calls 20 to 30%, protobuf building and encoding about 20%, collection 5%, and no other item above 3%.
+
+## Tried without gain, or estimated and not built
+
+The first two ran at the same time as their control, on neighbouring cores, because other load moves CPU time by 25% between runs.
+
+| Option | Result |
+|---|---|
+| The JVM's default inlining limits | 0.505 against 0.513 ms a cycle |
+| ParallelGC, for its cheaper barriers | 0.551 against 0.557 ms |
+| Tenuring threshold 0 (run after its control) | Pauses 4.2% against 4.5% of the time; wait 356 / 838 against 324 / 731 ms |
+| A thread-local SHA-256 (5b58a62) | About 1% of the profile; removed, because `core` may not depend on threads |
+| Peer frames through arrays, not direct buffers | 5.6% to 5.7% of the profile; kept, since it allocates one copy less |
+| Turning off gRPC's bandwidth pings | Not built: the profile shows that they have already backed off |
+| Clients that route to the owner | Not built: one server with no peers takes 0.51 to 0.56 ms a cycle, against 0.60 for three |
+| Encoding an inline entry once; cold entries as bytes | Not built: 2 to 4% of the profile each |
+| A flush with every commit | Not built: 2.5 instead of 3.1 bytes written for each byte of payload, or 3% of the CPU, for more requests |
+| A warm standby for each root | Not built: after step 12, detection is most of a failover |
 
 ## Wrong guesses
 
@@ -48,13 +67,8 @@ At 18,000 cycles/s `packed` takes 0.47 ms a cycle. The next steps would be to en
   for requests, so this costs bandwidth and CPU, not money. It filled a 22 GB SeaweedFS disk in six minutes, since SeaweedFS keeps
   overwritten versions until it vacuums.
 - A consumer that dequeues and acknowledges in a loop just misses a commit each time, so its round takes four writes, not three.
-- With 3,000 pollers on the same key as 3,000 waiters, the release misses the 10 ms linger, and hand-offs fall to 8 a second. One such
-  `packed` run had 8 grants out of order. I did not find the cause; a waiter that is between two calls at its turn is skipped, which would explain it.
-- Failover at the full peak takes 3.2 to 3.4 s after a kill, against 1.9 s at 40% of the peak. Detection is the same in both, so the
-  difference is work: 1,000 new connections, 10,000 repeated long polls and a third of the roots to load, on two servers at once. It was not profiled.
-- A hot lease on the durable simulator changes hands 90 times a second, at one write each. A single call took about 9 ms on the same disk, so the
-  write is the limit there, and only a faster write would help.
-- On `peer.json`, the margin over PostgreSQL is small: 10,800 cycles/s in `objects` against its best of 10,241, and about 20,000 in `packed`, outside the
-  delivery limit. Eight cores at 80,000 cycles/s would allow 0.1 ms a cycle; `packed` takes 0.23 ms in the servers and 0.065 ms in the store.
-- A later `packed` run of `peer.json` with a 50 s warm-up, on another machine and beside other work, finished only 12,000 to 16,700 of 18,000 cycles/s
-  in its last 30 s. So about 20,000 is a best case while a backlog drains, not a sustained rate.
+- Eight cores at eight times PostgreSQL's rate would allow 0.1 ms a cycle on `peer.json`. The store alone takes 0.05 to 0.1 ms.
+- With three servers and the default cache, most checkpoints of `peer.json` are read from the store. One server with a cache that holds them
+  went from 17,800 to 25,300 cycles/s.
+- On 12 separate machines with the full payloads, one server kept leaving and rejoining the view, and the run collapsed. The cause is
+  unknown. [Membership](membership.md) has a mitigation that did not help.
