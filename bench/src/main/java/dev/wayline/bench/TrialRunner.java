@@ -44,6 +44,7 @@ final class TrialRunner {
   private final Target target;
   private final @Nullable Timeline timeline;
   private final long coldStartMicros;
+  private final int serverCount;
 
   TrialRunner(
       Generator generator,
@@ -58,6 +59,7 @@ final class TrialRunner {
     this.target = target;
     this.timeline = timeline;
     this.coldStartMicros = coldStartMicros;
+    serverCount = target.getEndpoints().size();
     group = environment.group();
     clock = environment.clock();
   }
@@ -115,7 +117,8 @@ final class TrialRunner {
             workload,
             window,
             Snapshot.mergeFrames(frames),
-            timeline.awaitRows(window.startSecond(), clock.getSecond() + 1));
+            timeline.awaitRows(window.startSecond(), clock.getSecond() + 1),
+            serverCount);
   }
 
   private static Workload scheduleStep(Workload workload, RateSearch.Kind kind, long seed) {

@@ -9,7 +9,7 @@ import dev.wayline.bench.workload.Fault;
 import java.util.stream.IntStream;
 
 /** The effect of each fault on calls, leases and store requests. */
-record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain) {
+record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain, int serverCount) {
   private static final int RATE_WINDOW_SECONDS = 5;
   private static final double MAX_DISTURBED_FRACTION = 0.01;
 
@@ -61,8 +61,8 @@ record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain) {
   }
 
   /**
-   * Returns the time from {@code second} until 99% of the calls in each bucket are healthy for 2 s,
-   * or NaN if the window ends first.
+   * Returns the time from {@code second} until 99% of one server's share of the calls in each
+   * bucket are healthy for 2 s, or NaN if the window ends first.
    */
   double computeRecoveryMillis(int second) {
     int firstBucket = second * BUCKETS_PER_SECOND;
@@ -76,7 +76,7 @@ record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain) {
           disturbedCount + snapshot.sumSeries(Measurements.HEALTHY_CALLS, bucket, bucket + 1);
       // A bucket without calls continues the state before it: every client may be blocked.
       if (callCount > 0) {
-        isBlocked = disturbedCount > MAX_DISTURBED_FRACTION * callCount;
+        isBlocked = disturbedCount > MAX_DISTURBED_FRACTION * callCount / serverCount;
       }
       if (isBlocked) {
         recoveredBucket = bucket + 1;

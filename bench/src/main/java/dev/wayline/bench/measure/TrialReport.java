@@ -18,7 +18,7 @@ public final class TrialReport {
   /** A backlog is flat if it grows by at most this fraction of the enqueued messages. */
   private static final double FLAT_BACKLOG_FRACTION = 0.01;
 
-  private static final double PROBE_BACKLOG_FRACTION = 0.04;
+  private static final double PROBE_BACKLOG_FRACTION = 0.02;
   private static final long MAX_LAG_MILLIS = 1000;
 
   private final Workload workload;
@@ -26,13 +26,16 @@ public final class TrialReport {
   private final Snapshot snapshot;
   private final Rows rowsWithDrain;
   private final Rows rows;
+  private final int serverCount;
 
   /** {@code rowsWithDrain} begins at the start of {@code window}. */
-  public TrialReport(Workload workload, Window window, Snapshot snapshot, Rows rowsWithDrain) {
+  public TrialReport(
+      Workload workload, Window window, Snapshot snapshot, Rows rowsWithDrain, int serverCount) {
     this.workload = workload;
     this.window = window;
     this.snapshot = snapshot;
     this.rowsWithDrain = rowsWithDrain;
+    this.serverCount = serverCount;
     this.rows = rowsWithDrain.selectRange(0, window.durationSeconds());
   }
 
@@ -101,7 +104,7 @@ public final class TrialReport {
     addResources(report);
     ArrayNode hotLeases = report.putArray("hot_leases");
     workload.groupHotLeasesByKey().keySet().forEach(key -> addHotLease(hotLeases.addObject(), key));
-    new FaultReport(window, snapshot, rowsWithDrain).addFigures(report);
+    new FaultReport(window, snapshot, rowsWithDrain, serverCount).addFigures(report);
     return report;
   }
 

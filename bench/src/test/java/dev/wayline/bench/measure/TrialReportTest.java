@@ -71,6 +71,15 @@ class TrialReportTest {
     assertThat(fault.get("recovery_after_end_ms").asText()).isEqualTo("0");
   }
 
+  @Test
+  void measuresRecoveryOnOneServersShareOfTheCalls() throws Exception {
+    for (long micros = 20 * SECOND; micros < 30 * SECOND; micros += 500) {
+      boolean hasFailed = micros % 100_000 == 0 && micros < 23 * SECOND;
+      measurements.recordCall("enqueue", micros, micros + 100, false, hasFailed);
+    }
+    assertThat(createReport(500).at("/faults/0/recovery_ms").asDouble()).isEqualTo(3000);
+  }
+
   private JsonNode createReport(int acknowledgedPerSecond) throws Exception {
     try (var timeline =
         new Timeline(directory.resolve("timeline.csv"), new PrintWriter(new StringWriter()))) {
@@ -87,7 +96,9 @@ class TrialReportTest {
       }
       Snapshot snapshot = Snapshot.mergeFrames(List.of(measurements.takeSnapshot().encodeFrame()));
       Workload workload = WorkloadReader.readWorkload(Path.of("../workloads/smoke.json"));
-      return new TrialReport(workload, window, snapshot, timeline.awaitRows(10, 50)).toJson();
+      return new TrialReport(
+              workload, window, snapshot, timeline.awaitRows(10, 50), /* serverCount= */ 3)
+          .toJson();
     }
   }
 }
