@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import socket
 import subprocess
 from dataclasses import dataclass
@@ -14,15 +15,14 @@ LAUNCHER = REPOSITORY / "wayline"
 @contextlib.contextmanager
 def reserve_ports(count):
     """Yields consecutive free ports. `dev.wayline.cluster.Ports` explains the reservation."""
-    for _ in range(100):
+    for first_port in random.SystemRandom().sample(range(20_000, 32_000), 100):
+        ports = range(first_port, first_port + count)
         with contextlib.ExitStack() as reservations:
-            ports = []
             try:
-                while len(ports) < count:
+                for port in ports:
                     reservation = reservations.enter_context(socket.socket())
-                    reservation.bind(("127.0.0.1", ports[0] - 1 if ports else 0))
+                    reservation.bind(("127.0.0.1", port))
                     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                    ports.insert(0, reservation.getsockname()[1])
             except OSError:
                 continue
             yield ports

@@ -8,17 +8,20 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * TCP ports on the loopback interface.
  *
- * <p>A reservation is a socket that is bound and does not listen. The kernel then assigns its port
- * to no other socket, outgoing connections included, but a server can listen on it with
- * SO_REUSEADDR.
+ * <p>A reservation is a socket that is bound and does not listen. No other reservation, in any
+ * process, can bind its port, but a server can listen on it with SO_REUSEADDR.
  */
 public final class Ports {
   static final String HOST = "127.0.0.1";
 
+  // Below the ephemeral range, where outgoing connections can occupy every even port.
+  private static final int MIN_PORT = 20_000;
+  private static final int MAX_PORT = 32_767;
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   /** Keeps the garbage collector from closing the sockets. */
@@ -35,9 +38,9 @@ public final class Ports {
   public static synchronized int reserveConsecutivePorts(int portCount) {
     for (int attempt = 1; ; attempt++) {
       try {
-        int firstPort = bindReservation(0);
-        for (int offset = 1; offset < portCount; offset++) {
-          firstPort = bindReservation(firstPort - 1);
+        int firstPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - portCount);
+        for (int offset = 0; offset < portCount; offset++) {
+          bindReservation(firstPort + offset);
         }
         return firstPort;
       } catch (IOException e) {
@@ -48,14 +51,13 @@ public final class Ports {
     }
   }
 
-  private static int bindReservation(int port) throws IOException {
+  private static void bindReservation(int port) throws IOException {
     Socket reservation = new Socket();
     reservations.add(reservation);
     // The wildcard address, because BSD lets two sockets share a port only on different addresses.
     reservation.bind(new InetSocketAddress(port));
     // Set after the bind, which must fail on another process's reservation.
     reservation.setReuseAddress(true);
-    return reservation.getLocalPort();
   }
 
   static boolean isFree(int port) {
