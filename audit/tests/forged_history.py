@@ -50,13 +50,13 @@ class ForgedHistory:
     def get_state(self, label: str, version: int, code: str = "OK", **response: object) -> None:
         self.add_call("get_state", {"key": KEY}, forge_state(label, version) | response, code)
 
-    def enqueue_message(self, label: str = "body", code: str = "OK") -> None:
-        request = {"queue": QUEUE, "messages": [{"body": forge_bytes(label)}]}
+    def enqueue_message(self, label: str = "body", code: str = "OK", **fields: object) -> None:
+        request = {"queue": QUEUE, "messages": [{"body": forge_bytes(label)} | fields]}
         self.add_call("enqueue", request, {"message_ids": [label]}, code)
 
     def dequeue_message(self, receipt: str, label: str = "body", **fields: object) -> None:
         message: Json = {"body": forge_bytes(label), "message_id": label, "receipt": receipt}
-        message |= {"key": "", "token": 0, "valid_for_ms": 500} | fields
+        message |= {"key": "", "token": 0, "attempt": 1, "valid_for_ms": 500} | fields
         self.add_call("dequeue", {"queue": QUEUE}, {"messages": [message]})
 
     def use_receipt(self, operation: str, receipt: str, ok: bool = True, **result: object) -> None:

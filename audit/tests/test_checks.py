@@ -376,3 +376,50 @@ def forge_loss_after_purge(history: ForgedHistory, is_violated: bool) -> None:
     history.enqueue_message()
     history.add_call("purge", {"queue": QUEUE}, {})
     history.enqueue_message("later", "OK" if is_violated else "UNAVAILABLE")
+
+
+@register_scenario(leases.check_waiter_position)
+def forge_lost_waiter_position(history: ForgedHistory, is_violated: bool) -> None:
+    request = {"key": KEY, "waiter_id": "waiter"}
+    history.acquire_key(1)
+    history.add_call("acquire", request, {}, "LEASE_HELD")
+    history.acquire_key(3)
+    history.add_call("acquire", request, {"token": 4 if is_violated else 2, "valid_for_ms": 500})
+
+
+@register_scenario(queues.check_delays)
+def forge_shortened_enqueue_delay(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message(delay_ms=1200 if is_violated else 1100)
+    history.dequeue_message("first")
+
+
+@register_scenario(queues.check_delays)
+def forge_shortened_nack_delay(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message()
+    history.dequeue_message("first")
+    request = {"queue": QUEUE, "receipts": ["first"], "delay_ms": 1200 if is_violated else 1100}
+    history.add_call("nack", request, {"results": [{"ok": True}]})
+    history.dequeue_message("second", attempt=2)
+
+
+@register_scenario(queues.check_attempt_numbers)
+def forge_uncounted_delivery(history: ForgedHistory, is_violated: bool) -> None:
+    history.dequeue_message("first")
+    history.dequeue_message("second", attempt=1 if is_violated else 2)
+
+
+@register_scenario(queues.check_dead_letters)
+def forge_delivered_dead_letter(history: ForgedHistory, is_violated: bool) -> None:
+    history.add_call("configure_queue", {"queue": QUEUE, "settings": {"max_attempts": 1}}, {})
+    history.dequeue_message("first")
+    history.add_call("get_queue" if is_violated else "redrive", {"queue": QUEUE}, {})
+    history.dequeue_message("second", attempt=2)
+
+
+@register_scenario(queues.check_dead_letters)
+def forge_early_dead_letter(history: ForgedHistory, is_violated: bool) -> None:
+    history.add_call("configure_queue", {"queue": QUEUE, "settings": {"max_attempts": 2}}, {})
+    history.dequeue_message("first")
+    code = "UNAVAILABLE" if is_violated else "OUTCOME_UNKNOWN"
+    history.add_call("dequeue", {"queue": QUEUE}, {}, code)
+    history.add_call("get_queue", {"queue": QUEUE}, {"dead_count": 1})

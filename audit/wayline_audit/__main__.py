@@ -34,6 +34,7 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
             *(sys.executable, "-m", "wayline_audit", "load", f"--output={directory}"),
             f"--endpoints={','.join(server.address for server in cluster.servers)}",
             f"--seconds={options.seconds}",
+            *([] if options.libfaketime else ["--delays"]),
         ]
         stop = threading.Event()
         with subprocess.Popen(load_command) as load, ThreadPoolExecutor() as executor:
@@ -87,6 +88,9 @@ def parse_options() -> argparse.Namespace:
         help="version 0.9.10 or later, or empty for correct wall clocks; default: %(default)s",
     )
     load.add_argument("--endpoints", required=True, metavar="HOST:PORT,...")
+    load.add_argument(
+        "--delays", action="store_true", help="uses delay_ms, which needs correct wall clocks"
+    )
     check.add_argument("output", type=Path, help="the directory with history.jsonl")
     return parser.parse_args()
 
@@ -101,7 +105,8 @@ def main() -> int:
         sys.exit(f"--output {directory} already has a history.jsonl")
     if options.command == "load":
         print(f"Recording into {directory}", flush=True)
-        run_load(options.endpoints.split(","), options.seconds, directory / "history.jsonl")
+        endpoints = options.endpoints.split(",")
+        run_load(endpoints, options.seconds, directory / "history.jsonl", options.delays)
         return 0
     run_local_cluster(options, directory)
     if not check_directory(directory):

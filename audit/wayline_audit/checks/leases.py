@@ -1,10 +1,14 @@
 """Exclusion and fencing."""
 
 import itertools
+import math
 from collections.abc import Iterator
 
 from ..history import group_by
 from .model import Model, RunningMaximum, Violation, is_release
+
+# The documented 30 s, less time for the second call to reach the key's owner.
+WAITER_POSITION_SECONDS = 25
 
 
 def check_exclusion(model: Model) -> Iterator[Violation]:
@@ -111,6 +115,18 @@ def check_waiter_order(model: Model) -> Iterator[Violation]:
     """Applies to the key of `queue_waiters`, whose order of arrival is known."""
     for key, leases in model.leases_by_key.items():
         if key.endswith("/fifo"):
-            for first, second in itertools.pairwise(leases):
+            anonymous = [lease for lease in leases if "waiter_id" not in lease.call.request]
+            for first, second in itertools.pairwise(anonymous):
                 if second.token < first.token:
                     yield Violation("a later waiter was served first", [first.call, second.call])
+
+
+def check_waiter_position(model: Model) -> Iterator[Violation]:
+    """`queue_waiters` keeps its key held until the second call with the `waiter_id` waits."""
+    calls = [call for call in model.get_calls("acquire") if "waiter_id" in call.request]
+    for first, second in itertools.pairwise(calls):
+        if second.start < first.start + WAITER_POSITION_SECONDS:
+            token = second.result.response.get("token", math.inf)
+            for other in model.leases_by_key.get(first.request["key"], []):
+                if other.call.start > first.end and other.token < token:
+                    yield Violation("a waiter_id lost its position", [first, other.call, second])

@@ -100,7 +100,7 @@ def split_by_receipt(call: Call) -> Iterator[Call]:
             if code == "OK":
                 response = response["results"][index]
                 code = "OK" if response["ok"] else response["error"]["code"]
-            request = {"queue": call.request["queue"], "receipt": receipt}
+            request = call.request | {"receipt": receipt}
             attempts.append(replace(attempt, request=request, code=code, response=response))
         yield Call(attempts)
 

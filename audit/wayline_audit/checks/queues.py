@@ -1,13 +1,15 @@
 """Delivery of messages."""
 
 import itertools
+import math
 from collections.abc import Iterator
 
-from ..history import Call, group_by
+from ..history import UNKNOWN_CODES, Call, group_by
 from ..load.queues import count_messages
 from .model import Model, Violation
 
 REMOVING_OPERATIONS = ("ack", "complete")
+WALL_CLOCK_TOLERANCE_SECONDS = 0.05
 
 
 def check_message_origin(model: Model) -> Iterator[Violation]:
@@ -76,6 +78,61 @@ def check_removal(model: Model) -> Iterator[Violation]:
                 yield Violation(
                     f"body {body} was delivered after the delivery that removed it",
                     [last.call, removal, other.call],
+                )
+
+
+def check_delays(model: Model) -> Iterator[Violation]:
+    for body, (sender, message) in model.senders_by_body.items():
+        deliveries = model.deliveries_by_body.get(body, [])
+        delays = [(0, sender, message.get("delay_ms", 0))] + [
+            (delivery.fields["attempt"], use, use.request["delay_ms"])
+            for delivery in deliveries
+            for use in delivery.uses
+            if "delay_ms" in use.request and use.is_applied
+        ]
+        for (attempt_number, call, delay_ms), delivery in itertools.product(delays, deliveries):
+            due_time = call.start + delay_ms / 1000 - WALL_CLOCK_TOLERANCE_SECONDS
+            if delivery.fields["attempt"] > attempt_number and delivery.received_at < due_time:
+                yield Violation(
+                    f"body {body} was delivered within delay_ms {delay_ms}", [call, delivery.call]
+                )
+
+
+def check_attempt_numbers(model: Model) -> Iterator[Violation]:
+    for body, deliveries in model.deliveries_by_body.items():
+        numbers = [delivery.fields["attempt"] for delivery in deliveries]
+        if min(numbers) < 1 or len(set(numbers)) < len(numbers):
+            evidence = [delivery.call for delivery in deliveries]
+            yield Violation(f"body {body} has the attempts {numbers}", evidence)
+
+
+def may_have_delivered(dequeue: Call) -> bool:
+    """An empty retry proves nothing, since it omits deliveries that have ended."""
+    return any(
+        attempt.code in UNKNOWN_CODES or attempt.response.get("messages")
+        for attempt in dequeue.attempts
+    )
+
+
+def check_dead_letters(model: Model) -> Iterator[Violation]:
+    """The load configures each queue once, before its first use."""
+    calls = group_by(model.calls, lambda call: (call.operation, call.request.get("queue")))
+    deliveries = group_by(model.grants, lambda grant: grant.call.request.get("queue"))
+    for configure in model.get_calls("configure_queue"):
+        queue, limit = configure.request["queue"], configure.request["settings"].get("max_attempts")
+        if not limit or not configure.is_applied:
+            continue
+        redrive_time = min((call.start for call in calls["redrive", queue]), default=math.inf)
+        for delivery in deliveries[queue]:
+            if delivery.fields["attempt"] > limit and delivery.received_at < redrive_time:
+                yield Violation(f"max_attempts {limit} was exceeded", [configure, delivery.call])
+        dequeues = list(filter(may_have_delivered, calls["dequeue", queue]))[:limit]
+        for read in calls["get_queue", queue]:
+            earlier = [dequeue for dequeue in dequeues if dequeue.start < read.end]
+            if read.result.response.get("dead_count") and len(earlier) < limit:
+                yield Violation(
+                    f"a dead letter had {len(earlier)} deliveries, but max_attempts is {limit}",
+                    [configure, *earlier, read],
                 )
 
 

@@ -19,6 +19,7 @@ PRODUCER_THREAD_COUNTS: dict[Worker, int] = {
     leases.read_key: 8,
     queues.produce_messages: 5,
     queues.clear_queue: 2,
+    queues.exhaust_attempts: 2,
     lambda context: context.client.send_due_replay(): 10,
 }
 CONSUMER_THREAD_COUNTS: dict[Worker, int] = {
@@ -29,10 +30,12 @@ CONSUMER_THREAD_COUNTS: dict[Worker, int] = {
 DRAIN_TIMEOUT_SECONDS = 180
 
 
-def run_load(endpoints: list[str], duration_seconds: float, history_path: Path) -> None:
+def run_load(
+    endpoints: list[str], duration_seconds: float, history_path: Path, uses_delays: bool
+) -> None:
     """Faults must end within `duration_seconds`, so that the queues can drain afterwards."""
     with history_path.open("x") as history_file, ThreadPoolExecutor(100) as executor:
-        context = Context(Client(endpoints, history_file))
+        context = Context(Client(endpoints, history_file), uses_delays)
         drained = threading.Event()
 
         def repeat_worker(worker: Worker, stop: threading.Event) -> None:

@@ -6,12 +6,13 @@ import time
 import uuid
 
 from ..client import Client
-from ..history import Attempt
+from ..history import Attempt, Json
 
 
 class Context:
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, uses_delays: bool) -> None:
         self.client = client
+        self._uses_delays = uses_delays
         # Set when the duration ends. Workers then create no work, and no longer misbehave.
         self.draining = threading.Event()
         # Names are new for each load, and need percent-encoding.
@@ -34,6 +35,10 @@ class Context:
 
     def should_misbehave(self, probability: float) -> bool:
         return not self.draining.is_set() and random.random() < probability
+
+    def choose_delay_field(self) -> Json:
+        is_delayed = self._uses_delays and self.should_misbehave(0.2)
+        return {"delay_ms": random.choice([300, 1000, 4000])} if is_delayed else {}
 
     def pause_randomly(self, ttl_ms: int) -> None:
         """Usually works briefly; sometimes pauses until about the end of `ttl_ms`, or beyond."""

@@ -72,23 +72,28 @@ def read_key(context: Context) -> None:
 
 
 def queue_waiters(context: Context) -> None:
-    """Adds waiters to a held key, each after `get_lease` has counted the previous one."""
+    """Adds waiters to a held key, each after `get_lease` has counted the previous one.
+
+    The last has waited before under its `waiter_id`, so its position is the first.
+    """
     client, key, waiter_count = context.client, context.prefix + "fifo", 5
 
-    def acquire_key() -> int:
-        reply = client.run_operation(
-            "acquire", is_unreliable=False, key=key, ttl_ms=60_000, wait_ms=60_000
-        )
+    def acquire_key(overrides: Json) -> int:
+        fields = {"key": key, "ttl_ms": 60_000, "wait_ms": 60_000} | overrides
+        reply = client.run_operation("acquire", is_unreliable=False, **fields)
         return int(reply.response.get("token", 0))
 
     def release_key(token: int) -> None:
         if token:
             client.run_operation("release", key=key, token=token)
 
-    first_token = acquire_key()
+    first_token = acquire_key({})
+    returning_waiter: Json = {"waiter_id": "returning"}
+    release_key(acquire_key(returning_waiter | {"wait_ms": 1000}))
     with ThreadPoolExecutor(waiter_count) as executor:
         for index in range(waiter_count):
-            waiter = executor.submit(lambda: release_key(acquire_key()))
+            overrides = returning_waiter if index == waiter_count - 1 else {}
+            waiter = executor.submit(lambda fields: release_key(acquire_key(fields)), overrides)
             while not waiter.done():
                 if (
                     client.run_operation("get_lease", key=key).response.get("waiter_count", 0)

@@ -12,9 +12,15 @@ MAX_BACKLOG = 60
 
 
 def create_message(context: Context, queue: str) -> Json:
+    message = {"body": create_body(), **context.choose_delay_field()}
     if queue in context.task_queues:
-        return {"body": create_body(), "key": random.choice(context.task_keys)}
-    return {"body": create_body()}
+        message["key"] = random.choice(context.task_keys)
+    return message
+
+
+def end_deliveries(context: Context, operation: str, queue: str, receipts: list[str]) -> None:
+    fields = context.choose_delay_field() if operation == "nack" else {}
+    context.client.run_operation(operation, queue=queue, receipts=receipts, **fields)
 
 
 def produce_messages(context: Context) -> None:
@@ -65,7 +71,7 @@ def consume_messages(context: Context) -> None:
         )
         context.pause_randomly(visibility_ms)
     operation = "nack" if context.should_misbehave(0.1) else "ack"
-    context.client.run_operation(operation, queue=queue, receipts=receipts)
+    end_deliveries(context, operation, queue, receipts)
     if context.should_misbehave(0.1):
         context.client.run_operation("ack", queue=queue, receipts=receipts)
 
@@ -79,7 +85,7 @@ def consume_tasks(context: Context) -> None:
             context.client.run_operation("extend", **fields, visibility_ms=visibility_ms)
         context.pause_randomly(visibility_ms)
         if context.should_misbehave(0.08):
-            context.client.run_operation(random.choice(["nack", "nack", "ack"]), **fields)
+            end_deliveries(context, random.choice(["nack", "nack", "ack"]), **fields)
         elif not context.should_misbehave(0.03):
             complete_task(context, queue, task)
         if context.should_misbehave(0.05):
@@ -131,6 +137,31 @@ def clear_queue(context: Context) -> None:
             ack = client.run_operation("ack", queue=queue, receipts=[message["receipt"]])
             if ack.code == "OK" and ack.response["results"][0]["ok"]:
                 return
+
+
+def exhaust_attempts(context: Context) -> None:
+    """Fails the only message of a new queue until it is a dead letter, then redrives it."""
+    client, queue = context.client, f"{context.prefix}failing-{uuid.uuid4().hex[:8]}"
+    settings = {"max_attempts": random.randint(1, 3)}
+    client.run_operation("configure_queue", queue=queue, settings=settings)
+    message = {"body": create_body(), "key": random.choice(["", queue])}
+    client.run_operation("enqueue", queue=queue, messages=[message])
+    is_redriven, remaining_poll_count = False, 100
+    while remaining_poll_count:
+        if context.draining.is_set():
+            remaining_poll_count -= 1
+        for delivery in dequeue_messages(context, queue, max_messages=1)[0]:
+            if not context.should_misbehave(0.3):
+                operation = "ack" if is_redriven else "nack"
+                end_deliveries(context, operation, queue, [delivery["receipt"]])
+        status = client.run_operation("get_queue", queue=queue).response
+        if status.get("dead_count"):
+            # The checks reject a delivery by this dequeue.
+            dequeue_messages(context, queue, max_messages=1)
+            client.run_operation("redrive", queue=queue)
+            is_redriven = True
+        elif not count_messages(status):
+            return
 
 
 def redrive_dead_letters(context: Context) -> None:
