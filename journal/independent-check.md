@@ -22,7 +22,7 @@ fifth of the acquires, enqueues, completions and intermediate writes are sent on
 faults, so a tenth of first attempts get a timeout of 1 to 50 ms and are retried on another server.
 
 **Each forged history has a valid twin.** A check that rejects everything would pass a test that has only violations.
-There are 51 pairs for 29 checks.
+There are 58 pairs for 33 checks.
 
 **Store faults.** At first they changed only with a restart, because the control API had no documentation. A setting then
 lasts until the next restart, possibly through the drain, so it had to allow progress. With the control API the audit also
@@ -31,6 +31,12 @@ makes every read stale or missing for seconds.
 **libfaketime.** Debian's 0.9.10 works with `FAKETIME_FORCE_MONOTONIC_FIX=0`; the logs of one run's servers show the years
 2026, 2027 and 2028. conda-forge's 0.9.8 lacks that switch: a simulator that started and idled for 5 s took 13.5 s of CPU
 time, against 4.8 s. CI installs only from conda-forge, so its 20 s run has correct clocks.
+
+**Delays only with correct clocks.** Delays use a server's wall clock, so under jumps of a year any delivery time is valid, and
+a queue might not drain. The load sets `delay_ms` only in runs without wrong clocks, which include CI's.
+
+**Dead letters in queues of one message.** The shared queues are redriven every second, which hides when a message became a dead
+letter. A dequeue with an unknown outcome counts as a possible delivery.
 
 ## Findings
 
@@ -53,6 +59,11 @@ a cause.
 - The simulator's faults were listed nowhere.
 - Two limits followed only from the architecture page: an empty dequeue is not committed, and the order of waiters is in
   memory. So the load does not replay empty dequeues, and tests that order only after the faults. Neither was observed.
+
+**A wrong check.** The first `check_delays` reported 4 early deliveries in a run of 120 s (`packed`, seed 7). Each followed a
+delayed nack of the message's last attempt, and then a redrive, which "makes every dead letter ready again". The check now
+exempts only that sequence, and the recorded history passes it. `attempt` keeps counting after a redrive, so
+`check_dead_letters` bounds it only before a queue's first redrive.
 
 ## Runs
 

@@ -402,6 +402,18 @@ def forge_shortened_nack_delay(history: ForgedHistory, is_violated: bool) -> Non
     history.dequeue_message("second", attempt=2)
 
 
+@register_scenario(queues.check_delays)
+def forge_redrive_of_delayed_message(history: ForgedHistory, is_violated: bool) -> None:
+    settings = {"max_attempts": 2 if is_violated else 1}
+    history.add_call("configure_queue", {"queue": QUEUE, "settings": settings}, {})
+    history.enqueue_message()
+    history.dequeue_message("first")
+    request = {"queue": QUEUE, "receipts": ["first"], "delay_ms": 5000}
+    history.add_call("nack", request, {"results": [{"ok": True}]})
+    history.add_call("redrive", {"queue": QUEUE}, {})
+    history.dequeue_message("second", attempt=2)
+
+
 @register_scenario(queues.check_attempt_numbers)
 def forge_uncounted_delivery(history: ForgedHistory, is_violated: bool) -> None:
     history.dequeue_message("first")

@@ -81,7 +81,19 @@ def check_removal(model: Model) -> Iterator[Violation]:
                 )
 
 
+def get_attempt_limits(model: Model) -> dict[str, int]:
+    """The load configures each queue once, before its first use."""
+    return {
+        call.request["queue"]: limit
+        for call in model.get_calls("configure_queue")
+        if call.is_applied and (limit := call.request["settings"].get("max_attempts"))
+    }
+
+
 def check_delays(model: Model) -> Iterator[Violation]:
+    """A nack of the last attempt makes a dead letter, which a redrive makes ready at once."""
+    limits = get_attempt_limits(model)
+    redrives = group_by(model.get_calls("redrive"), lambda call: call.request["queue"])
     for body, (sender, message) in model.senders_by_body.items():
         deliveries = model.deliveries_by_body.get(body, [])
         delays = [(0, sender, message.get("delay_ms", 0))] + [
@@ -92,7 +104,13 @@ def check_delays(model: Model) -> Iterator[Violation]:
         ]
         for (attempt_number, call, delay_ms), delivery in itertools.product(delays, deliveries):
             due_time = call.start + delay_ms / 1000 - WALL_CLOCK_TOLERANCE_SECONDS
-            if delivery.fields["attempt"] > attempt_number and delivery.received_at < due_time:
+            if delivery.fields["attempt"] <= attempt_number or delivery.received_at >= due_time:
+                continue
+            may_be_redriven = attempt_number >= limits.get(message["queue"], math.inf) and any(
+                each.may_be_applied and call.start < each.end and each.start < delivery.received_at
+                for each in redrives[message["queue"]]
+            )
+            if not may_be_redriven:
                 yield Violation(
                     f"body {body} was delivered within delay_ms {delay_ms}", [call, delivery.call]
                 )
@@ -115,24 +133,20 @@ def may_have_delivered(dequeue: Call) -> bool:
 
 
 def check_dead_letters(model: Model) -> Iterator[Violation]:
-    """The load configures each queue once, before its first use."""
     calls = group_by(model.calls, lambda call: (call.operation, call.request.get("queue")))
     deliveries = group_by(model.grants, lambda grant: grant.call.request.get("queue"))
-    for configure in model.get_calls("configure_queue"):
-        queue, limit = configure.request["queue"], configure.request["settings"].get("max_attempts")
-        if not limit or not configure.is_applied:
-            continue
+    for queue, limit in get_attempt_limits(model).items():
         redrive_time = min((call.start for call in calls["redrive", queue]), default=math.inf)
         for delivery in deliveries[queue]:
             if delivery.fields["attempt"] > limit and delivery.received_at < redrive_time:
-                yield Violation(f"max_attempts {limit} was exceeded", [configure, delivery.call])
+                yield Violation(f"max_attempts {limit} was exceeded", [delivery.call])
         dequeues = list(filter(may_have_delivered, calls["dequeue", queue]))[:limit]
         for read in calls["get_queue", queue]:
             earlier = [dequeue for dequeue in dequeues if dequeue.start < read.end]
             if read.result.response.get("dead_count") and len(earlier) < limit:
                 yield Violation(
                     f"a dead letter had {len(earlier)} deliveries, but max_attempts is {limit}",
-                    [configure, *earlier, read],
+                    [*earlier, read],
                 )
 
 
