@@ -106,6 +106,9 @@ gets no ping, a waiter with no wait left is deferred behind its own reservation,
 
 ## Ports in tests
 
-`Ports`, `DevCluster` and `StoreProcess` each chose ports in their own way. `Ports` reserved a TCP port by binding the UDP port of the same number, which binds only processes
-that follow the convention. It now holds a bound TCP socket that does not listen, which the kernel respects for every automatic assignment,
-and the other two use it.
+`Ports`, `DevCluster` and `StoreProcess` each chose ports in their own way. All now use `Ports`, whose reservation is a bound TCP socket
+that does not listen.
+
+A first version let the kernel choose a port, and then bound its neighbours. It passed, and half an hour later failed 7 Python tests.
+Linux gives outgoing connections the even ephemeral ports, so a busy machine has no two consecutive free ones. After 40,000 short
+connections in a private network namespace, 100 of 100 reservations of three ports failed. With random ports below that range, none did.
