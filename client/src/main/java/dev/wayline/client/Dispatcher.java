@@ -107,6 +107,11 @@ final class Dispatcher {
     Connection fallback = null;
     for (Endpoint endpoint : endpoints) {
       Connection connection = endpoint.acquireConnection(nowNanos);
+      if (connection != null
+          && !endpoint.isEjected(nowNanos)
+          && !call.shouldAvoid(endpoint.address)) {
+        return connection;
+      }
       if (connection != null && (fallback == null || call.shouldAvoid(fallback.getAddress()))) {
         fallback = connection;
       }

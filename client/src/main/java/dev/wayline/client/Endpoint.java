@@ -52,7 +52,7 @@ final class Endpoint {
   }
 
   /** Returns whether the server answers but fails every call, as an isolated server does. */
-  private boolean isEjected(long nowNanos) {
+  boolean isEjected(long nowNanos) {
     return consecutiveFailureCount >= FAILURES_BEFORE_EJECTION && nowNanos - ejectedUntilNanos < 0;
   }
 

@@ -91,6 +91,22 @@ final class FailoverTest extends ClientTestBase {
   }
 
   @Test
+  void restartedServerIsPreferredToIsolatedOne() throws Exception {
+    server.setHandler(ACQUIRE, request -> createFailure(FailureCode.UNAVAILABLE));
+    ExchangeClient client = createFailoverClient().getExchangeClient();
+    client.send(createAcquireRequest(0)).get();
+    standby.killServer();
+    standby = new FakeServer(standby.getPort());
+    scriptStandby();
+
+    for (int index = 0; index < 200; index++) {
+      assertThat(client.send(createAcquireRequest(0)).get().response().hasAcquire()).isTrue();
+    }
+
+    assertThat(server.requests).hasSizeBetween(3, 50);
+  }
+
+  @Test
   void drainingServerFinishesOpenCallsAndGetsNoNewOnes() throws Exception {
     ExchangeClient client = createFailoverClient().getExchangeClient();
     Future<Reply> finished = client.send(createAcquireRequest(0));

@@ -18,6 +18,7 @@ import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;

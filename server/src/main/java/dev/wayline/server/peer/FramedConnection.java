@@ -41,7 +41,7 @@ abstract class FramedConnection extends ByteToMessageDecoder {
   private static final int HEARTBEAT_SECONDS = 2;
   private static final int READ_TIMEOUT_SECONDS = 10;
 
-  /** Protobuf is fastest on arrays, and would copy a direct buffer into a new one. */
+  /** Spares protobuf a new array for each frame. Parsed messages must not alias it. */
   private final byte[] readArray = new byte[BATCH_BYTES];
 
   private @Nullable ChannelHandlerContext context;
