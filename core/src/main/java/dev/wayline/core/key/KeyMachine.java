@@ -123,7 +123,7 @@ public final class KeyMachine implements StateMachine {
     boolean isBlocked = isReserved(id) || (canWait && entry.getKey().hasLease());
     if (!isBlocked || root.hasRecord(call)) {
       runRules(entry, call);
-    } else if (!canWait) {
+    } else if (!canWait && !getWaiterQueue(entry).isReservedFor(call)) {
       getWaiterQueue(entry).deferCall(call);
     } else if (getWaiterQueue(entry).tryAdd(call)) {
       root.checkFreshness(call);

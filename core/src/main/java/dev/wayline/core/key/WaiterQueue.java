@@ -26,9 +26,7 @@ final class WaiterQueue {
   /** How long after a confirmed refusal the waiter's next call is expected. */
   private static final long NEXT_CALL_TIMEOUT_MILLIS = 250;
 
-  /**
-   * Follows an unused reservation, so waiters that give up idle a key a tenth of the time at most.
-   */
+  /** Follows an expired reservation, so that those idle a key for under 10% of the time. */
   private static final long RESERVATION_BACKOFF_MILLIS = 10 * NEXT_CALL_TIMEOUT_MILLIS;
 
   /** First in, first out. A position whose next call is overdue is skipped, but not lost. */
@@ -64,6 +62,10 @@ final class WaiterQueue {
 
   boolean isReserved() {
     return reservedPosition != null;
+  }
+
+  boolean isReservedFor(Call call) {
+    return reservedPosition != null && reservedPosition.equals(positions.get(getWaiterId(call)));
   }
 
   void deferCall(Call call) {
