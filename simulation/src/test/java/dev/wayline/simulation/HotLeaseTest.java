@@ -10,6 +10,8 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.simulator.model.Profile;
+import dev.wayline.simulator.model.SimulatedStore;
+import dev.wayline.simulator.model.StoreCounters;
 import dev.wayline.simulator.model.TagKind;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -121,6 +123,39 @@ final class HotLeaseTest {
     scheduler.runForMillis(1_000);
 
     assertThat(responsesByWaiterId.keySet()).hasSize(51).startsWith("first");
+  }
+
+  @Test
+  void callWithoutWaitUsesItsOwnReservation() {
+    startAcquire("first", SHORT_WAIT_MILLIS);
+    scheduler.runForMillis(100);
+    startAcquire("second", LONG_WAIT_MILLIS);
+    awaitRefusal("first");
+
+    createRelease(firstToken).start(_ -> {});
+    scheduler.runForMillis(20);
+    startAcquire("first", 0);
+
+    assertThat(awaitGrant("first")).isEqualTo(firstToken + 1);
+  }
+
+  @Test
+  void handOffCostsOneSmallWrite() {
+    SimulatedStore store = simulation.cluster.getStore();
+    store.setProfile(Profile.INSTANT);
+    StoreCounters before = store.getCounters();
+    int handOffCount = 2_000;
+    for (long token = firstToken; token < firstToken + handOffCount; ) {
+      startAcquire("next", LONG_WAIT_MILLIS);
+      scheduler.runForMillis(100);
+      createRelease(token).start(_ -> {});
+      token = awaitGrant("next");
+    }
+
+    StoreCounters after = store.getCounters();
+    // A fifth of the simulated calls omit first_attempt, and then need a write before they wait.
+    assertThat(after.writes() - before.writes()).isLessThan(handOffCount * 13 / 10);
+    assertThat((after.writtenBytes() - before.writtenBytes()) / handOffCount).isLessThan(8 << 10);
   }
 
   private void startAcquire(String waiterId, int waitMillis) {

@@ -25,6 +25,9 @@ final class Compactor {
   /** Keeps flushes to a small share of a root's writes. */
   private static final int MIN_COMMITS_PER_FLUSH = 4;
 
+  /** A cached key that has rewritten this many times {@code flushBytes} is rarely loaded. */
+  private static final int HOT_KEY_REWRITE_FACTOR = 16;
+
   /** A busy root's objects keep dying, so it tolerates more dead space than an idle one. */
   private static final double BUSY_SPACE_FACTOR = 2;
 
@@ -56,8 +59,10 @@ final class Compactor {
     }
     commitCount++;
     committedBytes += rootBytes;
-    // A segment adds a request to each load, and single keys are loaded all the time.
-    long minRootBytes = root.getId().isSingleKey() ? flushBytes : flushBytes / 8;
+    // A segment adds a request to each load, and most single keys are loaded all the time.
+    boolean isLoadedOften =
+        root.getId().isSingleKey() && committedBytes < HOT_KEY_REWRITE_FACTOR * flushBytes;
+    long minRootBytes = isLoadedOften ? flushBytes : flushBytes / 8;
     boolean isWorthwhile =
         commitCount >= MIN_COMMITS_PER_FLUSH
             && committedBytes >= MIN_COMMITS_PER_FLUSH * flushBytes
