@@ -158,6 +158,24 @@ final class HotLeaseTest {
     assertThat((after.writtenBytes() - before.writtenBytes()) / handOffCount).isLessThan(8 << 10);
   }
 
+  @Test
+  void openCallsKeepTheirOrderWhenTheOwnerChanges() {
+    int waiterCount = 20;
+    for (int index = 0; index < waiterCount; index++) {
+      startAcquire("waiter" + index, 2 * LONG_WAIT_MILLIS);
+      scheduler.runForMillis(50);
+    }
+    for (int index = 0; index < 8; index++) {
+      simulation.cluster.startServer("added" + index + ":7400");
+    }
+    scheduler.runForMillis(LONG_WAIT_MILLIS);
+
+    for (int index = 0; index < waiterCount; index++) {
+      createRelease(firstToken + index).awaitSuccess();
+      assertThat(awaitGrant("waiter" + index)).isEqualTo(firstToken + index + 1);
+    }
+  }
+
   private void startAcquire(String waiterId, int waitMillis) {
     clients
         .createCall(

@@ -1,5 +1,7 @@
 package dev.wayline.core.key;
 
+import static java.util.Comparator.comparingLong;
+
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.proto.Command;
@@ -7,11 +9,12 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.root.Call;
 import dev.wayline.core.root.Root;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +32,11 @@ final class WaiterQueue {
   /** Follows an expired reservation, so that those idle a key for under 10% of the time. */
   private static final long RESERVATION_BACKOFF_MILLIS = 10 * NEXT_CALL_TIMEOUT_MILLIS;
 
+  private final Map<String, Position> positions = new HashMap<>();
+
   /** First in, first out. A position whose next call is overdue is skipped, but not lost. */
-  private final Map<String, Position> positions = new LinkedHashMap<>();
+  private final Map<Arrival, Position> positionsByArrival =
+      new TreeMap<>(comparingLong(Arrival::monotonicMillis).thenComparingLong(Arrival::sequence));
 
   /** Partitions that have a task for the key. */
   private final Set<Call> watchers = new LinkedHashSet<>();
@@ -42,12 +48,22 @@ final class WaiterQueue {
   private final Runnable onReservationExpired;
   private final Consumer<WaiterQueue> onEmpty;
   private int waiterCount;
+  private long arrivalCount;
   private @Nullable Position reservedPosition;
   private long backoffEndMillis = Long.MIN_VALUE;
 
+  /** When a waiter's first call reached its first server. Rerouting the call does not change it. */
+  private record Arrival(long monotonicMillis, long sequence) {}
+
   private static final class Position {
+    final Arrival arrival;
     @Nullable Call call;
     boolean isOverdue;
+
+    Position(Arrival arrival, Call call) {
+      this.arrival = arrival;
+      this.call = call;
+    }
   }
 
   WaiterQueue(Root root, Runnable onReservationExpired, Consumer<WaiterQueue> onEmpty) {
@@ -80,12 +96,14 @@ final class WaiterQueue {
 
   boolean tryAdd(Call call) {
     String waiterId = getWaiterId(call);
-    if (positions.size() >= Limits.MAX_WAITER_COUNT && !positions.containsKey(waiterId)) {
+    Position replaced = positions.get(waiterId);
+    if (replaced == null && positions.size() >= Limits.MAX_WAITER_COUNT) {
       return false;
     }
-    Position position = new Position();
-    position.call = call;
-    Position replaced = positions.put(waiterId, position);
+    Position position =
+        new Position(replaced == null ? createArrival(call) : replaced.arrival, call);
+    positions.put(waiterId, position);
+    positionsByArrival.put(position.arrival, position);
     if (replaced == null || replaced.call == null) {
       waiterCount++;
     } else {
@@ -99,11 +117,11 @@ final class WaiterQueue {
   @Nullable Call pollCall() {
     reservedPosition = null;
     boolean mayReserve = root.getClockMillis() >= backoffEndMillis;
-    for (Position position : positions.values()) {
+    for (Position position : positionsByArrival.values()) {
       Call call = position.call;
       if (call != null) {
         waiterCount--;
-        removePosition(getWaiterId(call));
+        removePosition(getWaiterId(call), position);
         return call;
       }
       if (mayReserve && !position.isOverdue) {
@@ -124,7 +142,7 @@ final class WaiterQueue {
     position.call = null;
     waiterCount--;
     if (call.getCommand().getWaiterId().isEmpty()) {
-      removePosition(waiterId);
+      removePosition(waiterId, position);
     } else {
       root.afterCommit(
           () -> root.scheduleTask(NEXT_CALL_TIMEOUT_MILLIS, () -> markOverdue(waiterId, position)));
@@ -154,21 +172,23 @@ final class WaiterQueue {
       return;
     }
     position.isOverdue = true;
-    root.scheduleTask(
-        POSITION_RETENTION_MILLIS,
-        () -> {
-          positions.remove(waiterId, position);
-          checkEmpty();
-        });
+    root.scheduleTask(POSITION_RETENTION_MILLIS, () -> removePosition(waiterId, position));
     if (position.equals(reservedPosition)) {
       backoffEndMillis = root.getClockMillis() + RESERVATION_BACKOFF_MILLIS;
       onReservationExpired.run();
     }
   }
 
-  private void removePosition(String waiterId) {
-    positions.remove(waiterId);
-    checkEmpty();
+  private Arrival createArrival(Call call) {
+    long nowMillis = root.getLoop().getMonotonicMillis();
+    return new Arrival(nowMillis - call.getMillisUntil(nowMillis), arrivalCount++);
+  }
+
+  private void removePosition(String waiterId, Position position) {
+    if (positions.remove(waiterId, position)) {
+      positionsByArrival.remove(position.arrival);
+      checkEmpty();
+    }
   }
 
   private void checkEmpty() {
