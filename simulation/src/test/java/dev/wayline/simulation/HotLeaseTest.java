@@ -176,6 +176,20 @@ final class HotLeaseTest {
     }
   }
 
+  @Test
+  void refusalsAreRateLimitedWhileTheKeyHasWaiters() {
+    startAcquire("first", LONG_WAIT_MILLIS);
+    scheduler.runForMillis(500);
+    for (int index = 0; index < 1_500; index++) {
+      startAcquire("poller" + index, 0);
+    }
+
+    scheduler.runForMillis(1_000);
+    assertThat(responsesByWaiterId.size()).isBetween(500, 1_000);
+    scheduler.runForMillis(1_000);
+    assertThat(responsesByWaiterId).hasSize(1_500);
+  }
+
   private void startAcquire(String waiterId, int waitMillis) {
     clients
         .createCall(

@@ -185,8 +185,8 @@ public final class KeyMachine implements StateMachine {
   }
 
   /**
-   * Delays the refusals of a contended key's pollers. Otherwise the same commit's grant would queue
-   * behind them, and its release behind their next calls. See journal/hot-lease.md.
+   * Rate-limits the refusals of a contended key's pollers. Otherwise the same commit's grant would
+   * queue behind them, and its release behind their next calls. See journal/hot-lease.md.
    */
   private void confirmRefusal(Entry entry, Call call, Reply refusal) {
     WaiterQueue waiters = waiterQueues.get(EntryId.of(entry));
@@ -194,7 +194,9 @@ public final class KeyMachine implements StateMachine {
     if (isPoll && waiters != null && waiters.getWaiterCount() > 0) {
       root.confirmReply(
           call,
-          () -> root.getLoop().schedule(Root.MAX_LINGER_MILLIS, () -> call.sendReply(refusal)));
+          () ->
+              root.getLoop()
+                  .schedule(waiters.allocateRefusalDelayMillis(), () -> call.sendReply(refusal)));
     } else {
       root.confirmReply(call, refusal);
     }

@@ -32,6 +32,8 @@ final class WaiterQueue {
   /** Follows an expired reservation, so that those idle a key for under 10% of the time. */
   private static final long RESERVATION_BACKOFF_MILLIS = 10 * NEXT_CALL_TIMEOUT_MILLIS;
 
+  private static final long MAX_REFUSAL_DELAY_MILLIS = 2_000;
+
   private final Map<String, Position> positions = new HashMap<>();
 
   /** First in, first out. A position whose next call is overdue is skipped, but not lost. */
@@ -49,6 +51,7 @@ final class WaiterQueue {
   private final Consumer<WaiterQueue> onEmpty;
   private int waiterCount;
   private long arrivalCount;
+  private long lastRefusalMillis;
   private @Nullable Position reservedPosition;
   private long backoffEndMillis = Long.MIN_VALUE;
 
@@ -92,6 +95,16 @@ final class WaiterQueue {
     List<Call> calls = List.copyOf(deferredCalls);
     deferredCalls.clear();
     return calls;
+  }
+
+  /** Returns the delay that sends a poller's refusal after the linger, and 1 ms after the last. */
+  long allocateRefusalDelayMillis() {
+    long nowMillis = root.getClockMillis();
+    long delayMillis =
+        Math.clamp(
+            lastRefusalMillis + 1 - nowMillis, Root.MAX_LINGER_MILLIS, MAX_REFUSAL_DELAY_MILLIS);
+    lastRefusalMillis = nowMillis + delayMillis;
+    return delayMillis;
   }
 
   boolean tryAdd(Call call) {
