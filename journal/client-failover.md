@@ -14,7 +14,7 @@ call's own timeout cannot tell a frozen server from an idle one.
 | A call such as `get_cluster_status` as the ping | Not built: it runs through the core, and its reply lists queues |
 | An empty batch on the Exchange stream | Chosen |
 
-A connection with open calls is pinged after three silent ticks of 250 ms, and closed after seven. Ticks are counted, not
+A connection with open calls is pinged after two silent ticks of 250 ms, and closed after six (three and seven in the measurements below). Ticks are counted, not
 time, so a client that was itself suspended does not blame the server. The same ping is the handshake. No call is sent before
 its answer, so a server that is down gives a refusal, never an unknown outcome.
 

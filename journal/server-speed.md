@@ -29,7 +29,7 @@ runs on a shared virtual machine, so only large differences mean anything. Where
 | 10 | A restarted server stalled its third of the load for 5 s (wait p99 7 s, at 40% of the peak) | It takes its roots in eight steps | Rolling restart at the full peak: p99 1.3 s, no failed call. Not the same run, so not a clean comparison |
 | 11 | Servers from the launcher paused for 1.4 s under their first load: G1 had shrunk the idle heap to 160 MB, and pre-touched it again inside a pause | `MaxHeapFreeRatio=100` | |
 | 12 | Failover at the full peak: no repeated call finished in the first 2 s, because 1,000 clients made handshakes and kept reconnecting to the lost server | [Standby connections](client-failover.md), and a root load that changes to a newer version while its parts arrive (together) | Kill / freeze / isolation: 3.0 / 3.3 / 3.8 s to 0.9 / 3.2 / 2.6 s |
-| 13 | At 16,000 cycles/s, pauses stopped each server for 10% of the time. A cycle allocates 220 KB, so 640 MB filled in 0.5 s, and every open call and lease was copied twice | A 1,700 MB young generation; then G1's own choice | Pauses 4.5%, then 3% of the time. Wait 481 / 1,081 ms to 324 / 731 with 1,700 MB (430 / 1,063 in a profiled run of G1's choice). A pause grew from 56 to 75 ms |
+| 13 | At 16,000 cycles/s, pauses stopped each server for 10% of the time. A cycle allocates 220 KB, so 640 MB filled in 0.5 s, and every open call and lease was copied twice | A 1,700 MB young generation; then G1's own choice | Pauses 4.5%, then 3% of the time. Wait 481 / 1,081 ms to 324 / 731 with 1,700 MB (430 / 1,063 in a profiled run of G1's choice). A pause grew from 56 to 67 and 75 ms, and to 120 ms in `objects` with G1's choice. Chosen: a third of the heap |
 | 14 | The worst seconds of a rolling restart came 6 to 10 s after each start, when all clients had returned to uncompiled code | Clients return over 20 s | With step 13: wait p99 1,225 to 1,074 ms |
 | 15 | A load needs about 15 recent objects, each missing from 20% of the reads, and waits for the slowest | The first three repetitions of a stale read have the minimum backoff | Not measured alone; 110 ms for a part that is missed three times (calculated) |
 

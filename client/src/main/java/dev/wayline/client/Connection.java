@@ -46,8 +46,8 @@ final class Connection {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final int TARGET_BATCH_BYTES = 1 << 20;
-  private static final int SILENT_TICKS_BEFORE_PING = 3;
-  private static final int MAX_SILENT_TICKS = 7;
+  private static final int SILENT_TICKS_BEFORE_PING = 2;
+  private static final int MAX_SILENT_TICKS = 6;
   private static final int HANDSHAKE_TIMEOUT_TICKS = 60;
 
   private final Dispatcher dispatcher;
