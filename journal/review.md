@@ -103,6 +103,8 @@ No fault run had shown any of these, because each needs an operator's mistake, a
 The standby connection, the root loader's repeated read, the reservation of a free key, the peer protocol's shared read array and the
 prompt repeat of stale reads were read for wrong answers, lost data and hangs. None was found. Three delays were reported: the standby
 gets no ping, a waiter with no wait left is deferred behind its own reservation, and an ejected endpoint ranks equal to a restarted one.
+The last two are fixed. The rate limit on pollers' refusals ignored a call's deadline when it was reviewed, so a short `timeout_ms` could
+turn a confirmed `LEASE_HELD` into `OUTCOME_UNKNOWN`.
 
 ## Ports in tests
 
