@@ -1,7 +1,7 @@
 # The load generator
 
 The generator has to drive 24,000 cycles/s from 90,000 logical workers, check every answer, and not be what we measure.
-All figures here come from a 32-core virtual machine with a load average of 50 to 130 from other work, one run each. CPU
+Up to "The search at full size", all figures come from a 32-core virtual machine with a load average of 50 to 130 from other work, one run each. CPU
 shares are usable; latencies are not.
 
 ## Virtual threads on the asynchronous client
@@ -53,7 +53,7 @@ checker widens each interval by half of it plus a drift allowance.
 ## Keeping a run short without flattering it
 
 A pause lasts 45 s and work up to 30 s, so a plain drain takes about as long as the measurement. From 2 s after the window,
-sleeps run ten times as fast. Such an attempt ends on an idle cluster, so it is recorded only if it misses the 1 s limit. Every
+sleeps run 30 times as fast. Such an attempt ends on an idle cluster, so it is recorded only if it misses the 1 s limit. Every
 other attempt that overlaps the window counts; counting only those that end inside it would hide the stuck ones.
 
 A drain before the restart would leave the audit nothing to find in the queues, so each gets one more message first.
@@ -72,3 +72,47 @@ disturbed at the moment it has been open for 1 s, which makes the last disturbed
 
 These began as three planned subcommands. Two optional fields (`enqueues_per_second`, `partitions`) and a timeline that covers
 the preload made them ordinary workload files, with the checker, faults and `--find-max` for free.
+
+## The search at full size
+
+From here on the machine ran nothing else. Each figure is still one run.
+
+Three changes came together, so their separate gains are unknown: the checker waits 2 s and checks a message's events in one
+pass, enqueues and acks end on the event loop, and a consumer's ack overlaps its next dequeue. At 20,000 cycles/s of `peak.json` the
+generator takes 9.5 cores and the store 4.1, of the 20 that they share, and the schedule lags by at most 122 ms.
+
+A search of full trials took a quarter of an hour, so 8 s probes now bracket the rate and only a full trial gives the result.
+
+| Problem | Evidence | Change |
+|---|---|---|
+| A probe failed well within the latency limits | 15,900 offered, wait p99 645 ms, backlog not flat. Work lasts up to 30 s, so the follow-up rate is still rising | Probes tolerate a growth of 2% of the enqueue rate. With 4%, an overloaded probe of `peer.json` passed. Full trials keep 1% |
+| Pre-touching, meant to remove pauses, caused the longest | G1 grew the heap by 5 GB inside pauses of 748 and 1,225 ms. Trials at 14,100 and 12,600 cycles/s failed | `MinHeapFreeRatio=0`, `GCTimeRatio=1`: the longest pause is 118 ms, and `objects` passes at 14,057 |
+| Probes are optimistic | Wait p99 of 662 ms in a probe and 1,169 ms in the full trial at the same rate | None: it costs another full trial, and `objects` took 357 s |
+
+Unsolved: `packed` became slower during one search. Full trials had a wait p99 of 1,409 ms at 19,800 cycles/s and then 1,940 ms at
+18,500. After 7 minutes, 16,750 took 11 cores, against 9.7 in an early probe. I stopped it at 450 s without a result. A filling server
+heap is a guess. An earlier search, capped by the probe above, passed at 14,930.
+
+## The set-up for `peer.json`
+
+With 12 task partitions, 16 follow-up partitions and 16 shards, `packed` made 17,500 store writes/s at 8,000 cycles/s: without store
+latency, nothing makes a batch grow. Hence the smaller defaults for the `instant` profile. Rows 2 to 5 offer 30,000 cycles/s for 12 s, with 8
+follow-up partitions.
+
+| Servers x threads | Shards, task partitions | Cache of each, GB | Young generation, GB | Cycles/s | Store reads/s |
+|---|---|--:|--:|--:|--:|
+| 1 x 6, a whole search | 16, 12 | 5 | 0.6 | 17,793 | about 8,500 |
+| 3 x 2 | 12, 6 | 1.7 | 0.6 | 21,671 | 11,202 |
+| 1 x 6 | 16, 12 | 14 | 0.6 | 25,266 | 272 |
+| 1 x 8 | 8, 4 | 14 | 0.6 | 17,113 | 438 |
+| 1 x 8 | 8, 4 | 14 | 4 | 30,473 | 979 |
+
+Row 4 was the first run on a new virtual machine, and its preload was slow too (33 s against 21 s), so it does not isolate the young
+generation's gain. A search with the last set-up gave 29,927 cycles/s, at 0.19 ms a cycle in the server and 0.05 ms in the store. Eight times
+PostgreSQL would need about 0.11 ms for both. `objects`, with 5 threads and every key preloaded, gave 20,054, at 0.23 and 0.15 ms.
+
+## A run's fixed time
+
+On `peak.json` the preload takes 9 to 17 s, the restarts 8 to 10 s, and the drain about 20 s. The audit after a search took 18 s, and
+7 s with `--audit-fraction 0.1`. The drain waits for crashed workers' 15 s leases. Releasing those, or leaving their tasks to the audit, would
+depart from the workload's definition, so it stays.
