@@ -31,3 +31,10 @@ peer is reachable. Both detectors count timer ticks and not time, so a server th
 A server that returns after a stall takes all its roots back at once. I tried to make it start again from an eighth, as a new server does, and
 froze one of three for 2 s in every 4 s at 3,200 cycles/s. The wait was 391 / 4,526 ms with the change and 415 / 3,789 without (one run each).
 A cycle touches several roots, and the server's own clients stall whatever it owns. The change was dropped.
+
+## A takeover that the owner does not see
+
+Seed 2697 of a development build found a missed wake-up. One lost heartbeat made a server drop the owner for 1.4 s, and commit a release on
+its shard. The owner's view never changed, so its watcher slept until the lease's old deadline. No answer was wrong. Heartbeats now carry the number of the
+sender's view, and any change makes each server confirm its partitions and awaited keys a second later. Comparing `reachable_owners` would
+not do: the heartbeats that omit the owner can be lost too.

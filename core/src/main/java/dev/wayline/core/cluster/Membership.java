@@ -41,9 +41,11 @@ public final class Membership {
   private final StoreMonitor storeMonitor;
   private final MemberRegistry registry;
   private final Consumer<View> onViewChange;
+  private final Runnable onPeerViewChange;
   private final Map<String, Peer> peers = new TreeMap<>();
   private View view = View.EMPTY;
   private Phase phase = Phase.REGISTERING;
+  private long viewNumber;
   private long heartbeatCount;
   private long tickCount;
   private int share = 1;
@@ -67,7 +69,11 @@ public final class Membership {
   }
 
   public Membership(
-      Storage storage, Format format, PeerTransport transport, Consumer<View> onViewChange) {
+      Storage storage,
+      Format format,
+      PeerTransport transport,
+      Consumer<View> onViewChange,
+      Runnable onPeerViewChange) {
     this.loop = storage.loop();
     this.address = storage.config().address();
     this.seedAddresses = storage.config().seedAddresses();
@@ -77,6 +83,7 @@ public final class Membership {
     this.storeMonitor = new StoreMonitor(storage, format);
     this.registry = new MemberRegistry(storage, this::addPeers, this::isAbandoned);
     this.onViewChange = onViewChange;
+    this.onPeerViewChange = onPeerViewChange;
   }
 
   public void start() {
@@ -214,6 +221,9 @@ public final class Membership {
     int previousShare = peer.heartbeat.getShare();
     if (heartbeat.getIncarnation() != peer.heartbeat.getIncarnation()
         || heartbeat.getSequence() > peer.heartbeat.getSequence()) {
+      if (heartbeat.getViewNumber() != peer.heartbeat.getViewNumber()) {
+        onPeerViewChange.run();
+      }
       peer.heartbeat = heartbeat;
     }
     addPeers(heartbeat.getReachableOwnersList());
@@ -233,6 +243,7 @@ public final class Membership {
             .setSequence(++heartbeatCount)
             .setOwning(phase == Phase.SERVING && canOwn())
             .setShare(share)
+            .setViewNumber(viewNumber)
             .setUptimeMs(tickCount * TICK_MILLIS)
             .setStoreStatus(storeMonitor.getStatus());
     peers.forEach(
@@ -277,6 +288,7 @@ public final class Membership {
     View newView = new View(owners, reachableAddresses, storeMonitor.isDown());
     if (!newView.equals(view)) {
       view = newView;
+      viewNumber++;
       logger.info(
           "{} sees the owners {}; the store is {}",
           address,

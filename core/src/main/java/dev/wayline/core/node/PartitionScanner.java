@@ -27,7 +27,7 @@ final class PartitionScanner {
   private static final long INTERVAL_MILLIS_PER_PARTITION = 500;
 
   /** Outlasts the previous owner's last write, and combines the changes of one restart. */
-  private static final long VIEW_CHANGE_DELAY_MILLIS = 1000;
+  static final long VIEW_CHANGE_DELAY_MILLIS = 1000;
 
   private final Storage storage;
   private final Router router;

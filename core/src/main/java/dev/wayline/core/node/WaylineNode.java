@@ -7,6 +7,7 @@ import dev.wayline.core.cluster.Membership;
 import dev.wayline.core.cluster.Router;
 import dev.wayline.core.cluster.View;
 import dev.wayline.core.frontend.Frontend;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
@@ -36,6 +37,7 @@ public final class WaylineNode implements Node {
   private final List<Router> routers = new ArrayList<>();
   private @Nullable Membership membership;
   private @Nullable Runnable onFirstReady;
+  private Cancellable confirmationTimer = Cancellable.NONE;
   private volatile boolean isServing;
   private volatile boolean isLeaving;
 
@@ -110,10 +112,23 @@ public final class WaylineNode implements Node {
             resources.getFirst().peers(),
             view -> {
               publishView(view);
-              scanner.onViewChange();
-            });
+              scheduleConfirmation(scanner);
+            },
+            () -> scheduleConfirmation(scanner));
     membership.start();
     new Sweeper(storages.getFirst(), routers.getFirst()).scheduleSweep();
+  }
+
+  /** While views differed, another server may have written what this one's calls wait for. */
+  private void scheduleConfirmation(PartitionScanner scanner) {
+    scanner.onViewChange();
+    confirmationTimer.cancel();
+    confirmationTimer =
+        mainLoop.schedule(
+            PartitionScanner.VIEW_CHANGE_DELAY_MILLIS,
+            () ->
+                routers.forEach(
+                    router -> router.getLoop().execute(router.getHost()::confirmAwaitedKeys)));
   }
 
   private void openService(int loopIndex, Format format) {

@@ -111,6 +111,10 @@ final class Committer {
     }
   }
 
+  boolean hasOpenCalls() {
+    return !openCalls.isEmpty();
+  }
+
   /** Returns an estimate of the size of the next version. */
   long getPendingBytes() {
     return (phase == Phase.WRITING ? rootBytes : 0) + uncommittedBytes;

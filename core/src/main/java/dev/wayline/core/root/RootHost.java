@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.storage.Priority;
 import dev.wayline.core.storage.RootId;
 import dev.wayline.core.storage.Storage;
@@ -67,6 +68,16 @@ public final class RootHost {
   public void retireRoots(Predicate<RootId> isForeign) {
     List<RootId> ids = committers.keySet().stream().filter(isForeign).toList();
     ids.forEach(id -> requireNonNull(committers.remove(id)).retireRoot());
+  }
+
+  /** Commits each root of keys that has open calls, which reveals the writes of another server. */
+  public void confirmAwaitedKeys() {
+    committers.forEach(
+        (id, committer) -> {
+          if (id.kind() != RootRef.Kind.QUEUE && committer.hasOpenCalls()) {
+            committer.requestCommit();
+          }
+        });
   }
 
   public ServerStatus getStatus() {

@@ -1,0 +1,77 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.simulator.model.Profile;
+import dev.wayline.simulator.model.TagKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A lost heartbeat makes one server replace the other, whose own view does not change. */
+final class TakeoverTest {
+  private static final String KEY = "key";
+
+  private final Simulation simulation =
+      new Simulation(
+          new RandomSource(1),
+          new Scenario(
+              Layout.OBJECTS,
+              2,
+              1,
+              Profile.S3_STANDARD,
+              TagKind.MD5,
+              true,
+              true,
+              1 << 20,
+              600_000,
+              NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
+              NodeConfig.DEFAULT_CHUNK_BYTES),
+          null);
+  private final VirtualScheduler scheduler = simulation.scheduler;
+  private final Clients clients = simulation.clients;
+
+  @Test
+  void waiterLearnsOfReleaseThatTheOtherServerCommitted() {
+    List<String> addresses = simulation.cluster.getScenario().getAddresses();
+    Network.Link link = new Network.Link(addresses.get(0), addresses.get(1));
+    scheduler.runForMillis(10_000);
+    clients.createCall(AcquireRequest.newBuilder().setKey(KEY)).awaitSuccess();
+
+    // Which heartbeat is lost, and which server receives each call, differ between the rounds.
+    for (int token = 1; token <= 100; token++) {
+      List<Response> responses = new ArrayList<>();
+      startWaiter(responses);
+      scheduler.runForMillis(3_000 + token);
+      simulation.cluster.getNetwork().blockLink(link, 100);
+      scheduler.runForMillis(1_500);
+      clients.createCall(ReleaseRequest.newBuilder().setKey(KEY).setToken(token)).awaitSuccess();
+      scheduler.runForMillis(5_000);
+
+      assertThat(responses)
+          .extracting(response -> response.getAcquire().getToken())
+          .containsExactly(token + 1L);
+    }
+    clients.checkFinalHistory();
+  }
+
+  /** A wait can end early when its root moves. */
+  private void startWaiter(List<Response> responses) {
+    clients
+        .createCall(AcquireRequest.newBuilder().setKey(KEY).setWaitMs(20_000))
+        .start(
+            response -> {
+              if (response.getFailure().getCode() == FailureCode.LEASE_HELD) {
+                startWaiter(responses);
+              } else {
+                responses.add(response);
+              }
+            });
+  }
+}
