@@ -194,9 +194,14 @@ public final class KeyMachine implements StateMachine {
     if (isPoll && waiters != null && waiters.getWaiterCount() > 0) {
       root.confirmReply(
           call,
-          () ->
-              root.getLoop()
-                  .schedule(waiters.allocateRefusalDelayMillis(), () -> call.sendReply(refusal)));
+          () -> {
+            int remainingMillis =
+                call.getCommand().getTimeoutMs()
+                    - call.getMillisUntil(root.getLoop().getMonotonicMillis());
+            long delayMillis =
+                Math.clamp(remainingMillis / 2, 0, waiters.allocateRefusalDelayMillis());
+            root.getLoop().schedule(delayMillis, () -> call.sendReply(refusal));
+          });
     } else {
       root.confirmReply(call, refusal);
     }
