@@ -5,7 +5,6 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Payload;
-import dev.wayline.core.storage.ObjectCache.CachedRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -81,9 +80,13 @@ public final class PayloadReader {
         isWhole ? object.getSize() : payload.getLength(),
         data -> {
           pendingReads.remove(fetch);
-          CachedRange range = new CachedRange(isWhole ? 0 : payload.getOffset(), data);
-          cache.putRange(fetch.nonce, range);
-          reads.forEach(waiting -> verifyRead(waiting, range.slicePayload(waiting.payload)));
+          int offset = isWhole ? 0 : payload.getOffset();
+          cache.putRange(fetch.nonce, offset, data);
+          for (Read waiting : reads) {
+            int start = waiting.payload.getOffset() - offset;
+            int end = start + waiting.payload.getLength();
+            verifyRead(waiting, end <= data.size() ? data.substring(start, end) : null);
+          }
         },
         failure -> {
           pendingReads.remove(fetch);
@@ -93,13 +96,13 @@ public final class PayloadReader {
 
   /** Caches an object that this server wrote, which the store may not return for a while. */
   public void addToCache(DataObject object, ByteString body) {
-    cache.putRange(object.getNonce(), new CachedRange(0, body));
+    cache.putRange(object.getNonce(), 0, body);
   }
 
   /** Caches verified bytes again, before their parts are read one by one. */
   public void keepInCache(Payload payload, ByteString data) {
-    if (payload.hasObject() && cache.getPayload(payload) == null) {
-      cache.putRange(payload.getObject().getNonce(), new CachedRange(payload.getOffset(), data));
+    if (payload.hasObject() && !cache.containsPayload(payload)) {
+      cache.putRange(payload.getObject().getNonce(), payload.getOffset(), data);
     }
   }
 
