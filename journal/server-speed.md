@@ -32,6 +32,7 @@ runs on a shared virtual machine, so only large differences mean anything. Where
 | 13 | At 16,000 cycles/s, pauses stopped each server for 10% of the time. A cycle allocates 220 KB, so 640 MB filled in 0.5 s, and every open call and lease was copied twice | A 1,700 MB young generation; then G1's own choice | Pauses 4.5%, then 3% of the time. Wait 481 / 1,081 ms to 324 / 731 with 1,700 MB (430 / 1,063 in a profiled run of G1's choice). A pause grew from 56 to 67 and 75 ms, and to 120 ms in `objects` with G1's choice. Chosen: a third of the heap |
 | 14 | The worst seconds of a rolling restart came 6 to 10 s after each start, when all clients had returned to uncompiled code | Clients return over 20 s | With step 13: wait p99 1,225 to 1,074 ms |
 | 15 | A load needs about 15 recent objects, each missing from 20% of the reads, and waits for the slowest | The first three repetitions of a stale read have the minimum backoff | Not measured alone; 110 ms for a part that is missed three times (calculated) |
+| 16 | A rate search got slower with time. A 5-minute run with the preload at 16,000 cycles/s had 48 full collections of about 0.7 s, with only 1.5 GB live: the payload cache promoted 170 MB/s, and step 13 had shrunk the old generation. All my 20 s runs had missed it | The cache copies into reused 1 KiB pages | Promotion about 10 MB/s, no full collection in 4 minutes; wait 488 / 1,879 ms to 309 / 739 |
 
 What is left is flat: system calls 20 to 30%, protobuf building and encoding about 20%, collection 5%, and no other item above 3%.
 
