@@ -18,11 +18,18 @@ final class ModeratedIoHandler implements IoHandler {
   private static final long SAMPLE_INTERVAL_NANOS = 200_000_000;
   private static final double BUSY_CPU_FRACTION = 0.25;
 
+  /**
+   * With fewer I/O events in a poll interval there is nothing to batch, and a sleep would only
+   * delay each step of a serial exchange. See journal/hot-lease.md.
+   */
+  private static final int MIN_EVENTS_PER_INTERVAL = 4;
+
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final IoHandler delegate;
   private long lastPollNanos = System.nanoTime();
   private long sampleNanos = lastPollNanos;
   private long sampleCpuNanos;
+  private long sampleEventCount;
   private boolean isBusy;
 
   ModeratedIoHandler(IoHandler delegate) {
@@ -38,11 +45,16 @@ final class ModeratedIoHandler implements IoHandler {
     long elapsedNanos = lastPollNanos - sampleNanos;
     if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
       long cpuNanos = threads.getCurrentThreadCpuTime();
-      isBusy = cpuNanos - sampleCpuNanos > BUSY_CPU_FRACTION * elapsedNanos;
+      isBusy =
+          cpuNanos - sampleCpuNanos > BUSY_CPU_FRACTION * elapsedNanos
+              && sampleEventCount > MIN_EVENTS_PER_INTERVAL * elapsedNanos / POLL_INTERVAL_NANOS;
+      sampleEventCount = 0;
       sampleCpuNanos = cpuNanos;
       sampleNanos = lastPollNanos;
     }
-    return delegate.run(context);
+    int eventCount = delegate.run(context);
+    sampleEventCount += eventCount;
+    return eventCount;
   }
 
   @Override
