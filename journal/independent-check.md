@@ -78,7 +78,13 @@ cores, and both layouts ran at once, each with its own processes.
 | Before ed307a2 | Five machines, 300 s for each layout | 174,589 | 4 partitions, 1 freeze, 3 power losses | 1,916 | 0 |
 | ed307a2 | Five machines, 240 s for each layout | 152,054 | 3 partitions, 2 power losses | 0 | 0 |
 | ed307a2 | One host, 5 of 300 s, seeds 116 to 120 | 324,593 | 271 | 0 | 0 |
+| 5b6d1de | One host, 2 of 300 s: `objects` with seed 120, `packed` with opaque tags and seed 116 | 119,723 | 128 | 0 | 0 |
+| 5b6d1de | Five machines, 300 s for each layout | 191,011 | 6 partitions, 2 freezes, 2 kills, 4 clock jumps, 4 power losses | 0 | 0 |
 
 Each power loss dropped the unsynced writes of the store's machine. In each run, one came while all servers were cut off from
 each other, and one hit the servers' machines too. The partitions also isolated a server from everything but clients, and
 dropped only the store's packets to one server. Those runs have no fault log, so `check_store_outages` does not apply to them.
+
+On 5b6d1de, one partition was between only two servers, and two more between servers were one-way. One server's wall clock was an
+hour ahead for 120 s, and another's an hour behind for 150 s. All of that commit's runs in the table had wrong clocks, so they did
+not use `delay_ms`.
