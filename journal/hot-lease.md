@@ -69,3 +69,9 @@ to 7.9 times its best here, and 2.9 to 4.5 times its best overall.
 On `peer.json` at 10,000 requests/s, the durable simulator used 100 µs of CPU a request. The profile is flat: the log
 writer 19%, `send` 15%, checksums 10%, the compiler 9%, HTTP decoding 6%, and `Bucket.applyRequest`, under the global lock, 6%.
 We changed nothing.
+
+## On a quiet machine
+
+Alternating with etcd 3.5.16, the final version gave 939, 795 and 809 hand-offs/s against 172, 152 and 158. The full `hot-lease-shared.json`
+had 14.8 grants/s when calm, all in order. The faults of `peak-failover.json` still reorder about 90 grants. Under the peak's load a hot lease
+gets only 10 (`objects`) or 6.5 (`packed`) grants/s; `packed` then spends two writes on each.
