@@ -7,12 +7,9 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.ReleaseRequest;
 import dev.wayline.api.v1.Response;
-import dev.wayline.core.port.Layout;
-import dev.wayline.core.port.NodeConfig;
 import dev.wayline.simulator.model.Profile;
 import dev.wayline.simulator.model.SimulatedStore;
 import dev.wayline.simulator.model.StoreCounters;
-import dev.wayline.simulator.model.TagKind;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -26,22 +23,7 @@ final class HotLeaseTest {
   private static final int SHORT_WAIT_MILLIS = 1_000;
   private static final int LONG_WAIT_MILLIS = 20_000;
 
-  private final Simulation simulation =
-      new Simulation(
-          new RandomSource(1),
-          new Scenario(
-              Layout.OBJECTS,
-              1,
-              1,
-              Profile.S3_STANDARD,
-              TagKind.MD5,
-              true,
-              true,
-              1 << 20,
-              600_000,
-              NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
-              NodeConfig.DEFAULT_CHUNK_BYTES),
-          null);
+  private final Simulation simulation = Simulations.createSimulation(1);
   private final VirtualScheduler scheduler = simulation.scheduler;
   private final Clients clients = simulation.clients;
 

@@ -6,10 +6,6 @@ import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReleaseRequest;
 import dev.wayline.api.v1.Response;
-import dev.wayline.core.port.Layout;
-import dev.wayline.core.port.NodeConfig;
-import dev.wayline.simulator.model.Profile;
-import dev.wayline.simulator.model.TagKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,22 +14,7 @@ import org.junit.jupiter.api.Test;
 final class TakeoverTest {
   private static final String KEY = "key";
 
-  private final Simulation simulation =
-      new Simulation(
-          new RandomSource(1),
-          new Scenario(
-              Layout.OBJECTS,
-              2,
-              1,
-              Profile.S3_STANDARD,
-              TagKind.MD5,
-              true,
-              true,
-              1 << 20,
-              600_000,
-              NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
-              NodeConfig.DEFAULT_CHUNK_BYTES),
-          null);
+  private final Simulation simulation = Simulations.createSimulation(2);
   private final VirtualScheduler scheduler = simulation.scheduler;
   private final Clients clients = simulation.clients;
 

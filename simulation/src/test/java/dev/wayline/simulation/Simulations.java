@@ -1,0 +1,29 @@
+package dev.wayline.simulation;
+
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.simulator.model.Profile;
+import dev.wayline.simulator.model.TagKind;
+
+/** Creates simulations for scripted tests. */
+final class Simulations {
+  private Simulations() {}
+
+  static Simulation createSimulation(int serverCount) {
+    return new Simulation(
+        new RandomSource(1),
+        new Scenario(
+            Layout.OBJECTS,
+            serverCount,
+            1,
+            Profile.S3_STANDARD,
+            TagKind.MD5,
+            true,
+            true,
+            1 << 20,
+            600_000,
+            NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
+            NodeConfig.DEFAULT_CHUNK_BYTES),
+        null);
+  }
+}
