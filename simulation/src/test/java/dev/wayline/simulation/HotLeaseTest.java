@@ -47,13 +47,7 @@ final class HotLeaseTest {
 
   @Test
   void waiterBetweenTwoCallsIsNotOvertaken() {
-    startAcquire("first", SHORT_WAIT_MILLIS);
-    scheduler.runForMillis(100);
-    startAcquire("second", LONG_WAIT_MILLIS);
-    awaitRefusal("first");
-
-    createRelease(firstToken).start(_ -> {});
-    scheduler.runForMillis(20);
+    releaseBetweenFirstWaitersCalls();
     startAcquire("poller", 0);
     startAcquire("short", 10);
     scheduler.runForMillis(150);
@@ -109,13 +103,7 @@ final class HotLeaseTest {
 
   @Test
   void callWithoutWaitUsesItsOwnReservation() {
-    startAcquire("first", SHORT_WAIT_MILLIS);
-    scheduler.runForMillis(100);
-    startAcquire("second", LONG_WAIT_MILLIS);
-    awaitRefusal("first");
-
-    createRelease(firstToken).start(_ -> {});
-    scheduler.runForMillis(20);
+    releaseBetweenFirstWaitersCalls();
     startAcquire("first", 0);
 
     assertThat(awaitGrant("first")).isEqualTo(firstToken + 1);
@@ -170,6 +158,16 @@ final class HotLeaseTest {
     assertThat(responsesByWaiterId.size()).isBetween(500, 1_000);
     scheduler.runForMillis(1_000);
     assertThat(responsesByWaiterId).hasSize(1_500);
+  }
+
+  private void releaseBetweenFirstWaitersCalls() {
+    startAcquire("first", SHORT_WAIT_MILLIS);
+    scheduler.runForMillis(100);
+    startAcquire("second", LONG_WAIT_MILLIS);
+    awaitRefusal("first");
+
+    createRelease(firstToken).start(_ -> {});
+    scheduler.runForMillis(20);
   }
 
   private void startAcquire(String waiterId, int waitMillis) {
