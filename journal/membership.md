@@ -38,3 +38,7 @@ Seed 2697 of a development build found a missed wake-up. One lost heartbeat made
 its shard. The owner's view never changed, so its watcher slept until the lease's old deadline. No answer was wrong. Heartbeats now carry the number of the
 sender's view, and any change makes each server confirm its partitions and awaited keys a second later. Comparing `reachable_owners` would
 not do: the heartbeats that omit the owner can be lost too.
+
+`TakeoverTest` first allowed no refusal, and failed on a wait that ended early, which the API permits: the old owner records a refusal when the
+forward is cancelled, and the rerouted call replays it. Unlimited repetition would have let polling pass, so the test allows one refusal a round.
+Requiring it before the release was wrong too: in round 58 it was committed 148 ms before the release was sent, and replayed 130 ms after.

@@ -42,17 +42,23 @@ final class TakeoverTest {
     clients.checkFinalHistory();
   }
 
-  /** A wait can end early when its root moves. */
+  /**
+   * Cancelling a forward can record a refusal, which the rerouted call replays. Only one refusal is
+   * followed by another call, so that polling cannot hide a missed wake-up.
+   */
   private void startWaiter(List<Response> responses) {
-    clients
-        .createCall(AcquireRequest.newBuilder().setKey(KEY).setWaitMs(20_000))
+    createWait()
         .start(
             response -> {
               if (response.getFailure().getCode() == FailureCode.LEASE_HELD) {
-                startWaiter(responses);
+                createWait().start(responses::add);
               } else {
                 responses.add(response);
               }
             });
+  }
+
+  private ClientCall createWait() {
+    return clients.createCall(AcquireRequest.newBuilder().setKey(KEY).setWaitMs(20_000));
   }
 }
