@@ -16,17 +16,17 @@
   <modules>
     <module>api</module>
     <module>core</module>
-    <module>store</module>
-    <module>simulator</module>
+    <module>store-s3</module>
+    <module>testing/store-simulator</module>
     <module>server</module>
-    <module>client</module>
-    <module>checker</module>
-    <module>simulation</module>
-    <module>cluster</module>
-    <module>bench</module>
+    <module>clients/java</module>
+    <module>testing/checker</module>
+    <module>testing/simulation</module>
+    <module>testing/local-cluster</module>
+    <module>testing/bench</module>
     <module>cli</module>
-    <module>examples</module>
-    <module>integration</module>
+    <module>clients/examples</module>
+    <module>testing/integration</module>
   </modules>
 
   <properties>

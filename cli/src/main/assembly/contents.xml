@@ -11,7 +11,7 @@
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
-      <source>../cluster/src/main/resources/dev/wayline/cluster/server.options</source>
+      <source>../testing/local-cluster/src/main/resources/dev/wayline/cluster/server.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>

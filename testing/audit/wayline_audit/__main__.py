@@ -1,0 +1,120 @@
+"""Records what clients send and receive, and checks it against the promises of Wayline."""
+
+import argparse
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+from .checks import check_directory
+from .cluster import Cluster
+from .faults import MILD_STORE_FAULTS, inject_faults
+from .load import run_load
+
+REPOSITORY = Path(__file__).resolve().parents[3]
+CONCURRENT_FAULT_COUNT = 2
+
+
+def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
+    # In a checkout this builds, which must not count towards the first process's start timeout.
+    subprocess.run([options.launcher, "--version"], check=True)
+    with closing(
+        Cluster(options.launcher, options.layout, directory, options.libfaketime)
+    ) as cluster:
+        cluster.store.command += [f"--tags={options.tags}", f"--profile={options.profile}"]
+        cluster.start_store(MILD_STORE_FAULTS)
+        cluster.start_servers()
+        # In its own process, the load does not share an interpreter lock with the proxies.
+        load_command = [
+            *(sys.executable, "-m", "wayline_audit", "load", f"--output={directory}"),
+            f"--endpoints={','.join(server.address for server in cluster.servers)}",
+            f"--seconds={options.seconds}",
+            *([] if options.libfaketime else ["--delays"]),
+        ]
+        stop = threading.Event()
+        with subprocess.Popen(load_command) as load, ThreadPoolExecutor() as executor:
+            first_seed = options.seed * CONCURRENT_FAULT_COUNT
+            injectors = [
+                executor.submit(inject_faults, cluster, seed, stop, directory / "faults.jsonl")
+                for seed in range(first_seed, first_seed + CONCURRENT_FAULT_COUNT)
+            ]
+            try:
+                time.sleep(options.seconds)
+                stop.set()
+                for injector in injectors:
+                    injector.result()
+                if load.wait():
+                    raise RuntimeError(f"the load exited with status {load.returncode}")
+            finally:
+                stop.set()
+                load.kill()
+        cluster.wait_until_listening()
+
+
+def parse_existing_file(text: str) -> Path:
+    if not Path(text).is_file():
+        raise argparse.ArgumentTypeError(f"{text} is not a file")
+    return Path(text).resolve()
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="testing/audit/run", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    local = commands.add_parser("local", help="run a cluster with faults, the load and the checks")
+    load = commands.add_parser("load", help="record a history from running servers")
+    check = commands.add_parser("check", help="check a recorded history")
+    for command in (local, load):
+        command.add_argument("--seconds", type=float, default=120, help="default: 120")
+        command.add_argument("--output", type=Path, help="default: a new temporary directory")
+    local.add_argument("--layout", choices=["objects", "packed"], default="objects")
+    local.add_argument("--tags", choices=["md5", "opaque"], default="md5", help="the store's tags")
+    local.add_argument("--profile", default="s3-express", help="the store's latency profile")
+    local.add_argument("--seed", type=int, default=1, help="selects the sequence of faults")
+    local.add_argument(
+        "--launcher",
+        type=parse_existing_file,
+        default=str(REPOSITORY / "wayline"),
+        help="default: %(default)s",
+    )
+    local.add_argument(
+        "--libfaketime",
+        type=lambda text: text and str(parse_existing_file(text)),
+        default="/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1",
+        help="version 0.9.10 or later, or empty for correct wall clocks; default: %(default)s",
+    )
+    load.add_argument("--endpoints", required=True, metavar="HOST:PORT,...")
+    load.add_argument(
+        "--delays", action="store_true", help="uses delay_ms, which needs correct wall clocks"
+    )
+    check.add_argument("output", type=Path, help="the directory with history.jsonl")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    directory = (options.output or Path(tempfile.mkdtemp(prefix="wayline-audit-"))).resolve()
+    if options.command == "check":
+        return 0 if check_directory(directory) else 1
+    directory.mkdir(parents=True, exist_ok=True)
+    if (directory / "history.jsonl").exists():
+        sys.exit(f"--output {directory} already has a history.jsonl")
+    if options.command == "load":
+        print(f"Recording into {directory}", flush=True)
+        endpoints = options.endpoints.split(",")
+        run_load(endpoints, options.seconds, directory / "history.jsonl", options.delays)
+        return 0
+    run_local_cluster(options, directory)
+    if not check_directory(directory):
+        return 1
+    if not options.output:
+        shutil.rmtree(directory)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

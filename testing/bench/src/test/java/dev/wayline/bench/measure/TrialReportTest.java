@@ -1,0 +1,104 @@
+package dev.wayline.bench.measure;
+
+import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.wayline.bench.workload.Fault;
+import dev.wayline.bench.workload.Workload;
+import dev.wayline.bench.workload.WorkloadReader;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TrialReportTest {
+  private static final long SECOND = MICROS_PER_SECOND;
+
+  // The fault lasts from second 20 to 25 of the run, and settles at second 40.
+  private final Window window =
+      new Window(10, 40, List.of(new Fault(10, Fault.Kind.PAUSE_SERVER, 5)));
+  private final IntervalCounters counters = new IntervalCounters();
+  private final Measurements measurements = new Measurements(window, counters);
+
+  @TempDir Path directory;
+
+  @Test
+  void computesRatesAndCost() throws Exception {
+    JsonNode report = createReport(500);
+    assertThat(report.get("cycles_per_second").asDouble()).isEqualTo(100);
+    assertThat(report.get("store_requests_per_cycle").asDouble()).isEqualTo(3.1);
+    assertThat(report.get("usd_per_million_cycles").asDouble()).isEqualTo(10.9);
+    assertThat(report.get("server_cpu_ms_per_cycle").isNull()).isTrue();
+    assertThat(report.get("meets_limits").asBoolean()).isTrue();
+  }
+
+  @Test
+  void failsTheLimitsWhenTheBacklogGrows() throws Exception {
+    JsonNode report = createReport(490);
+    assertThat(report.get("backlog_trend_per_second").asDouble()).isEqualTo(10);
+    assertThat(report.get("meets_limits").asBoolean()).isFalse();
+  }
+
+  @Test
+  void countsMissesAndLeavesFaultsOutOfCalmFigures() throws Exception {
+    measurements.recordMiss(SECOND, 9 * SECOND);
+    measurements.recordWait(11 * SECOND, 12 * SECOND, 1000);
+    measurements.recordMiss(39 * SECOND, 41 * SECOND);
+    measurements.recordWait(40 * SECOND, 41 * SECOND, 2000);
+    JsonNode report = createReport(500);
+    assertThat(report.get("wait_p50_ms").asDouble()).isEqualTo(2);
+    assertThat(report.get("wait_p99_ms").asDouble()).isEqualTo(3_600_000);
+    assertThat(report.get("meets_limits").asBoolean()).isFalse();
+    assertThat(report.at("/calm/wait_p99_ms").asDouble()).isEqualTo(2);
+    assertThat(report.at("/calm/seconds").asInt()).isEqualTo(20);
+  }
+
+  @Test
+  void measuresRecoveryFromCallsThatBlockWithoutFailing() throws Exception {
+    long recoveredMicros = 22_500_000;
+    for (long micros = 10 * SECOND; micros < 50 * SECOND; micros += 1000) {
+      boolean isBlocked = micros % 3000 == 0 && micros >= 20 * SECOND && micros < recoveredMicros;
+      measurements.recordCall(
+          "enqueue", micros, isBlocked ? recoveredMicros : micros + 100, false, false);
+    }
+    JsonNode fault = createReport(500).at("/faults/0");
+    assertThat(fault.get("recovery_ms").asDouble()).isEqualTo(2500);
+    assertThat(fault.get("recovery_after_end_ms").asText()).isEqualTo("0");
+  }
+
+  @Test
+  void measuresRecoveryOnOneServersShareOfTheCalls() throws Exception {
+    for (long micros = 20 * SECOND; micros < 30 * SECOND; micros += 500) {
+      boolean hasFailed = micros % 100_000 == 0 && micros < 23 * SECOND;
+      measurements.recordCall("enqueue", micros, micros + 100, false, hasFailed);
+    }
+    assertThat(createReport(500).at("/faults/0/recovery_ms").asDouble()).isEqualTo(3000);
+  }
+
+  private JsonNode createReport(int acknowledgedPerSecond) throws Exception {
+    try (var timeline =
+        new Timeline(directory.resolve("timeline.csv"), new PrintWriter(new StringWriter()))) {
+      for (int second = 0; second < 50; second++) {
+        counters.addCount(Counter.CYCLES, 100);
+        counters.addCount(Counter.MESSAGES_ENQUEUED, 500);
+        counters.addCount(Counter.MESSAGES_ACKNOWLEDGED, acknowledgedPerSecond);
+        Usage usage = new Usage(new HashMap<>(), Map.of());
+        usage.setTotal(Usage.STORE_WRITES, 200L * second);
+        usage.setTotal(Usage.STORE_READS, 100L * second);
+        usage.setTotal(Usage.STORE_LISTS, 10L * second);
+        usage.setTotal(Usage.STORE_DELETES, 0);
+        timeline.addRow(counters.takeSnapshot(), usage);
+      }
+      Snapshot snapshot = Snapshot.mergeFrames(List.of(measurements.takeSnapshot().encodeFrame()));
+      Workload workload = WorkloadReader.readWorkload(Path.of("../../workloads/smoke.json"));
+      return new TrialReport(
+              workload, window, snapshot, timeline.awaitRows(10, 50), /* serverCount= */ 3)
+          .toJson();
+    }
+  }
+}

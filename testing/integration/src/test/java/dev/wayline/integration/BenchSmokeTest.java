@@ -1,0 +1,53 @@
+package dev.wayline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.wayline.bench.BenchCommand;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** Runs {@code smoke.json}: store faults, crashed and paused workers, and a killed server. */
+class BenchSmokeTest {
+  /** A busy test machine may delay the generator, which says nothing about the answers. */
+  private static final int EXIT_BEHIND_SCHEDULE = 3;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path outputDirectory;
+
+  @ParameterizedTest
+  @CsvSource({"objects, tasks, 1", "objects, steps, 1", "packed, tasks, 2", "packed, steps, 1"})
+  void keepsEveryPromise(String layout, String api, int generatorCount) throws IOException {
+    StringWriter text = new StringWriter();
+    PrintWriter writer = new PrintWriter(text);
+    int exitStatus =
+        new CommandLine(new BenchCommand())
+            .setOut(writer)
+            .setErr(writer)
+            .execute(
+                "--workload=../../workloads/smoke.json",
+                "--layout=" + layout,
+                "--api=" + api,
+                "--generator-count=" + generatorCount,
+                "--output=" + outputDirectory);
+
+    String output = text.toString();
+    assertThat(exitStatus).as(output).isIn(0, EXIT_BEHIND_SCHEDULE);
+    JsonNode report = new ObjectMapper().readTree(output.lines().toList().getLast());
+    assertThat(report.get("violations").asLong()).as(output).isZero();
+    assertThat(report.get("cycles_per_second").asDouble()).as(output).isPositive();
+    assertThat(report.get("usd_per_million_cycles").asDouble()).as(output).isPositive();
+    // 900 tasks, each with an enqueue, a delivery and an acknowledgement, on about 1,000 keys.
+    assertThat(report.get("checked_events").asLong()).isGreaterThan(2700);
+    assertThat(report.get("audited_keys").asLong()).isGreaterThan(900);
+    assertThat(outputDirectory.resolve("timeline.csv")).content().contains(",measure,");
+  }
+}

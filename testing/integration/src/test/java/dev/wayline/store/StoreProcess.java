@@ -1,0 +1,170 @@
+package dev.wayline.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.cluster.Ports;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+
+/** A real S3-compatible server on loopback with one bucket, from {@code .ci/install-stores}. */
+public final class StoreProcess implements AutoCloseable {
+  /** The installed servers, by their path under {@code .tools/}. */
+  public enum Kind {
+    SEAWEEDFS_4_18("seaweedfs-4.18/bin/weed"),
+    SEAWEEDFS_4_09("seaweedfs-4.09/bin/weed"),
+    MINIO("minio/bin/minio");
+
+    private final String executable;
+
+    Kind(String executable) {
+      this.executable = executable;
+    }
+  }
+
+  public static final String BUCKET = "wayline";
+
+  public static final AwsCredentials CREDENTIALS = TestClient.CREDENTIALS;
+
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final List<String> SEAWEEDFS_PORT_FLAGS =
+      List.of(
+          "s3.port",
+          "s3.port.grpc",
+          "master.port",
+          "master.port.grpc",
+          "volume.port",
+          "volume.port.grpc",
+          "filer.port",
+          "filer.port.grpc");
+
+  private final Process process;
+  private final int port;
+
+  private StoreProcess(Process process, int port) {
+    this.process = process;
+    this.port = port;
+  }
+
+  /** Returns once the bucket accepts writes. Skips the test if the server is not installed. */
+  public static StoreProcess start(Kind kind, Path directory)
+      throws IOException, InterruptedException {
+    Path executable = Path.of("../..", ".tools", kind.executable).toAbsolutePath().normalize();
+    assumeTrue(Files.isExecutable(executable), executable + " is missing: run .ci/install-stores");
+    Files.createDirectories(directory.resolve("data"));
+    List<Integer> ports =
+        Stream.generate(Ports::reservePort).limit(SEAWEEDFS_PORT_FLAGS.size()).toList();
+    ProcessBuilder builder =
+        kind == Kind.MINIO
+            ? configureMinio(executable, ports.getFirst())
+            : configureSeaweedFs(executable, directory, ports);
+    Path log = directory.resolve("store.log");
+    builder.directory(directory.toFile()).redirectErrorStream(true).redirectOutput(log.toFile());
+    StoreProcess store = new StoreProcess(builder.start(), ports.getFirst());
+    Runtime.getRuntime().addShutdownHook(new Thread(store::close));
+    if (!store.awaitWrite("", "") || !store.awaitWrite("ready", "1")) {
+      store.close();
+      throw new IOException(kind + " did not start:\n" + Files.readString(log));
+    }
+    return store;
+  }
+
+  public String getEndpointUrl() {
+    return "http://127.0.0.1:" + port;
+  }
+
+  private static ProcessBuilder configureMinio(Path executable, int port) {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            executable.toString(),
+            "server",
+            "--quiet",
+            "--certs-dir=certs",
+            "--address=127.0.0.1:" + port,
+            "data");
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "MINIO_ROOT_USER", CREDENTIALS.accessKeyId(),
+                "MINIO_ROOT_PASSWORD", CREDENTIALS.secretAccessKey(),
+                "MINIO_UPDATE", "off",
+                "MINIO_BROWSER", "off",
+                "MINIO_CALLHOME_ENABLE", "off"));
+    return builder;
+  }
+
+  private static ProcessBuilder configureSeaweedFs(
+      Path executable, Path directory, List<Integer> ports) throws IOException {
+    Files.writeString(
+        directory.resolve("s3.json"),
+        """
+        {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
+          "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
+        """
+            .formatted(CREDENTIALS.accessKeyId(), CREDENTIALS.secretAccessKey()));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            executable.toString(),
+            "server",
+            "-dir=data",
+            "-ip=127.0.0.1",
+            "-ip.bind=127.0.0.1",
+            "-master.telemetry=false",
+            "-master.peers=none",
+            "-master.volumeSizeLimitMB=1024",
+            "-volume.max=100",
+            "-filer",
+            "-filer.localSocket=filer.sock",
+            "-s3",
+            "-s3.localSocket=s3.sock",
+            "-s3.port.iceberg=0",
+            "-s3.config=s3.json");
+    for (int i = 0; i < ports.size(); i++) {
+      builder.command().add("-" + SEAWEEDFS_PORT_FLAGS.get(i) + "=" + ports.get(i));
+    }
+    return builder;
+  }
+
+  /** Repeats a PUT until it succeeds. An empty {@code key} creates the bucket. */
+  private boolean awaitWrite(String key, String body) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (process.isAlive() && System.nanoTime() - startNanos < START_TIMEOUT.toNanos()) {
+      if (tryWrite(key, body)) {
+        return true;
+      }
+      Thread.sleep(100);
+    }
+    return false;
+  }
+
+  private boolean tryWrite(String key, String body) {
+    Endpoint endpoint = new Endpoint(false, "127.0.0.1", port, "127.0.0.1:" + port, "/" + BUCKET);
+    S3Request request = new S3Request("PUT", key, "", List.of(), ByteString.copyFromUtf8(body), 0);
+    String head =
+        new RequestSigner(endpoint, "us-east-1", InstantSource.system())
+            .buildSignedHead(request, CREDENTIALS);
+    try (Socket socket = new Socket(endpoint.host(), port)) {
+      socket.setSoTimeout(Math.toIntExact(START_TIMEOUT.toMillis()));
+      socket.getOutputStream().write((head + body).getBytes(ISO_8859_1));
+      return new String(socket.getInputStream().readNBytes(12), ISO_8859_1).equals("HTTP/1.1 200");
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Sends SIGKILL, because SeaweedFS takes over 25 s to handle SIGTERM. */
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}

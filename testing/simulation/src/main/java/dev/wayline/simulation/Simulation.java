@@ -1,0 +1,83 @@
+package dev.wayline.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.base.VerifyException;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a workload under faults, then recovery and an audit. */
+final class Simulation {
+  final VirtualScheduler scheduler;
+  final Cluster cluster;
+  final Clients clients;
+  final Audit audit;
+
+  /** {@code failure} is null if the run passed. */
+  record Result(long seed, @Nullable RuntimeException failure, Multiset<String> counters) {
+    String describeFailure() {
+      return "seed %d: %s%nReplay: testing/simulation/run --first-seed %d --seeds 1 --trace"
+          .formatted(
+              seed, failure instanceof VerifyException ? failure.getMessage() : failure, seed);
+    }
+  }
+
+  Simulation(RandomSource random, Scenario scenario, @Nullable Consumer<String> traceSink) {
+    this.scheduler = new VirtualScheduler(random, traceSink);
+    this.cluster = new Cluster(scheduler, scenario);
+    this.clients = new Clients(scheduler, cluster);
+    this.audit = new Audit(scheduler, cluster, clients);
+    ServerLog.redirectCurrentThread(scheduler);
+    scheduler.traceEvent("run", scenario);
+    cluster.startAllServers();
+  }
+
+  static Result runSeed(long seed, @Nullable Consumer<String> traceSink) {
+    RandomSource random = new RandomSource(seed);
+    Simulation simulation = new Simulation(random, Scenario.draw(random), traceSink);
+    RuntimeException failure = null;
+    try {
+      simulation.runRandomWorkload();
+    } catch (RuntimeException e) {
+      failure = e;
+    }
+    return new Result(seed, failure, simulation.scheduler.getCounters());
+  }
+
+  private void runRandomWorkload() {
+    RandomSource random = scheduler.getRandom();
+    Workload workload = new Workload(scheduler, clients);
+    FaultInjector faults = new FaultInjector(scheduler, cluster);
+    workload.start();
+    // A few runs outlast the deduplication window, so that request records expire under load.
+    faults.runWithFaults(
+        random.drawBoolean(0.01)
+            ? FaultInjector.BEYOND_WINDOW_MILLIS
+            : random.nextInt(10_000, 60_000));
+
+    scheduler.traceEvent("run", "faults and clients stop");
+    workload.stop();
+    faults.runUntilRecovered();
+    verify(scheduler.runUntil(clients::isIdle, 600_000), "No progress: calls are still open");
+
+    scheduler.traceEvent("run", "the audit starts");
+    if (random.nextBoolean()) {
+      cluster.killAllServers();
+      cluster.startAllServers();
+    }
+    audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
+    finishAudit(workload.getKeys(), workload.getQueues());
+  }
+
+  void finishAudit(List<String> keys, List<String> queues) {
+    audit.drainQueues(Stream.concat(queues.stream(), Stream.of(Workload.SINK_QUEUE)).toList());
+    // Before the keys are acquired, because that ends their tokens and so helps the cleanup.
+    audit.awaitCleanup();
+    audit.readKeys(keys);
+    audit.awaitWakeUp(queues.getFirst(), keys.getFirst());
+    clients.checkFinalHistory();
+  }
+}
