@@ -5,13 +5,13 @@ import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.queue.QueueDirectory;
-import dev.wayline.core.root.CommandSender;
-import dev.wayline.core.storage.Storage;
+import dev.wayline.core.runtime.CommandSender;
 import java.util.function.Consumer;
 
 /** The entry point of public requests on one loop. Its methods are those of {@link Service}. */

@@ -3,13 +3,13 @@ package dev.wayline.core.key;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.State;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.root.Call;
-import dev.wayline.core.root.Outcomes;
-import dev.wayline.core.storage.Digests;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
 
 /** Describes a key to clients. */
 final class KeyReplies {

@@ -1,6 +1,8 @@
 package dev.wayline.core.key;
 
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
@@ -9,9 +11,7 @@ import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reservation;
-import dev.wayline.core.root.Outcomes;
-import dev.wayline.core.storage.Digests;
-import dev.wayline.core.storage.Payloads;
+import dev.wayline.core.runtime.Outcomes;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,19 +1,19 @@
 package dev.wayline.core.key;
 
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Backoff;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.proto.TaskResult;
-import dev.wayline.core.root.CommandSender;
-import dev.wayline.core.root.EntryId;
-import dev.wayline.core.root.Root;
-import dev.wayline.core.storage.Backoff;
-import dev.wayline.core.storage.Digests;
-import dev.wayline.core.storage.Payloads;
-import dev.wayline.core.storage.RootId;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.EntryId;
+import dev.wayline.core.runtime.Root;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,11 @@
 package dev.wayline.core.node;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Priority;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.ObjectStore.Failed;
@@ -9,11 +14,6 @@ import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.Format;
-import dev.wayline.core.storage.CorruptObjectException;
-import dev.wayline.core.storage.Envelope;
-import dev.wayline.core.storage.ObjectNames;
-import dev.wayline.core.storage.Priority;
-import dev.wayline.core.storage.Storage;
 import java.util.function.Consumer;
 
 /** Creates or checks the object that fixes a bucket's layout. */

@@ -3,14 +3,14 @@ package dev.wayline.core.node;
 import com.google.common.collect.Iterables;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.ListQueuesRequest;
-import dev.wayline.core.cluster.Router;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.queue.QueueDirectory.CachedQueue;
-import dev.wayline.core.storage.RootId;
-import dev.wayline.core.storage.Storage;
+import dev.wayline.core.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
 

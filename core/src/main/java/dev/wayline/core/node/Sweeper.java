@@ -1,14 +1,14 @@
 package dev.wayline.core.node;
 
-import dev.wayline.core.cluster.Router;
-import dev.wayline.core.cluster.View;
+import dev.wayline.core.membership.View;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.ObjectNames.DataName;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.storage.ObjectNames;
-import dev.wayline.core.storage.ObjectNames.DataName;
-import dev.wayline.core.storage.RootId;
-import dev.wayline.core.storage.Storage;
+import dev.wayline.core.routing.Router;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

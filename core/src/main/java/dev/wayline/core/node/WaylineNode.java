@@ -2,11 +2,13 @@ package dev.wayline.core.node;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wayline.core.cluster.LoopSelector;
-import dev.wayline.core.cluster.Membership;
-import dev.wayline.core.cluster.Router;
-import dev.wayline.core.cluster.View;
 import dev.wayline.core.frontend.Frontend;
+import dev.wayline.core.membership.Membership;
+import dev.wayline.core.membership.View;
+import dev.wayline.core.objectstore.ClusterClock;
+import dev.wayline.core.objectstore.Counters;
+import dev.wayline.core.objectstore.ProcessClocks;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node;
@@ -14,8 +16,8 @@ import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Heartbeat;
-import dev.wayline.core.storage.Counters;
-import dev.wayline.core.storage.Storage;
+import dev.wayline.core.routing.LoopSelector;
+import dev.wayline.core.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,10 +48,21 @@ public final class WaylineNode implements Node {
     this.resources = List.copyOf(resources);
     this.mainLoop = resources.getFirst().loop();
     Counters counters = new Counters();
+    ClusterClock clusterClock = new ClusterClock();
+    clusterClock.advanceTo(mainLoop, Math.max(1, mainLoop.getWallMillis()));
+    ProcessClocks processClocks = new ProcessClocks(mainLoop.getRandom().nextLong());
     // The other half is for the roots themselves.
     long payloadCacheBytes = config.cacheBytes() / 2 / resources.size();
     for (LoopResources loop : resources) {
-      storages.add(Storage.create(loop.loop(), loop.store(), config, counters, payloadCacheBytes));
+      storages.add(
+          Storage.create(
+              loop.loop(),
+              loop.store(),
+              config,
+              counters,
+              clusterClock,
+              processClocks,
+              payloadCacheBytes));
       services.add(new LoopService());
     }
   }

@@ -2,11 +2,11 @@ package dev.wayline.core.queue;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueuedMessage.Status;
-import dev.wayline.core.root.EntryId;
-import dev.wayline.core.storage.Payloads;
+import dev.wayline.core.runtime.EntryId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

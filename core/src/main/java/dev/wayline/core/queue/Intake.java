@@ -1,6 +1,8 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Lists;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.OpenMode;
@@ -10,12 +12,10 @@ import dev.wayline.core.proto.NewRuns;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.queue.RunAppender.LocatedRun;
-import dev.wayline.core.root.Call;
-import dev.wayline.core.root.EntryId;
-import dev.wayline.core.root.Outcomes;
-import dev.wayline.core.root.Root;
-import dev.wayline.core.storage.Envelope;
-import dev.wayline.core.storage.RootId;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.EntryId;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,12 +2,12 @@ package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.queue.Intake.Arrival;
 import dev.wayline.core.queue.RunAppender.LocatedRun;
-import dev.wayline.core.storage.Envelope;
-import dev.wayline.core.storage.Join;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -8,10 +8,10 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.QueuedMessage.Status;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskId;
-import dev.wayline.core.root.CommandSender;
-import dev.wayline.core.root.EntryId;
-import dev.wayline.core.root.Root;
-import dev.wayline.core.root.Table;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.EntryId;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.Table;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -7,12 +7,12 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.QueuedMessage.Status;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.root.Call;
-import dev.wayline.core.root.CommandSender;
-import dev.wayline.core.root.EntryId;
-import dev.wayline.core.root.Outcomes;
-import dev.wayline.core.root.Root;
-import dev.wayline.core.root.StateMachine;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.EntryId;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.StateMachine;
 import java.util.List;
 import java.util.function.LongSupplier;
 

@@ -1,11 +1,11 @@
 package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.OpenMode;
 import dev.wayline.core.proto.QueueEntry;
-import dev.wayline.core.root.CommandSender;
-import dev.wayline.core.storage.RootId;
+import dev.wayline.core.runtime.CommandSender;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;

@@ -2,8 +2,8 @@ package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.proto.Receipt;
-import dev.wayline.core.storage.Digests;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;

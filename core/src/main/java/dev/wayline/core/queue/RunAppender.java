@@ -2,12 +2,12 @@ package dev.wayline.core.queue;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.Run;
-import dev.wayline.core.root.EntryId;
-import dev.wayline.core.storage.Payloads;
+import dev.wayline.core.runtime.EntryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -2,13 +2,13 @@ package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Run;
-import dev.wayline.core.root.EntryId;
-import dev.wayline.core.root.Root;
-import dev.wayline.core.storage.Payloads;
+import dev.wayline.core.runtime.EntryId;
+import dev.wayline.core.runtime.Root;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,9 +12,9 @@ import dev.wayline.core.proto.QueuedMessage.Status;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskResult;
-import dev.wayline.core.root.Call;
-import dev.wayline.core.root.EntryId;
-import dev.wayline.core.root.Root;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.EntryId;
+import dev.wayline.core.runtime.Root;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

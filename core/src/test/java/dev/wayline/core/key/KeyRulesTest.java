@@ -12,7 +12,7 @@ import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reservation;
 import dev.wayline.core.proto.TaskId;
-import dev.wayline.core.root.Outcomes;
+import dev.wayline.core.runtime.Outcomes;
 import org.junit.jupiter.api.Test;
 
 class KeyRulesTest {

@@ -3,7 +3,7 @@ package dev.wayline.integration.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
-import dev.wayline.core.storage.ObjectNames;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.simulator.control.StoreControl;
 import dev.wayline.simulator.model.ObjectSummary;
 import java.io.IOException;

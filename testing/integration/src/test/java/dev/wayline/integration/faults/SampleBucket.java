@@ -34,7 +34,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import dev.wayline.cluster.LocalCluster;
-import dev.wayline.core.storage.Digests;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.WriteRule;
 import java.time.Duration;

@@ -1,5 +1,0 @@
-/** Membership, ownership and routing. Nothing here is needed for safety. */
-@NullMarked
-package dev.wayline.core.cluster;
-
-import org.jspecify.annotations.NullMarked;

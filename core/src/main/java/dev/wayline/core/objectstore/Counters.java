@@ -1,0 +1,59 @@
+package dev.wayline.core.objectstore;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+
+/** A server's totals since its start. All loops share one instance. */
+public final class Counters {
+  private final Map<Counter, LongAdder> totals = new EnumMap<>(Counter.class);
+
+  /** The lowercase names are part of the cluster status. */
+  public enum Counter {
+    STORE_READS,
+    STORE_WRITES,
+    STORE_LISTS,
+    STORE_DELETES,
+    STORE_SUCCESSES,
+    STORE_FAILURES,
+    STORE_READ_BYTES,
+    STORE_WRITTEN_BYTES,
+    STORE_HEDGES,
+    COMMITS,
+    FLUSHES,
+    CAS_CONFLICTS,
+    STALE_READS,
+    CORRUPTED_OBJECTS,
+    DELETED_OBJECTS,
+    FORWARDS
+  }
+
+  public Counters() {
+    for (Counter counter : Counter.values()) {
+      totals.put(counter, new LongAdder());
+    }
+  }
+
+  public void incrementCounter(Counter counter) {
+    addToCounter(counter, 1);
+  }
+
+  public void addToCounter(Counter counter, long amount) {
+    requireNonNull(totals.get(counter)).add(amount);
+  }
+
+  public long getTotal(Counter counter) {
+    return requireNonNull(totals.get(counter)).sum();
+  }
+
+  public Map<String, Long> toMap() {
+    Map<String, Long> values = new LinkedHashMap<>();
+    totals.forEach(
+        (counter, total) -> values.put(counter.name().toLowerCase(Locale.ROOT), total.sum()));
+    return values;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.wayline.core.objectstore;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.core.proto.Segment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The frame of every stored object: a header, raw payload bytes, and then one protobuf message.
+ *
+ * <pre>
+ * "WAYL" | format version (1) | CRC32C of all that follows (4) | kind (1) | message length (4)
+ * </pre>
+ */
+public record Envelope(Kind kind, ByteString payloads, ByteString message) {
+  public static final int FORMAT_VERSION = 1;
+  public static final int HEADER_BYTES = 14;
+
+  private static final int MAGIC = 0x5741594c;
+  private static final int CHECKSUM_OFFSET = 5;
+  private static final int CHECKED_OFFSET = 9;
+
+  /** What an object holds. */
+  public enum Kind {
+    FORMAT('F'),
+    MEMBERS('M'),
+    ROOT('R'),
+    SEGMENT('S'),
+    ITEM('I'),
+    CHUNK('C');
+
+    private final byte code;
+
+    Kind(char code) {
+      this.code = (byte) code;
+    }
+  }
+
+  public static ByteString encodeObject(Kind kind, MessageLite message) {
+    return encodeObject(kind, List.of(), message);
+  }
+
+  public static ByteString encodeObject(Kind kind, List<ByteString> payloads) {
+    return encodeObject(kind, payloads, Segment.getDefaultInstance());
+  }
+
+  public static ByteString encodeObject(Kind kind, List<ByteString> payloads, MessageLite message) {
+    int messageBytes = message.getSerializedSize();
+    int messageOffset = HEADER_BYTES;
+    for (ByteString payload : payloads) {
+      messageOffset += payload.size();
+    }
+    byte[] bytes = new byte[messageOffset + messageBytes];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    buffer.putInt(MAGIC).put((byte) FORMAT_VERSION).putInt(0).put(kind.code).putInt(messageBytes);
+    payloads.forEach(payload -> payload.copyTo(buffer));
+    try {
+      message.writeTo(CodedOutputStream.newInstance(bytes, messageOffset, messageBytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ByteString body = UnsafeByteOperations.unsafeWrap(bytes);
+    buffer.putInt(CHECKSUM_OFFSET, Digests.computeCrc32c(body.substring(CHECKED_OFFSET)));
+    return body;
+  }
+
+  public static Envelope decodeObject(ByteString body) throws CorruptObjectException {
+    ByteBuffer header =
+        body.substring(0, Math.min(body.size(), HEADER_BYTES)).asReadOnlyByteBuffer();
+    if (body.size() < HEADER_BYTES || header.getInt() != MAGIC) {
+      throw new CorruptObjectException("it has no Wayline header");
+    }
+    int version = Byte.toUnsignedInt(header.get());
+    if (version != FORMAT_VERSION) {
+      throw new CorruptObjectException(
+          "it has format version %d, and this release reads version %d"
+              .formatted(version, FORMAT_VERSION));
+    }
+    if (header.getInt() != Digests.computeCrc32c(body.substring(CHECKED_OFFSET))) {
+      throw new CorruptObjectException("its checksum does not match");
+    }
+    byte code = header.get();
+    int messageOffset = body.size() - header.getInt();
+    for (Kind kind : Kind.values()) {
+      if (kind.code == code && messageOffset >= HEADER_BYTES && messageOffset <= body.size()) {
+        return new Envelope(
+            kind, body.substring(HEADER_BYTES, messageOffset), body.substring(messageOffset));
+      }
+    }
+    throw new CorruptObjectException("its header is invalid");
+  }
+
+  /** Returns the message of an object that must be of {@code expectedKind}. */
+  public static <T> T decodeObject(ByteString body, Kind expectedKind, Parser<T> parser)
+      throws CorruptObjectException {
+    Envelope envelope = decodeObject(body);
+    if (envelope.kind != expectedKind) {
+      throw new CorruptObjectException("its kind is " + envelope.kind + ", not " + expectedKind);
+    }
+    try {
+      return parser.parseFrom(envelope.message);
+    } catch (InvalidProtocolBufferException e) {
+      throw new CorruptObjectException("its message is malformed", e);
+    }
+  }
+
+  /** Parses bytes that a server serialized, and whose checksum has been verified if stored. */
+  public static <T> T parseVerified(ByteString data, Parser<T> parser) {
+    try {
+      return parser.parseFrom(data);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

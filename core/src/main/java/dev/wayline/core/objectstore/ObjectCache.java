@@ -1,0 +1,100 @@
+package dev.wayline.core.objectstore;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.core.proto.Payload;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Byte ranges of data objects, by nonce. It evicts the least recently used object. The bytes are
+ * copied into reused pages, because evicted arrays would fill the old generation in seconds.
+ */
+final class ObjectCache {
+  private static final int PAGE_BYTES = 1024;
+  private static final int RANGE_OVERHEAD_BYTES = 128;
+
+  private final SequencedMap<Long, List<CachedRange>> objects =
+      new LinkedHashMap<>(16, 0.75f, true);
+  private final List<byte[]> freePages = new ArrayList<>();
+  private final long capacityBytes;
+  private long usedBytes;
+
+  /** The bytes of an object from {@code start} to before {@code end}. */
+  private record CachedRange(int start, int end, List<byte[]> pages) {
+    long getUsedBytes() {
+      return (long) pages.size() * PAGE_BYTES + RANGE_OVERHEAD_BYTES;
+    }
+  }
+
+  ObjectCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  boolean hasFreeSpace() {
+    return usedBytes < capacityBytes - capacityBytes / 8;
+  }
+
+  boolean containsPayload(Payload payload) {
+    return findRange(payload) != null;
+  }
+
+  @Nullable ByteString getPayload(Payload payload) {
+    CachedRange range = findRange(payload);
+    if (range == null) {
+      return null;
+    }
+    ByteBuffer data = ByteBuffer.allocate(payload.getLength());
+    while (data.hasRemaining()) {
+      int offset = payload.getOffset() - range.start + data.position();
+      int pageOffset = offset % PAGE_BYTES;
+      data.put(
+          range.pages.get(offset / PAGE_BYTES),
+          pageOffset,
+          Math.min(PAGE_BYTES - pageOffset, data.remaining()));
+    }
+    return UnsafeByteOperations.unsafeWrap(data.array());
+  }
+
+  void putRange(long nonce, int offset, ByteString data) {
+    List<byte[]> pages = new ArrayList<>(Math.ceilDiv(data.size(), PAGE_BYTES));
+    ByteBuffer source = data.asReadOnlyByteBuffer();
+    while (source.hasRemaining()) {
+      byte[] page = freePages.isEmpty() ? new byte[PAGE_BYTES] : freePages.removeLast();
+      source.get(page, 0, Math.min(PAGE_BYTES, source.remaining()));
+      pages.add(page);
+    }
+    CachedRange range = new CachedRange(offset, offset + data.size(), pages);
+    objects.computeIfAbsent(nonce, _ -> new ArrayList<>(1)).add(range);
+    usedBytes += range.getUsedBytes();
+    while (usedBytes > capacityBytes) {
+      removeObject(requireNonNull(objects.firstEntry()).getKey());
+    }
+  }
+
+  void removeObject(long nonce) {
+    List<CachedRange> ranges = objects.remove(nonce);
+    if (ranges != null) {
+      for (CachedRange range : ranges) {
+        usedBytes -= range.getUsedBytes();
+        freePages.addAll(range.pages);
+      }
+    }
+  }
+
+  private @Nullable CachedRange findRange(Payload payload) {
+    for (CachedRange range : objects.getOrDefault(payload.getObject().getNonce(), List.of())) {
+      if (payload.getOffset() >= range.start
+          && payload.getOffset() + payload.getLength() <= range.end) {
+        return range;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.wayline.core.objectstore;
+
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.proto.Blob;
+import dev.wayline.core.proto.DataObject;
+import dev.wayline.core.proto.RootRef;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds and parses object names. They contain digests and never a user's text, and start with a
+ * hexadecimal digit that spreads them over the store's partitions.
+ */
+public final class ObjectNames {
+  public static final String FORMAT = "format";
+  public static final String MEMBERS = "members";
+  public static final int PREFIX_COUNT = 16;
+
+  private static final String ROOT_REGEX =
+      "(?<kind>catalog|key|shard|queue)[-/](?<digest>[0-9a-f]{32})?\\.?(?<index>\\d{1,9})?";
+  private static final Pattern ROOT_NAME = Pattern.compile("[0-9a-f]/" + ROOT_REGEX);
+  private static final Pattern DATA_NAME =
+      Pattern.compile(
+          "[0-9a-f]/data/"
+              + ROOT_REGEX
+              + "_(?<fence>\\d{1,18})-(?<nonce>[0-9a-f]{16})(?:-(?<key>[0-9a-f]{32})\\.\\d+)?");
+
+  private ObjectNames() {}
+
+  /**
+   * The parts of an immutable object's name.
+   *
+   * @param fence the token (for a chunk) or the epoch under which the object can be published
+   * @param key the digest of the key that a chunk belongs to; null for an item or a segment
+   */
+  public record DataName(RootId root, long fence, long nonce, @Nullable Digest key) {}
+
+  public static String getRootName(RootId root) {
+    return getPrefix(root.getStableHash()) + formatRoot(root, '/');
+  }
+
+  public static String getDataName(RootId root, DataObject object) {
+    return getDataPrefix(object.getNonce())
+        + formatData(root, object.getEpoch(), object.getNonce());
+  }
+
+  public static String getChunkName(RootId root, String key, Blob blob, int chunkIndex) {
+    return getDataPrefix(blob.getNonce() + chunkIndex)
+        + formatData(root, blob.getToken(), blob.getNonce())
+        + ('-' + Digests.hashText(key).toHex() + '.' + chunkIndex);
+  }
+
+  /** Returns one of the {@link #PREFIX_COUNT} prefixes of immutable objects. */
+  public static String getDataPrefix(long hash) {
+    return getPrefix(hash) + "data/";
+  }
+
+  /** Returns null when {@code name} is not the name of an immutable object. */
+  public static @Nullable DataName parseDataName(String name) {
+    Matcher matcher = DATA_NAME.matcher(name);
+    if (!matcher.matches()) {
+      return null;
+    }
+    String keyHex = matcher.group("key");
+    return new DataName(
+        parseRoot(matcher),
+        Long.parseLong(matcher.group("fence")),
+        HexFormat.fromHexDigitsToLong(matcher.group("nonce")),
+        keyHex == null ? null : Digest.parseHex(keyHex));
+  }
+
+  /** Returns null when {@code name} is not the name of a root. */
+  public static @Nullable RootId parseRootName(String name) {
+    Matcher matcher = ROOT_NAME.matcher(name);
+    return matcher.matches() ? parseRoot(matcher) : null;
+  }
+
+  private static RootId parseRoot(Matcher matcher) {
+    String digestHex = matcher.group("digest");
+    String index = matcher.group("index");
+    Digest digest = digestHex == null ? new Digest(0, 0) : Digest.parseHex(digestHex);
+    RootRef.Kind kind = RootRef.Kind.valueOf(matcher.group("kind").toUpperCase(Locale.ROOT));
+    return new RootId(
+        kind, digest.high(), digest.low(), index == null ? 0 : Integer.parseInt(index));
+  }
+
+  private static String getPrefix(long hash) {
+    return Character.forDigit(Math.floorMod(hash, PREFIX_COUNT), PREFIX_COUNT) + "/";
+  }
+
+  private static String formatData(RootId root, long fence, long nonce) {
+    return formatRoot(root, '-') + '_' + fence + '-' + HexFormat.of().toHexDigits(nonce);
+  }
+
+  private static String formatRoot(RootId root, char separator) {
+    Digest digest = new Digest(root.high(), root.low());
+    return switch (root.kind()) {
+      case KEY -> "key" + separator + digest.toHex();
+      case SHARD -> "shard" + separator + root.index();
+      case QUEUE -> "queue" + separator + digest.toHex() + '.' + root.index();
+      case CATALOG -> "catalog" + separator + root.index();
+      case UNRECOGNIZED -> throw new IllegalArgumentException("unrecognized root kind");
+    };
+  }
+}

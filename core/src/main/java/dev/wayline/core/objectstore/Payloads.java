@@ -1,0 +1,48 @@
+package dev.wayline.core.objectstore;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.core.proto.DataObject;
+import dev.wayline.core.proto.Payload;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Creates {@link Payload} messages. */
+public final class Payloads {
+  private Payloads() {}
+
+  public static Payload createInline(ByteString data) {
+    return Payload.newBuilder().setData(data).build();
+  }
+
+  public static int getSize(Payload payload) {
+    return payload.getLength() + payload.getData().size();
+  }
+
+  /** Copies {@code parts} into one array, which is parsed and sliced faster than a rope. */
+  public static ByteString concatenateParts(List<ByteString> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    int byteCount = 0;
+    for (ByteString part : parts) {
+      byteCount += part.size();
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+    parts.forEach(part -> part.copyTo(buffer));
+    return UnsafeByteOperations.unsafeWrap(buffer.flip());
+  }
+
+  /** Returns a reference to {@code data}, which is stored at {@code offset} of {@code object}. */
+  public static Payload createReference(DataObject object, int offset, ByteString data) {
+    if (data.isEmpty()) {
+      return Payload.getDefaultInstance();
+    }
+    return Payload.newBuilder()
+        .setObject(object)
+        .setOffset(offset)
+        .setLength(data.size())
+        .setCrc32C(Digests.computeCrc32c(data))
+        .build();
+  }
+}

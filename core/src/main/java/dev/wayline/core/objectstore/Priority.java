@@ -1,0 +1,7 @@
+package dev.wayline.core.objectstore;
+
+/** Under overload, work that keeps or finishes a job goes before work that starts one. */
+public enum Priority {
+  NORMAL,
+  URGENT
+}

@@ -1,0 +1,72 @@
+package dev.wayline.core.objectstore;
+
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.RootRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies a root object.
+ *
+ * @param high with {@code low}, the digest of a key or a queue name; otherwise 0
+ * @param index the number of a shard or a partition; otherwise 0
+ */
+public record RootId(RootRef.Kind kind, long high, long low, int index) {
+  public static final RootId CATALOG = new RootId(RootRef.Kind.CATALOG, 0, 0, 0);
+
+  /** Returns the root of {@code key}. This function is what distinguishes the layouts' keys. */
+  public static RootId forKey(Format format, String key) {
+    Digest digest = Digests.hashText(key);
+    return format.getShardCount() == 0
+        ? new RootId(RootRef.Kind.KEY, digest.high(), digest.low(), 0)
+        : new RootId(
+            RootRef.Kind.SHARD, 0, 0, Math.floorMod(digest.high(), format.getShardCount()));
+  }
+
+  public static RootId forPartition(String queue, int index) {
+    Digest digest = Digests.hashText(queue);
+    return new RootId(RootRef.Kind.QUEUE, digest.high(), digest.low(), index);
+  }
+
+  public static RootId fromRef(RootRef ref) {
+    return new RootId(ref.getKind(), ref.getHigh(), ref.getLow(), ref.getIndex());
+  }
+
+  public RootRef toRef() {
+    return RootRef.newBuilder().setKind(kind).setHigh(high).setLow(low).setIndex(index).build();
+  }
+
+  public RootId withIndex(int otherIndex) {
+    return new RootId(kind, high, low, otherIndex);
+  }
+
+  /** Returns whether the root holds a single key, so that there may be millions like it. */
+  public boolean isSingleKey() {
+    return kind == RootRef.Kind.KEY;
+  }
+
+  /** Returns a hash that is part of the storage format. */
+  public long getStableHash() {
+    return Digests.mixBits(high + ((long) kind.getNumber() << 32) + index);
+  }
+
+  // An enum's own hash differs between processes, which would make iteration orders differ.
+  @Override
+  public int hashCode() {
+    return Long.hashCode(getStableHash());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RootId id
+        && kind == id.kind
+        && high == id.high
+        && low == id.low
+        && index == id.index;
+  }
+
+  @Override
+  public String toString() {
+    return ObjectNames.getRootName(this);
+  }
+}

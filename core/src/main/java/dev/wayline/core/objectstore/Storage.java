@@ -1,0 +1,37 @@
+package dev.wayline.core.objectstore;
+
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.port.ObjectStore;
+
+/** One loop and everything that its code needs to reach the store. */
+public record Storage(
+    Loop loop,
+    NodeConfig config,
+    Counters counters,
+    ClusterClock clusterClock,
+    ProcessClocks processClocks,
+    StoreClient store,
+    PayloadReader reader,
+    Deleter deleter) {
+
+  public static Storage create(
+      Loop loop,
+      ObjectStore objectStore,
+      NodeConfig config,
+      Counters counters,
+      ClusterClock clusterClock,
+      ProcessClocks processClocks,
+      long cacheBytes) {
+    StoreClient store = new StoreClient(loop, objectStore, counters);
+    return new Storage(
+        loop,
+        config,
+        counters,
+        clusterClock,
+        processClocks,
+        store,
+        new PayloadReader(store, cacheBytes),
+        new Deleter(loop, store));
+  }
+}

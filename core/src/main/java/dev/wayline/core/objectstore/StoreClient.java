@@ -1,0 +1,183 @@
+package dev.wayline.core.objectstore;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.objectstore.StoreRequest.Handler;
+import dev.wayline.core.objectstore.StoreRequest.Operation;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.port.ObjectStore.DeleteResult;
+import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
+import dev.wayline.core.port.ObjectStore.ListResult;
+import dev.wayline.core.port.ObjectStore.NotFound;
+import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.port.ObjectStore.PutResult;
+import dev.wayline.core.port.ObjectStore.Range;
+import dev.wayline.core.port.ObjectStore.Unconditional;
+import dev.wayline.core.port.ObjectStore.Written;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One loop's access to the store. Each method starts a counted, gated {@link StoreRequest}. */
+public final class StoreClient {
+  /** The longest time for which a read or write of an immutable object is repeated. */
+  private static final long DATA_TIMEOUT_MILLIS = 9000;
+
+  private static final Logger logger = LoggerFactory.getLogger(StoreClient.class);
+  private static final int MAX_NOT_FOUND_COUNT = 10;
+  private static final long LOG_INTERVAL_MILLIS = 10_000;
+
+  final Loop loop;
+  final StoreGate gate;
+  final Counters counters;
+  private final ObjectStore store;
+  private final LatencyEstimator readLatency = new LatencyEstimator();
+  private final LatencyEstimator writeLatency = new LatencyEstimator();
+  private long nextLogMillis = Long.MIN_VALUE;
+
+  StoreClient(Loop loop, ObjectStore store, Counters counters) {
+    this.loop = loop;
+    this.store = store;
+    this.counters = counters;
+    this.gate = new StoreGate(loop);
+  }
+
+  /** Returns whether so many requests are queued that new work should be refused. */
+  public boolean isCongested() {
+    return gate.isCongested();
+  }
+
+  public StoreRequest<GetResult> getObject(
+      String name, Priority priority, Handler<GetResult> handler) {
+    return startRequest(createRead(name, null, 0), priority, handler);
+  }
+
+  public StoreRequest<PutResult> putObject(
+      String name,
+      ByteString body,
+      Precondition precondition,
+      Priority priority,
+      Handler<PutResult> handler) {
+    Consumer<Consumer<PutResult>> sender =
+        callback -> {
+          counters.incrementCounter(Counter.STORE_WRITES);
+          counters.addToCounter(Counter.STORE_WRITTEN_BYTES, body.size());
+          store.put(name, body, precondition, callback);
+        };
+    return startRequest(new Operation<>(sender, writeLatency, body.size()), priority, handler);
+  }
+
+  public void listObjects(String prefix, @Nullable String pageToken, Handler<ListResult> handler) {
+    Consumer<Consumer<ListResult>> sender =
+        callback -> {
+          counters.incrementCounter(Counter.STORE_LISTS);
+          store.list(prefix, pageToken, callback);
+        };
+    startRequest(new Operation<>(sender, null, 0), Priority.NORMAL, handler);
+  }
+
+  void deleteObjects(List<String> names, Handler<DeleteResult> handler) {
+    Consumer<Consumer<DeleteResult>> sender =
+        callback -> {
+          counters.incrementCounter(Counter.STORE_DELETES);
+          store.delete(names, callback);
+        };
+    startRequest(new Operation<>(sender, null, 0), Priority.NORMAL, handler);
+  }
+
+  /** Writes an immutable object. Its name is unique, so the write needs no precondition. */
+  public void putData(
+      String name, ByteString body, Runnable onWritten, Consumer<Failure> onFailure) {
+    Handler<PutResult> handler =
+        (result, _) -> {
+          if (result instanceof Written) {
+            onWritten.run();
+          }
+          return result instanceof Written;
+        };
+    putObject(name, body, new Unconditional(), Priority.URGENT, handler)
+        .setTimeout(DATA_TIMEOUT_MILLIS, () -> onFailure.accept(createUnavailable("accept", name)));
+  }
+
+  /**
+   * Reads an immutable object that is referenced, so "not found" means lag or a stale reference.
+   */
+  public void getData(
+      String name,
+      @Nullable Range range,
+      int expectedBytes,
+      Consumer<ByteString> onData,
+      Consumer<Failure> onFailure) {
+    Runnable reportUnavailable = () -> onFailure.accept(createUnavailable("return", name));
+    Handler<GetResult> handler =
+        (result, request) -> {
+          if (result instanceof Found found) {
+            onData.accept(found.body());
+            return true;
+          }
+          if (result instanceof NotFound) {
+            counters.incrementCounter(Counter.STALE_READS);
+            if (request.getResultCount() >= MAX_NOT_FOUND_COUNT) {
+              reportUnavailable.run();
+              return true;
+            }
+          }
+          return false;
+        };
+    startRequest(createRead(name, range, expectedBytes), Priority.URGENT, handler)
+        .setTimeout(DATA_TIMEOUT_MILLIS, reportUnavailable);
+  }
+
+  /** Counts and logs an unreadable object, and returns the failure for the callers that need it. */
+  public Failure reportCorruption(String name, @Nullable String reason) {
+    counters.incrementCounter(Counter.CORRUPTED_OBJECTS);
+    String message = "The stored object " + name + " cannot be used: " + reason;
+    logger.error("{}", message);
+    return Failures.create(FailureCode.DATA_CORRUPTED, message);
+  }
+
+  void recordFailure(Failed failed) {
+    counters.incrementCounter(Counter.STORE_FAILURES);
+    if (loop.getMonotonicMillis() >= nextLogMillis) {
+      nextLogMillis = loop.getMonotonicMillis() + LOG_INTERVAL_MILLIS;
+      logger.warn("A store request failed: {}", failed.reason());
+    }
+  }
+
+  private Operation<GetResult> createRead(String name, @Nullable Range range, int expectedBytes) {
+    Consumer<Consumer<GetResult>> sender =
+        callback -> {
+          counters.incrementCounter(Counter.STORE_READS);
+          store.get(
+              name,
+              range,
+              result -> {
+                if (result instanceof Found found) {
+                  counters.addToCounter(Counter.STORE_READ_BYTES, found.body().size());
+                }
+                callback.accept(result);
+              });
+        };
+    return new Operation<>(sender, readLatency, expectedBytes);
+  }
+
+  private <R> StoreRequest<R> startRequest(
+      Operation<R> operation, Priority priority, Handler<R> handler) {
+    StoreRequest<R> request = new StoreRequest<>(this, operation, priority, handler);
+    request.submitAttempt();
+    return request;
+  }
+
+  private static Failure createUnavailable(String verb, String name) {
+    return Failures.create(
+        FailureCode.UNAVAILABLE, "The store did not " + verb + " the object " + name + "; retry");
+  }
+}

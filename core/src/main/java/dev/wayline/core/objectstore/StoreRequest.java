@@ -1,0 +1,129 @@
+package dev.wayline.core.objectstore;
+
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.ObjectStore.Failed;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server's only retry layer. It repeats one store request, after a backoff when an attempt
+ * fails and as a hedge when an attempt is slow, until its handler accepts a result.
+ */
+public final class StoreRequest<R> implements Cancellable {
+  /** A stale read is no sign of overload, and the next one may reach another replica. */
+  private static final int PROMPT_REREAD_COUNT = 3;
+
+  private final StoreClient client;
+  private final Operation<R> operation;
+  private final Priority priority;
+  private final Handler<R> handler;
+  private Cancellable nextAttempt = Cancellable.NONE;
+  private Cancellable timeout = Cancellable.NONE;
+  private int inFlightCount;
+  private int resultCount;
+  private boolean hasUnknownAttempt;
+  private boolean isFinished;
+
+  /** Receives the result of each attempt. */
+  @FunctionalInterface
+  public interface Handler<R> {
+    /** Returns true to end the request, or false to have it repeated. */
+    boolean acceptResult(R result, StoreRequest<R> request);
+  }
+
+  /** One attempt. It is not hedged when {@code latency} is null. */
+  record Operation<R>(
+      Consumer<Consumer<R>> sender, @Nullable LatencyEstimator latency, int byteCount) {}
+
+  StoreRequest(StoreClient client, Operation<R> operation, Priority priority, Handler<R> handler) {
+    this.client = client;
+    this.operation = operation;
+    this.priority = priority;
+    this.handler = handler;
+  }
+
+  /** Returns whether an attempt other than the one being handled may have been applied. */
+  public boolean isAmbiguous() {
+    return hasUnknownAttempt || inFlightCount > 0;
+  }
+
+  public int getResultCount() {
+    return resultCount;
+  }
+
+  /** Ends the request and runs {@code onTimeout}, unless a result is accepted in time. */
+  public void setTimeout(long timeoutMillis, Runnable onTimeout) {
+    timeout =
+        client.loop.schedule(
+            timeoutMillis,
+            () -> {
+              cancel();
+              onTimeout.run();
+            });
+  }
+
+  @Override
+  public void cancel() {
+    isFinished = true;
+    nextAttempt.cancel();
+    timeout.cancel();
+  }
+
+  void submitAttempt() {
+    client.gate.submitRequest(priority, this::sendAttempt);
+  }
+
+  private boolean sendAttempt() {
+    if (isFinished) {
+      return false;
+    }
+    inFlightCount++;
+    long startMillis = client.loop.getMonotonicMillis();
+    operation.sender.accept(result -> handleResult(result, startMillis));
+    scheduleHedge();
+    return true;
+  }
+
+  private void scheduleHedge() {
+    if (operation.latency != null) {
+      long delayMillis = operation.latency.getHedgeDelayMillis(operation.byteCount);
+      nextAttempt.cancel();
+      nextAttempt =
+          client.loop.schedule(delayMillis * inFlightCount * inFlightCount, this::sendHedge);
+    }
+  }
+
+  private void sendHedge() {
+    if (client.gate.tryAcquireHedge()) {
+      client.counters.incrementCounter(Counter.STORE_HEDGES);
+      submitAttempt();
+    } else {
+      scheduleHedge();
+    }
+  }
+
+  private void handleResult(R result, long startMillis) {
+    inFlightCount--;
+    resultCount++;
+    if (result instanceof Failed failed) {
+      hasUnknownAttempt |= failed.mayBeApplied();
+      client.recordFailure(failed);
+    } else {
+      if (operation.latency != null) {
+        operation.latency.recordLatency(
+            client.loop.getMonotonicMillis() - startMillis, operation.byteCount);
+      }
+      client.counters.incrementCounter(Counter.STORE_SUCCESSES);
+    }
+    if (!isFinished && handler.acceptResult(result, this)) {
+      cancel();
+    } else if (!isFinished) {
+      nextAttempt.cancel();
+      int failureCount =
+          result instanceof Failed ? resultCount : Math.max(0, resultCount - PROMPT_REREAD_COUNT);
+      nextAttempt = Backoff.scheduleRetry(client.loop, failureCount, this::submitAttempt);
+    }
+    client.gate.recordResult(!(result instanceof Failed));
+  }
+}

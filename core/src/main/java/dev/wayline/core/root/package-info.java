@@ -1,5 +1,0 @@
-/** The log-structured root object and its committer, shared by every kind of entity. */
-@NullMarked
-package dev.wayline.core.root;
-
-import org.jspecify.annotations.NullMarked;

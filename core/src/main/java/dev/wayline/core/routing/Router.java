@@ -1,0 +1,248 @@
+package dev.wayline.core.routing;
+
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.key.KeyMachine;
+import dev.wayline.core.membership.View;
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.PeerTransport;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.Forward;
+import dev.wayline.core.proto.PeerRequest;
+import dev.wayline.core.proto.PeerResponse;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.queue.CatalogMachine;
+import dev.wayline.core.queue.PartitionMachine;
+import dev.wayline.core.queue.QueueDirectory;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootHost;
+import dev.wayline.core.runtime.StateMachine;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Takes a loop's calls to the server that owns their root, and there to the root's loop. */
+public final class Router implements CommandSender {
+  /** One hop suffices while views agree. */
+  private static final int MAX_HOP_COUNT = 3;
+
+  private static final long REROUTE_MILLIS = 20;
+  private static final long MAX_LOOP_LAG_MILLIS = 1000;
+
+  private final Loop loop;
+  private final Storage storage;
+  private final String address;
+  private final Format format;
+  private final PeerTransport transport;
+  private final LoopSelector<Router> routers;
+  private final Consumer<String> onUnreachable;
+  private final RootHost host;
+  private final QueueDirectory directory = new QueueDirectory(this);
+  private final Set<Forwarding> forwardings = new LinkedHashSet<>();
+  private View view = View.EMPTY;
+
+  public Router(
+      Storage storage,
+      Format format,
+      PeerTransport transport,
+      LoopSelector<Router> routers,
+      Consumer<String> onUnreachable) {
+    this.loop = storage.loop();
+    this.storage = storage;
+    this.address = storage.config().address();
+    this.format = format;
+    this.transport = transport;
+    this.routers = routers;
+    this.onUnreachable = onUnreachable;
+    this.host = new RootHost(storage, this::createMachine, this::routeCall);
+  }
+
+  public Loop getLoop() {
+    return loop;
+  }
+
+  public QueueDirectory getDirectory() {
+    return directory;
+  }
+
+  public RootHost getHost() {
+    return host;
+  }
+
+  public View getView() {
+    return view;
+  }
+
+  public void setView(View newView) {
+    view = newView;
+    for (Forwarding forwarding : List.copyOf(forwardings)) {
+      if (!view.reachableAddresses().contains(forwarding.peerAddress)) {
+        if (forwarding.abandonForRetry(true)) {
+          routeCall(forwarding.call);
+        }
+      }
+    }
+    host.retireRoots(root -> !view.isOwner(address, root));
+  }
+
+  @Override
+  public RootId getKeyRoot(String key) {
+    return RootId.forKey(format, key);
+  }
+
+  @Override
+  public Cancellable sendCommand(RootId root, Command.Builder command, Consumer<Reply> callback) {
+    if (command.getTimeoutMs() == 0) {
+      command.setTimeoutMs(command.getWaitMs() + Limits.ATTEMPT_TIMEOUT_MILLIS);
+    }
+    return sendCommand(command.setRoot(root.toRef()).build(), loop.getMonotonicMillis(), callback);
+  }
+
+  @Override
+  public Cancellable sendCommand(Command command, long arrivalMillis, Consumer<Reply> callback) {
+    Call call = new Call(loop, command, arrivalMillis, callback);
+    routeCall(call);
+    return call::cancelWait;
+  }
+
+  public Cancellable receiveForward(Forward forward, Consumer<Reply> callback) {
+    Call call = Call.fromForward(loop, forward, callback);
+    if (forward.getHopCount() > 1 && !view.isOwner(address, call.getRootId())) {
+      // Views disagree, and the heartbeat that settles it is probably on its way.
+      loop.schedule(REROUTE_MILLIS, () -> routeCall(call));
+    } else {
+      routeCall(call);
+    }
+    return call::cancelWait;
+  }
+
+  // A local call always passes through a task, so a state machine is never entered recursively.
+  private void routeCall(Call call) {
+    View.Owner owner = view.placement().findOwner(call.getRootId());
+    if (!call.isLive()) {
+      call.startDeadlineTimer();
+    } else if (owner != null && owner.address().equals(address)) {
+      moveToLoop(routers.selectLoop(call.getRootId()), call);
+    } else if (owner != null && call.getHopCount() < MAX_HOP_COUNT) {
+      new Forwarding(call, owner.nextHop()).start();
+    } else {
+      loop.execute(() -> call.sendFailure(FailureCode.UNAVAILABLE, "has no reachable owner"));
+    }
+  }
+
+  private void moveToLoop(Router target, Call call) {
+    long queuedMillis = loop.getMonotonicMillis();
+    if (target.equals(this)) {
+      loop.execute(() -> submitCall(call, queuedMillis));
+      return;
+    }
+    Call copy = call.copyTo(target.loop, reply -> loop.execute(() -> call.sendReply(reply)));
+    call.markInFlight();
+    call.setCancelListener(() -> target.loop.execute(copy::cancelWait));
+    target.loop.execute(() -> target.submitCall(copy, queuedMillis));
+  }
+
+  private void submitCall(Call call, long queuedMillis) {
+    if (!call.isLive() || !view.isOwner(address, call.getRootId())) {
+      routeCall(call);
+    } else if (view.isStoreDown()) {
+      call.sendFailure(FailureCode.UNAVAILABLE, "needs the store, which does not answer");
+    } else if (call.getCommand().hasEnqueue()
+        && loop.getMonotonicMillis() - queuedMillis > MAX_LOOP_LAG_MILLIS) {
+      // Only producers are not slowed down by their replies, so only they need to be refused.
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds what the partition's core can take now");
+    } else {
+      host.submitCall(call);
+    }
+  }
+
+  private StateMachine createMachine(Root root) {
+    return switch (root.getId().kind()) {
+      case CATALOG -> new CatalogMachine(root);
+      case QUEUE -> new PartitionMachine(root, this, directory);
+      default -> new KeyMachine(root, this);
+    };
+  }
+
+  /** A call that is open on another server. */
+  private final class Forwarding implements PeerTransport.Callback {
+    final Call call;
+    final String peerAddress;
+    private Cancellable peerCall = Cancellable.NONE;
+
+    Forwarding(Call call, String peerAddress) {
+      this.call = call;
+      this.peerAddress = peerAddress;
+    }
+
+    void start() {
+      storage.counters().incrementCounter(Counter.FORWARDS);
+      forwardings.add(this);
+      PeerRequest request =
+          PeerRequest.newBuilder()
+              .setBucketId(format.getBucketId())
+              .setForward(call.toForward())
+              .build();
+      peerCall = transport.call(peerAddress, request, this);
+      call.startDeadlineTimer();
+      call.markInFlight();
+      call.setFinishListener(this::close);
+      // The wait may just have succeeded, so the call is settled by a retry that does not wait.
+      call.setCancelListener(
+          () -> {
+            abandonForward(true);
+            routeCall(call);
+          });
+    }
+
+    @Override
+    public void onResponse(PeerResponse response) {
+      peerCall = Cancellable.NONE;
+      if (response.hasReply()) {
+        call.sendReply(response.getReply());
+      } else {
+        onConnectionFailure(false);
+      }
+    }
+
+    @Override
+    public void onConnectionFailure(boolean mayBeDelivered) {
+      onUnreachable.accept(peerAddress);
+      if (abandonForRetry(mayBeDelivered)) {
+        loop.schedule(REROUTE_MILLIS, () -> routeCall(call));
+      }
+    }
+
+    /**
+     * Returns whether the call may be sent again, and fails it otherwise. Only its first server
+     * repeats a forward that may have arrived: if every hop did, the copies would multiply.
+     */
+    boolean abandonForRetry(boolean mayBeDelivered) {
+      abandonForward(mayBeDelivered);
+      if (mayBeDelivered && call.isFromPeer()) {
+        call.sendFailure(FailureCode.UNAVAILABLE, "lost the connection to its owner");
+        return false;
+      }
+      return true;
+    }
+
+    private void abandonForward(boolean mayBeDelivered) {
+      close();
+      call.markReturned(mayBeDelivered);
+    }
+
+    private void close() {
+      if (forwardings.remove(this)) {
+        peerCall.cancel();
+      }
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package dev.wayline.core.runtime;
+
+import com.google.common.util.concurrent.Runnables;
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.objectstore.Priority;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Forward;
+import dev.wayline.core.proto.Reply;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command on its way to a root, and the caller's callback. It belongs to one loop, and finishes
+ * exactly once. It tracks whether the command may have been applied, so that no failure claims
+ * otherwise.
+ */
+public final class Call {
+  /** Lets an owner's more precise answer arrive before the forwarding server's own timeout. */
+  private static final long HOP_MARGIN_MILLIS = 20;
+
+  private final Loop loop;
+  private final Command command;
+  private final RootId rootId;
+  private final long arrivalMillis;
+  private final Consumer<Reply> callback;
+  private int hopCount;
+  private boolean isFromPeer;
+  private boolean isAmbiguous;
+  private boolean isInFlight;
+  private boolean isWaitCancelled;
+  private boolean isFinished;
+  private @Nullable Cancellable deadlineTimer;
+  private Cancellable waitTimer = Cancellable.NONE;
+  private Runnable onWaitEnd = Runnables.doNothing();
+  private Runnable onFinish = Runnables.doNothing();
+
+  public Call(Loop loop, Command command, long arrivalMillis, Consumer<Reply> callback) {
+    this.loop = loop;
+    this.command = command;
+    this.rootId = RootId.fromRef(command.getRoot());
+    this.arrivalMillis = arrivalMillis;
+    this.callback = callback;
+  }
+
+  public static Call fromForward(Loop loop, Forward forward, Consumer<Reply> callback) {
+    long arrivalMillis = loop.getMonotonicMillis() - forward.getElapsedMs();
+    Call call = new Call(loop, forward.getCommand(), arrivalMillis, callback);
+    call.hopCount = forward.getHopCount();
+    call.isFromPeer = true;
+    call.isAmbiguous = forward.getAmbiguous();
+    return call;
+  }
+
+  public Forward toForward() {
+    return Forward.newBuilder()
+        .setCommand(isWaitCancelled ? command.toBuilder().clearWaitMs().build() : command)
+        .setElapsedMs(getMillisUntil(loop.getMonotonicMillis()))
+        .setHopCount(hopCount + 1)
+        .setAmbiguous(isAmbiguous)
+        .build();
+  }
+
+  /** Returns a call that continues this one on another loop of the same server. */
+  public Call copyTo(Loop otherLoop, Consumer<Reply> otherCallback) {
+    Call copy = new Call(otherLoop, command, arrivalMillis, otherCallback);
+    copy.hopCount = hopCount;
+    copy.isFromPeer = isFromPeer;
+    copy.isAmbiguous = isAmbiguous;
+    copy.isWaitCancelled = isWaitCancelled;
+    return copy;
+  }
+
+  public Command getCommand() {
+    return command;
+  }
+
+  public RootId getRootId() {
+    return rootId;
+  }
+
+  public boolean isFromPeer() {
+    return isFromPeer;
+  }
+
+  public int getHopCount() {
+    return hopCount;
+  }
+
+  public Priority getPriority() {
+    return switch (command.getOperationCase()) {
+      case RENEW, RELEASE, WRITE_STATE, COMPLETE, ACK, NACK, EXTEND, HAND_OVER, RELAY ->
+          Priority.URGENT;
+      default -> Priority.NORMAL;
+    };
+  }
+
+  /** Returns whether no other attempt of the request can exist. */
+  public boolean isOnlyAttempt() {
+    return command.getRequest().getFirstAttempt() && !isAmbiguous;
+  }
+
+  /** Returns the time from the arrival until {@code monotonicMillis}, rounded down. */
+  public int getMillisUntil(long monotonicMillis) {
+    // Both times are truncated, so their difference can be up to 1 ms too large.
+    return Math.clamp(monotonicMillis - arrivalMillis - 1, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether the command may still be applied. A timer can be late after a pause. */
+  public boolean isLive() {
+    return !isFinished && loop.getMonotonicMillis() < getDeadlineMillis();
+  }
+
+  public void startDeadlineTimer() {
+    if (deadlineTimer == null) {
+      deadlineTimer =
+          loop.schedule(
+              Math.max(0, getDeadlineMillis() - loop.getMonotonicMillis()),
+              () ->
+                  sendFailure(
+                      FailureCode.UNAVAILABLE,
+                      "was not confirmed within " + command.getTimeoutMs() + " ms"));
+    }
+  }
+
+  public long getRemainingWaitMillis() {
+    long waitEndMillis = arrivalMillis + command.getWaitMs();
+    return isWaitCancelled ? 0 : Math.max(0, waitEndMillis - loop.getMonotonicMillis());
+  }
+
+  /** Runs {@code listener} when {@code wait_ms} has passed or the caller ends the wait. */
+  public void awaitWaitEnd(Runnable listener) {
+    setCancelListener(listener);
+    waitTimer = loop.schedule(getRemainingWaitMillis(), this::notifyWaitEnd);
+  }
+
+  /** Runs {@code listener} when the caller ends the wait. */
+  public void setCancelListener(Runnable listener) {
+    waitTimer.cancel();
+    onWaitEnd = listener;
+  }
+
+  public void clearWaitListener() {
+    setCancelListener(Runnables.doNothing());
+  }
+
+  public void cancelWait() {
+    if (command.getWaitMs() > 0 && !isWaitCancelled) {
+      isWaitCancelled = true;
+      notifyWaitEnd();
+    }
+  }
+
+  public void setFinishListener(Runnable listener) {
+    onFinish = listener;
+  }
+
+  /** Notes that the command is part of a write or a forward that has no result yet. */
+  public void markInFlight() {
+    isInFlight = true;
+  }
+
+  /** Notes that the write or forward has ended without a reply to this call. */
+  public void markReturned(boolean mayBeApplied) {
+    isAmbiguous |= isInFlight && mayBeApplied;
+    isInFlight = false;
+    clearWaitListener();
+  }
+
+  /** Prepares the call for the next owner of its root. */
+  void resetRoute() {
+    hopCount = 0;
+    onFinish = Runnables.doNothing();
+  }
+
+  public void sendReply(Reply reply) {
+    if (isFinished) {
+      return;
+    }
+    isFinished = true;
+    if (deadlineTimer != null) {
+      deadlineTimer.cancel();
+    }
+    clearWaitListener();
+    onFinish.run();
+    callback.accept(reply);
+  }
+
+  /** Fails with a transient {@code code}; {@code predicate} continues "The request for key K". */
+  public void sendFailure(FailureCode code, String predicate) {
+    sendFailure(
+        Failures.create(
+            code, "The request for " + describeSubject() + " " + predicate + "; retry"));
+  }
+
+  /** Ends the call without a confirmed result. */
+  public void sendFailure(Failure failure) {
+    boolean isUnknown = command.hasRequest() && (isAmbiguous || isInFlight);
+    sendReply(
+        Reply.newBuilder().setFailure(isUnknown ? Outcomes.toUnknown(failure) : failure).build());
+  }
+
+  public String describeSubject() {
+    if (!command.getKey().isEmpty()) {
+      return "key \"" + command.getKey() + '"';
+    }
+    return command.hasQueue()
+        ? "queue \"" + command.getQueue().getName() + '"'
+        : "object " + rootId;
+  }
+
+  private long getDeadlineMillis() {
+    return arrivalMillis + command.getTimeoutMs() - hopCount * HOP_MARGIN_MILLIS;
+  }
+
+  private void notifyWaitEnd() {
+    Runnable listener = onWaitEnd;
+    clearWaitListener();
+    listener.run();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.wayline.core.runtime;
+
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Reply;
+import java.util.function.Consumer;
+
+/** Sends commands from one loop to the owners of their roots. */
+public interface CommandSender {
+  /**
+   * Sends {@code command}, whose times count from {@code arrivalMillis}. The callback runs once, on
+   * this loop, and never before this method has returned.
+   *
+   * @return a handle that ends the command's wait
+   */
+  Cancellable sendCommand(Command command, long arrivalMillis, Consumer<Reply> callback);
+
+  /** Sends a command that this server originates now, by default with the standard timeout. */
+  Cancellable sendCommand(RootId root, Command.Builder command, Consumer<Reply> callback);
+
+  RootId getKeyRoot(String key);
+}

@@ -1,0 +1,317 @@
+package dev.wayline.core.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.objectstore.Backoff;
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.objectstore.Priority;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.core.port.ObjectStore.IfMatch;
+import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.runtime.RootWriter.Committed;
+import dev.wayline.core.runtime.RootWriter.Lost;
+import dev.wayline.core.runtime.RootWriter.Predicted;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commit loop of one root object. Calls are applied to the cached {@link Root} as they arrive;
+ * one CAS is in flight, and whatever arrives meanwhile shares the next. After a lost CAS it loads
+ * the root again and applies the unanswered calls again: request records turn those that had been
+ * committed into replays.
+ */
+final class Committer {
+  private static final long IDLE_CHECK_MILLIS = 4000;
+
+  /** Long enough to outlast the usual read lag. */
+  private static final long KEY_EVICTION_MILLIS = 6000;
+
+  private static final long SHARED_EVICTION_MILLIS = 2 * RequestRecords.RETENTION_MILLIS;
+  private static final long RETIRE_TIMEOUT_MILLIS = 500;
+  private static final int MAX_CONFLICT_COUNT = 6;
+
+  private final RootId id;
+  private final RootHost host;
+  private final Storage storage;
+  private final Loop loop;
+
+  /** The calls without a confirmed reply, in order of arrival. */
+  private final Set<Call> openCalls = new LinkedHashSet<>(4);
+
+  /** The batch being written, after those whose tags were only predicted. */
+  private final List<Batch> unconfirmedBatches = new ArrayList<>();
+
+  private @Nullable Root root;
+  private @Nullable Root discardedRoot;
+  private Precondition precondition = new IfAbsent();
+  private Phase phase = Phase.LOADING;
+  private Cancellable activity = Cancellable.NONE;
+  private Cancellable idleTimer = Cancellable.NONE;
+  private @Nullable String expectedReleaseKey;
+  private boolean isCommitRequested;
+  private boolean isRetiring;
+  private long minSequence;
+  private int failureCount;
+  private long lastReplyMillis;
+  private long uncommittedBytes;
+  private int rootBytes;
+
+  private enum Phase {
+    LOADING,
+    READY,
+    /** A commit starts after the loop's queued tasks, which may add to it. */
+    SCHEDULED,
+    WRITING,
+    LINGERING,
+    CLOSED
+  }
+
+  Committer(RootId id, RootHost host, Storage storage) {
+    this.id = id;
+    this.host = host;
+    this.storage = storage;
+    this.loop = storage.loop();
+    this.lastReplyMillis = loop.getMonotonicMillis();
+  }
+
+  void start(Priority priority) {
+    loadRoot(priority);
+    idleTimer = loop.schedule(IDLE_CHECK_MILLIS, this::checkIdle);
+  }
+
+  void submitCall(Call call, int byteCount) {
+    openCalls.add(call);
+    uncommittedBytes += byteCount;
+    if (root != null) {
+      root.applyCall(call);
+    }
+    if (phase == Phase.LINGERING
+        && call.getPriority() == Priority.URGENT
+        && call.getCommand().getKey().equals(expectedReleaseKey)) {
+      activity.cancel();
+      becomeReady();
+    }
+  }
+
+  void removeCall(Call call) {
+    openCalls.remove(call);
+    if (openCalls.isEmpty()) {
+      uncommittedBytes = 0;
+    }
+  }
+
+  boolean hasOpenCalls() {
+    return !openCalls.isEmpty();
+  }
+
+  /** Returns an estimate of the size of the next version. */
+  long getPendingBytes() {
+    return (phase == Phase.WRITING ? rootBytes : 0) + uncommittedBytes;
+  }
+
+  void addStatus(ServerStatus.Builder status) {
+    if (root != null) {
+      root.getMachine().addStatus(status);
+    }
+  }
+
+  void requestCommit() {
+    isCommitRequested = true;
+    if (phase == Phase.READY) {
+      phase = Phase.SCHEDULED;
+      loop.execute(this::commitBatch);
+    }
+  }
+
+  boolean isIdle() {
+    return loop.getMonotonicMillis() - lastReplyMillis >= IDLE_CHECK_MILLIS;
+  }
+
+  /** Gives the root up. A write in flight may finish first, so that its calls get true replies. */
+  void retireRoot() {
+    isRetiring = true;
+    idleTimer.cancel();
+    if (phase == Phase.WRITING) {
+      idleTimer = loop.schedule(RETIRE_TIMEOUT_MILLIS, this::close);
+    } else {
+      close();
+    }
+  }
+
+  private void loadRoot(Priority priority) {
+    RootLoader loader =
+        new RootLoader(id, storage, host.getClockMemory(), this::onLoaded, this::onLoadFailure);
+    activity = loader;
+    loader.start(minSequence, priority);
+  }
+
+  private void onLoaded(RootLoader.Loaded loaded) {
+    precondition = loaded.precondition();
+    Root newRoot = new Root(id, storage, this, loaded);
+    root = newRoot;
+    newRoot.start(host.getMachineFactory(), discardedRoot);
+    discardedRoot = null;
+    List.copyOf(openCalls).forEach(newRoot::applyCall);
+    becomeReady();
+  }
+
+  private void onLoadFailure(Failure failure) {
+    if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
+      List.copyOf(openCalls).forEach(call -> call.sendFailure(failure));
+      close();
+    } else {
+      reloadAfterBackoff();
+    }
+  }
+
+  private void reloadAfterBackoff() {
+    phase = Phase.LOADING;
+    activity = Backoff.scheduleRetry(loop, failureCount++, () -> loadRoot(getPriority(openCalls)));
+  }
+
+  private void becomeReady() {
+    activity = Cancellable.NONE;
+    phase = Phase.READY;
+    if (isCommitRequested) {
+      requestCommit();
+    }
+  }
+
+  private void commitBatch() {
+    if (phase != Phase.SCHEDULED) {
+      return;
+    }
+    phase = Phase.WRITING;
+    Root.Commit commit = requireNonNull(root).buildCommit(host.getClockMemory());
+    isCommitRequested = false;
+    uncommittedBytes = 0;
+    rootBytes = commit.body().size();
+    unconfirmedBatches.add(commit.batch());
+
+    long startMillis = loop.getMonotonicMillis();
+    RootWriter writer =
+        new RootWriter(
+            id,
+            storage,
+            commit,
+            result -> {
+              switch (result) {
+                case Committed(String tag) ->
+                    onCommitted(tag, loop.getMonotonicMillis() - startMillis);
+                case Predicted(String tag) -> onPredicted(tag);
+                case Lost(boolean mayBeApplied) -> onLost(commit.sequence(), mayBeApplied);
+              }
+              if (isRetiring) {
+                close();
+              }
+            });
+    activity = writer;
+    // Shared roots are few, and each of their writes serves many calls.
+    writer.start(
+        precondition, id.isSingleKey() ? getPriority(commit.batch().calls) : Priority.URGENT);
+  }
+
+  private void onCommitted(String tag, long writeMillis) {
+    storage.counters().incrementCounter(Counter.COMMITS);
+    precondition = new IfMatch(tag);
+    failureCount = 0;
+    requireNonNull(root).markConfirmed();
+    expectedReleaseKey = null;
+    for (Batch batch : unconfirmedBatches) {
+      if (!batch.calls.isEmpty()) {
+        lastReplyMillis = loop.getMonotonicMillis();
+      }
+      if (batch.expectedReleaseKey != null) {
+        expectedReleaseKey = batch.expectedReleaseKey;
+      }
+      batch.calls.forEach(openCalls::remove);
+      batch.actions.forEach(Runnable::run);
+    }
+    unconfirmedBatches.clear();
+    // A release that just misses a write would halve the rate at which a hot key changes hands.
+    long lingerMillis =
+        expectedReleaseKey == null ? 0 : Math.min(Root.MAX_LINGER_MILLIS, writeMillis / 6);
+    if (lingerMillis > 0) {
+      phase = Phase.LINGERING;
+      activity = loop.schedule(lingerMillis, this::becomeReady);
+    } else {
+      becomeReady();
+    }
+  }
+
+  private void onPredicted(String tag) {
+    precondition = new IfMatch(tag);
+    isCommitRequested = true;
+    becomeReady();
+  }
+
+  private void onLost(long sequence, boolean mayBeApplied) {
+    storage.counters().incrementCounter(Counter.CAS_CONFLICTS);
+    minSequence = sequence - unconfirmedBatches.size() + 1;
+    discardRoot(mayBeApplied || unconfirmedBatches.size() > 1);
+    if (failureCount >= MAX_CONFLICT_COUNT) {
+      // The other writer is unreachable from here, but clients may be able to reach it.
+      List.copyOf(openCalls)
+          .forEach(
+              call ->
+                  call.sendFailure(
+                      FailureCode.UNAVAILABLE, "conflicts with the writes of another server"));
+    }
+    reloadAfterBackoff();
+  }
+
+  private void discardRoot(boolean mayBeApplied) {
+    if (root != null) {
+      root.close();
+      discardedRoot = root;
+      root = null;
+    }
+    isCommitRequested = false;
+    unconfirmedBatches.clear();
+    openCalls.forEach(call -> call.markReturned(mayBeApplied));
+  }
+
+  private void checkIdle() {
+    if (root != null && phase == Phase.READY && isIdle()) {
+      root.reclaimSpace();
+    }
+    long idleMillis = loop.getMonotonicMillis() - lastReplyMillis;
+    Root newestRoot = root != null ? root : discardedRoot;
+    if (idleMillis >= (id.isSingleKey() ? KEY_EVICTION_MILLIS : SHARED_EVICTION_MILLIS)
+        && (phase == Phase.READY || phase == Phase.LOADING)
+        && openCalls.isEmpty()
+        && (newestRoot == null || newestRoot.isEvictable())) {
+      close();
+    } else {
+      idleTimer = loop.schedule(IDLE_CHECK_MILLIS, this::checkIdle);
+    }
+  }
+
+  private void close() {
+    phase = Phase.CLOSED;
+    activity.cancel();
+    idleTimer.cancel();
+    discardRoot(true);
+    host.onClosed(id, this, List.copyOf(openCalls));
+  }
+
+  private static Priority getPriority(Collection<Call> calls) {
+    for (Call call : calls) {
+      if (call.getPriority() == Priority.URGENT) {
+        return Priority.URGENT;
+      }
+    }
+    return Priority.NORMAL;
+  }
+}

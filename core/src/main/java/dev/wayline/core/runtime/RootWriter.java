@@ -1,0 +1,104 @@
+package dev.wayline.core.runtime;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Priority;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.StoreRequest;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
+import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.port.ObjectStore.PutResult;
+import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.core.proto.RootVersion;
+import java.util.function.Consumer;
+
+/**
+ * Performs one CAS. Every attempt has the same bytes and the same precondition, so at most one is
+ * applied, and a failed precondition may be the effect of an earlier attempt.
+ */
+final class RootWriter implements Cancellable {
+  private static final int MAX_READ_COUNT = 13;
+
+  private final String name;
+  private final Storage storage;
+  private final Root.Commit commit;
+  private final Consumer<Result> callback;
+  private Cancellable write = Cancellable.NONE;
+  private Cancellable read = Cancellable.NONE;
+
+  /** How a CAS ended. */
+  sealed interface Result {}
+
+  record Committed(String tag) implements Result {}
+
+  /**
+   * The version has this tag if it was applied. A next CAS on the tag proves that, with no read.
+   */
+  record Predicted(String tag) implements Result {}
+
+  /** Another version is the newest. It may descend from ours if {@code mayBeApplied}. */
+  record Lost(boolean mayBeApplied) implements Result {}
+
+  RootWriter(RootId id, Storage storage, Root.Commit commit, Consumer<Result> callback) {
+    this.name = ObjectNames.getRootName(id);
+    this.storage = storage;
+    this.commit = commit;
+    this.callback = callback;
+  }
+
+  void start(Precondition precondition, Priority priority) {
+    write =
+        storage.store().putObject(name, commit.body(), precondition, priority, this::handleWrite);
+  }
+
+  @Override
+  public void cancel() {
+    write.cancel();
+    read.cancel();
+  }
+
+  private boolean handleWrite(PutResult result, StoreRequest<PutResult> request) {
+    if (result instanceof Failed) {
+      return false;
+    }
+    if (result instanceof Written written) {
+      callback.accept(new Committed(written.tag()));
+    } else if (!request.isAmbiguous()) {
+      callback.accept(new Lost(false));
+    } else if (storage.config().hasMd5Tags()) {
+      callback.accept(new Predicted(Digests.computeMd5Hex(commit.body())));
+    } else {
+      read = storage.store().getObject(name, Priority.URGENT, this::handleRead);
+    }
+    return true;
+  }
+
+  private boolean handleRead(GetResult result, StoreRequest<GetResult> request) {
+    if (result instanceof Found found && found.body().equals(commit.body())) {
+      callback.accept(new Committed(found.tag()));
+      return true;
+    }
+    if ((result instanceof Found found && !isOlder(found.body()))
+        || request.getResultCount() >= MAX_READ_COUNT) {
+      callback.accept(new Lost(true));
+      return true;
+    }
+    return false;
+  }
+
+  private boolean isOlder(ByteString body) {
+    try {
+      return Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser()).getSequence()
+          < commit.sequence();
+    } catch (CorruptObjectException e) {
+      return false; // The reload reports it.
+    }
+  }
+}

@@ -1,7 +1,0 @@
-package dev.wayline.core.storage;
-
-/** Under overload, work that keeps or finishes a job goes before work that starts one. */
-public enum Priority {
-  NORMAL,
-  URGENT
-}

@@ -1,5 +1,0 @@
-/** Object names and encoding, and store access with retries, hedging and caching. */
-@NullMarked
-package dev.wayline.core.storage;
-
-import org.jspecify.annotations.NullMarked;
