@@ -56,6 +56,7 @@ final class SimulatorGroup {
       arguments.add("--listen=" + process.getAddress());
       arguments.add("--prefix=" + PREFIX);
       arguments.add("--profile=" + options.profile);
+      arguments.add("--process-count=" + processes.size());
       arguments.add("--seed=" + (options.seed + index));
       arguments.add("--faults=" + ControlProtocol.formatJson(faults));
       if (options.tagKind != null) {

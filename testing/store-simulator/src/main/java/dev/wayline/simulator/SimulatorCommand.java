@@ -7,13 +7,17 @@ import dev.wayline.simulator.http.SimulatorServer;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.Profile;
 import dev.wayline.simulator.model.TagKind;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.ResourceLeakDetector;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -80,6 +84,26 @@ public final class SimulatorCommand implements Callable<Integer> {
       description = "Accepts control requests from other hosts than this one.")
   private boolean allowsRemoteControl;
 
+  @Option(
+      names = "--process-count",
+      paramLabel = "N",
+      description = "The number of processes that share a rate limit for the whole bucket.")
+  private int processCount = 1;
+
+  @Option(
+      names = "--close-connections",
+      description = "Closes a connection after 100 requests and after a 503, as S3 does.")
+  private boolean closesConnections;
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "FILE",
+      description = "Serves S3 over TLS only, with this PEM certificate chain.")
+  private @Nullable File certificateFile;
+
+  @Option(names = "--tls-key", paramLabel = "FILE", description = "The certificate's PKCS #8 key.")
+  private @Nullable File keyFile;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
   }
@@ -102,6 +126,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     if (threadCount < 1) {
       throw createUsageError("--threads", threadCount, "expected at least 1");
     }
+    if (processCount < 1 || processCount > 16) {
+      throw createUsageError("--process-count", processCount, "expected 1 to 16");
+    }
     return new SimulatorOptions(
         parseAddress(),
         profile,
@@ -111,7 +138,24 @@ public final class SimulatorCommand implements Callable<Integer> {
         prefix.replaceAll("^s3://|/+$", "") + "/",
         dataDirectory,
         threadCount,
-        allowsRemoteControl);
+        allowsRemoteControl,
+        processCount,
+        createTlsContext(),
+        closesConnections);
+  }
+
+  private @Nullable SslContext createTlsContext() {
+    if (certificateFile == null && keyFile == null) {
+      return null;
+    }
+    if (certificateFile == null || keyFile == null) {
+      throw new ParameterException(spec.commandLine(), "--tls-cert and --tls-key need each other");
+    }
+    try {
+      return SslContextBuilder.forServer(certificateFile, keyFile).build();
+    } catch (IllegalArgumentException | SSLException e) {
+      throw createUsageError("--tls-cert", certificateFile, e.getMessage());
+    }
   }
 
   private InetSocketAddress parseAddress() {

@@ -45,6 +45,7 @@ public final class ControlProtocol {
       case "connect_caller" -> store.setCallerConnected(parseJson(argument, String.class), true);
       case "disconnect_caller" ->
           store.setCallerConnected(parseJson(argument, String.class), false);
+      case "drop_pending_writes" -> store.dropPendingWrites();
       case "add_write_rule" -> store.addWriteRule(parseWriteRule(argument));
       case "remove_write_rule" -> store.removeWriteRule(parseWriteRule(argument));
       case "get_intercepted_count" -> result = store.getInterceptedCount(parseWriteRule(argument));

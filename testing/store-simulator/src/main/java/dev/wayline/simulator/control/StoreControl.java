@@ -89,6 +89,10 @@ public final class StoreControl implements AutoCloseable {
     callAll(isConnected ? "connect_caller" : "disconnect_caller", accessKeyId);
   }
 
+  public void dropPendingWrites() {
+    callAll("drop_pending_writes", null);
+  }
+
   /** Installs {@code rule} in every process. Its pattern sees the name with the prefix. */
   public void addWriteRule(WriteRule rule) {
     callAll("add_write_rule", rule);
@@ -152,7 +156,10 @@ public final class StoreControl implements AutoCloseable {
   }
 
   private String callEndpoint(URI endpoint, String operation, @Nullable Object argument) {
-    URI uri = endpoint.resolve(ControlProtocol.PATH_PREFIX + operation);
+    // The control API takes plain HTTP also on a port that serves S3 over TLS.
+    URI uri =
+        URI.create(
+            "http://" + endpoint.getRawAuthority() + ControlProtocol.PATH_PREFIX + operation);
     HttpRequest request =
         HttpRequest.newBuilder(uri)
             .timeout(TIMEOUT)

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Netty's aggregator would keep the larger receive buffers instead.
  */
 final class RequestAggregator extends SimpleChannelInboundHandler<HttpObject> {
-  static final int MAX_PAYLOAD_BYTES = 256 << 20;
+  /** S3 takes 5 GiB. This is as much as one buffer holds, here and in a Wayline server. */
+  static final int MAX_PAYLOAD_BYTES = 2047 << 20;
 
   private @Nullable CompleteRequest current;
   private boolean isClosing;

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
   /** Hashing a larger payload would delay the loop's other requests by over half a millisecond. */
   private static final int MAX_INLINE_HASH_BYTES = 256 << 10;
 
+  private static final int MAX_REQUESTS_PER_CONNECTION = 100;
+
   private final SocketChannel channel;
   private final SimulatorOptions options;
   private final SimulatedStore store;
@@ -36,6 +39,7 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
   private final Executor workers;
   private final LoopScheduler scheduler;
   private boolean hasRequestInFlight;
+  private int responseCount;
 
   RequestHandler(
       SocketChannel channel,
@@ -115,6 +119,9 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
 
   private void submitRequest(S3Request request, ByteBuf payload) {
     HttpRequest http = request.http;
+    if (options.tls() != null && channel.pipeline().get(SslHandler.class) == null) {
+      throw new S3Exception(403, "AccessDenied", "this store needs TLS");
+    }
     if (request.isBucketCheck()) {
       sendResponse(http, S3Responses.createResponse(200, Unpooled.EMPTY_BUFFER));
       return;
@@ -155,10 +162,16 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
   private void sendResponse(HttpRequest http, FullHttpResponse response) {
     runOnLoop(
         () -> {
-          if (HttpUtil.isKeepAlive(http)) {
+          responseCount++;
+          boolean isLast =
+              options.closesConnections()
+                  && (responseCount == MAX_REQUESTS_PER_CONNECTION
+                      || response.status().code() == 503);
+          if (HttpUtil.isKeepAlive(http) && !isLast) {
             hasRequestInFlight = false;
             var _ = channel.writeAndFlush(response, channel.voidPromise());
           } else {
+            HttpUtil.setKeepAlive(response, false);
             channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
           }
         });

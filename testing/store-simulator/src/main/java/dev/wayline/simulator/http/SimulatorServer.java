@@ -19,6 +19,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.OptionalSslHandler;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -55,6 +56,7 @@ public final class SimulatorServer implements Closeable {
             options.tagKind(),
             new SplittableRandom(options.seed()),
             options.prefix(),
+            options.processCount(),
             log == null ? Persistence.NONE : log);
     var transport = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     acceptor = new MultiThreadIoEventLoopGroup(1, transport);
@@ -74,7 +76,7 @@ public final class SimulatorServer implements Closeable {
 
   public URI getEndpoint() {
     String host = InetAddresses.toUriString(options.address().getAddress());
-    return URI.create("http://" + host + ":" + port);
+    return URI.create((options.tls() == null ? "http://" : "https://") + host + ":" + port);
   }
 
   /** Returns the model, in which an object's name is {@code bucket/key}. */
@@ -133,6 +135,9 @@ public final class SimulatorServer implements Closeable {
   }
 
   private void addHandlers(SocketChannel channel) {
+    if (options.tls() != null) {
+      channel.pipeline().addLast(new OptionalSslHandler(options.tls()));
+    }
     var config =
         new HttpDecoderConfig().setMaxChunkSize(RECEIVE_BUFFER_BYTES).setValidateHeaders(false);
     channel

@@ -79,7 +79,14 @@ final class Bucket {
     if (selected == null ? newest != null && newest.body != null : selected.newer != null) {
       staleReadCount++;
     }
-    return readVersion(selected, get.range());
+    StoreReply reply = readVersion(selected, get.range());
+    boolean isDamaged =
+        faults.damagedReadFraction > 0 && random.nextDouble() < faults.damagedReadFraction;
+    if (isDamaged && reply instanceof Found found && found.length() > 0) {
+      var body = new DamagedBody(found.body(), found.offset() + random.nextInt(found.length()));
+      return new Found(body, found.offset(), found.length(), found.tag(), found.modifiedMillis());
+    }
+    return reply;
   }
 
   private static StoreReply readVersion(@Nullable Version version, @Nullable Range range) {

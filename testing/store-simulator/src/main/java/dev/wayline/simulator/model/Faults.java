@@ -37,6 +37,8 @@ public final class Faults implements Cloneable {
   double errorFraction;
   double unknownWriteFraction;
   long lateWriteMillis = 30_000;
+  double repeatedWriteFraction;
+  double damagedReadFraction;
   double conflictFraction;
   double throttleFraction;
   boolean outage;
@@ -132,6 +134,19 @@ public final class Faults implements Cloneable {
     return copyWith(copy -> copy.lateWriteMillis = maxMillis);
   }
 
+  /**
+   * A {@code fraction} of writes run twice, as behind a gateway that lost the first reply. The
+   * caller gets the second result, so a conditional write that applied is answered with 412.
+   */
+  public Faults withRepeatedWrites(double fraction) {
+    return copyWith(copy -> copy.repeatedWriteFraction = fraction);
+  }
+
+  /** A {@code fraction} of reads have one bit flipped in transit. The stored object is intact. */
+  public Faults withDamagedReads(double fraction) {
+    return copyWith(copy -> copy.damagedReadFraction = fraction);
+  }
+
   /** A {@code fraction} of conditional writes are refused with 409. */
   public Faults withConflicts(double fraction) {
     return copyWith(copy -> copy.conflictFraction = fraction);
@@ -160,6 +175,8 @@ public final class Faults implements Cloneable {
     checkFraction("slow_fraction", slowFraction);
     checkFraction("error_fraction", errorFraction);
     checkFraction("unknown_write_fraction", unknownWriteFraction);
+    checkFraction("repeated_write_fraction", repeatedWriteFraction);
+    checkFraction("damaged_read_fraction", damagedReadFraction);
     checkFraction("conflict_fraction", conflictFraction);
     checkFraction("throttle_fraction", throttleFraction);
     checkMillis("read_lag_millis", readLagMillis, MAX_MILLIS);

@@ -16,9 +16,9 @@ final class Planner {
   private final RateLimiter rateLimiter;
   private final RandomGenerator random;
 
-  Planner(Profile profile, String prefix, RandomGenerator random) {
+  Planner(Profile profile, String prefix, int processCount, RandomGenerator random) {
     this.profile = profile;
-    this.rateLimiter = new RateLimiter(profile.rateLimits, prefix);
+    this.rateLimiter = new RateLimiter(profile.rateLimits.divideAmong(processCount), prefix);
     this.random = random;
   }
 
@@ -48,6 +48,9 @@ final class Planner {
             random.nextBoolean() ? random.nextLong(1000 * faults.lateWriteMillis + 1) : 0;
         return drawAmbiguousOutcome(plan.withExtraDelay(lateMicros, 0), Failure.NO_REPLY);
       }
+      if (faults.repeatedWriteFraction > 0 && drawBoolean(faults.repeatedWriteFraction)) {
+        return plan.withRepetition();
+      }
     }
     if (drawBoolean(faults.errorFraction)) {
       return drawAmbiguousOutcome(
@@ -70,7 +73,7 @@ final class Planner {
     if (request instanceof Put put) {
       beforeMicros += profile.getTransferMicros(put.body().getSize());
     }
-    Plan plan = new Plan(true, nowMicros + beforeMicros, afterMicros, null, null);
+    Plan plan = new Plan(1, nowMicros + beforeMicros, afterMicros, null, null);
     if (!drawBoolean(faults.slowFraction)) {
       return plan;
     }

@@ -15,6 +15,8 @@ public enum Profile {
       90,
       new RateLimits(16, 3_500, 5_500),
       TagKind.MD5),
+  /** A bucket that S3 has not partitioned yet. */
+  S3_NEW_BUCKET(S3_STANDARD, new RateLimits(1, 3_500, 5_500)),
   S3_EXPRESS(
       new Latency(10, 35),
       new Latency(3, 10),
@@ -29,6 +31,16 @@ public enum Profile {
   final RateLimits rateLimits;
   private final int streamMegabytesPerSecond;
   private final TagKind tagKind;
+
+  Profile(Profile base, RateLimits rateLimits) {
+    this(
+        base.writeLatency,
+        base.readLatency,
+        base.listLatency,
+        base.streamMegabytesPerSecond,
+        rateLimits,
+        base.tagKind);
+  }
 
   Profile(
       Latency writeLatency,
@@ -72,7 +84,14 @@ public enum Profile {
 
   /** The request rates that each partition admits. */
   @Immutable
-  record RateLimits(int partitionCount, int writesPerSecond, int readsPerSecond) {}
+  record RateLimits(int partitionCount, int writesPerSecond, int readsPerSecond) {
+    /** Returns one process's limits. Only a single partition spans processes. */
+    RateLimits divideAmong(int processCount) {
+      return partitionCount > 1
+          ? this
+          : new RateLimits(1, writesPerSecond / processCount, readsPerSecond / processCount);
+    }
+  }
 
   /** A log-normal distribution. */
   @Immutable

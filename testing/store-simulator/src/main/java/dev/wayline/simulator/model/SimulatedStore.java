@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedStore {
   private final String prefix;
+  private final int processCount;
   private final RandomGenerator random;
   private final Bucket bucket;
   private final Set<String> disconnectedCallers = ConcurrentHashMap.newKeySet();
@@ -34,6 +36,7 @@ public final class SimulatedStore {
   private final Map<String, Long> watchedRequestCounts = new HashMap<>();
   private Planner planner;
   private volatile Faults faults = Faults.NONE;
+  private final AtomicInteger dropEpoch = new AtomicInteger();
 
   private long readCount;
   private long writeCount;
@@ -46,23 +49,26 @@ public final class SimulatedStore {
 
   /** Creates a store in memory whose names have no common prefix. */
   public SimulatedStore(Profile profile, TagKind tagKind, RandomGenerator random) {
-    this(profile, tagKind, random, "", Persistence.NONE);
+    this(profile, tagKind, random, "", 1, Persistence.NONE);
   }
 
   /**
    * Creates a store whose rate limits are partitioned by the hexadecimal digit that follows {@code
-   * prefix} in a name. Every other name belongs to partition 0.
+   * prefix} in a name. Every other name belongs to partition 0. A limit for the whole bucket is
+   * divided equally among {@code processCount} stores.
    */
   public SimulatedStore(
       Profile profile,
       TagKind tagKind,
       RandomGenerator random,
       String prefix,
+      int processCount,
       Persistence persistence) {
+    this.processCount = processCount;
     this.prefix = prefix;
     this.random = random;
     this.bucket = new Bucket(tagKind, persistence, random);
-    this.planner = new Planner(profile, prefix, random);
+    this.planner = new Planner(profile, prefix, processCount, random);
   }
 
   /**
@@ -86,7 +92,7 @@ public final class SimulatedStore {
 
   /** Changes the latency and the rate limits. The kind of tags stays. */
   public synchronized void setProfile(Profile profile) {
-    planner = new Planner(profile, prefix, random);
+    planner = new Planner(profile, prefix, processCount, random);
   }
 
   /** A disconnected caller's new requests are lost, and so are the replies to its earlier ones. */
@@ -96,6 +102,11 @@ public final class SimulatedStore {
     } else {
       disconnectedCallers.add(caller);
     }
+  }
+
+  /** Drops every write and delete that has arrived and is not applied yet. None gets a reply. */
+  public synchronized void dropPendingWrites() {
+    dropEpoch.incrementAndGet();
   }
 
   /** Installs {@code rule}, unless an equal one is installed. The oldest matching rule wins. */
@@ -217,13 +228,19 @@ public final class SimulatedStore {
     Plan plan =
         isReachable(caller)
             ? planner.planRequest(caller, request, faults, rules.values(), nowMicros)
-            : new Plan(false, nowMicros, 0, Failure.NO_REPLY, null);
+            : new Plan(0, nowMicros, 0, Failure.NO_REPLY, null);
     if (plan.failure() == Failure.SLOW_DOWN) {
       throttledCount++;
     } else if (plan.failure() != null) {
       injectedFailureCount++;
     }
     return plan;
+  }
+
+  /** Returns the transfer time in microseconds. */
+  private synchronized long recordDownload(int byteCount) {
+    readBytes += byteCount;
+    return planner.getProfile().getTransferMicros(byteCount);
   }
 
   /** One request in flight, which follows its {@link Plan}. */
@@ -233,6 +250,7 @@ public final class SimulatedStore {
     private final Plan plan;
     private final Scheduler scheduler;
     private final Consumer<StoreReply> callback;
+    private final int arrivalDropEpoch = dropEpoch.get();
 
     Call(
         String caller,
@@ -252,26 +270,28 @@ public final class SimulatedStore {
     }
 
     private void applyRequest() {
-      StoreReply result;
-      long replyMicros = plan.applyMicros() + plan.replyDelayMicros();
+      StoreReply result = plan.applyCount() > 0 ? applyUnlessDropped() : Failure.NO_REPLY;
+      long transferMicros = result instanceof Found found ? recordDownload(found.length()) : 0;
+      runStep(
+          plan.applyMicros() + plan.replyDelayMicros() + transferMicros,
+          Action.HOLD_REPLY,
+          () -> sendReply(plan.applyCount() > 1 ? applyUnlessDropped() : result));
+    }
+
+    private StoreReply applyUnlessDropped() {
       synchronized (SimulatedStore.this) {
-        // The clock is read under the lock so that versions are ordered by time.
-        result =
-            plan.isApplied()
-                ? bucket.applyRequest(request, faults, scheduler.getMicros())
-                : Failure.NO_REPLY;
-        if (result instanceof Found found) {
-          readBytes += found.length();
-          replyMicros += planner.getProfile().getTransferMicros(found.length());
+        if (request.isWrite() && arrivalDropEpoch != dropEpoch.get()) {
+          return Failure.NO_REPLY;
         }
+        // The clock is read under the lock so that versions are ordered by time.
+        return bucket.applyRequest(request, faults, scheduler.getMicros());
       }
-      if (request instanceof Put put) {
-        put.body().release();
-      }
-      runStep(replyMicros, Action.HOLD_REPLY, () -> sendReply(result));
     }
 
     private void sendReply(StoreReply result) {
+      if (request instanceof Put put) {
+        put.body().release();
+      }
       Failure failure = isReachable(caller) ? plan.failure() : Failure.NO_REPLY;
       if (failure != null && result instanceof Found found) {
         found.body().release();

@@ -18,7 +18,9 @@ public record WriteRule(
     HOLD_REQUEST,
     HOLD_REPLY,
     DROP_REQUEST,
-    DROP_REPLY
+    DROP_REPLY,
+    /** See {@link Faults#withRepeatedWrites}. */
+    REPEAT_REQUEST
   }
 
   /** Returns a rule that intercepts every matching write of every caller. */

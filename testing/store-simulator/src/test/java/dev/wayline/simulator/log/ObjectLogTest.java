@@ -42,7 +42,7 @@ class ObjectLogTest {
   @BeforeEach
   void openLog() throws IOException {
     log = new ObjectLog(directory, SEGMENT_BYTES);
-    store = new SimulatedStore(Profile.INSTANT, TagKind.OPAQUE, random.split(), "", log);
+    store = new SimulatedStore(Profile.INSTANT, TagKind.OPAQUE, random.split(), "", 1, log);
     log.recoverObjects((object, body) -> store.restoreObject(object, body, scheduler.getMicros()));
   }
 

@@ -116,6 +116,41 @@ class FaultInjectionTest extends StoreFixture {
   }
 
   @Test
+  void repeatedWriteAppliesAndReportsAFailedPrecondition() {
+    store.addWriteRule(WriteRule.of(Action.REPEAT_REQUEST, "a"));
+    assertThat(runRequest(createPut("a", "one", new IfAbsent())))
+        .isEqualTo(Failure.PRECONDITION_FAILED);
+    store.setFaults(Faults.NONE.withRepeatedWrites(1));
+    assertThat(runRequest(createPut("b", "two", new IfAbsent())))
+        .isEqualTo(Failure.PRECONDITION_FAILED);
+
+    assertThat(List.of(readText("a"), readText("b"))).containsExactly("one", "two");
+  }
+
+  @Test
+  void damagedReadLeavesTheObjectIntact() {
+    writeText("a", "00");
+    store.setFaults(Faults.NONE.withDamagedReads(1));
+    assertThat(readText("a")).isIn("01", "10");
+
+    store.setFaults(Faults.NONE);
+    assertThat(readText("a")).isEqualTo("00");
+  }
+
+  @Test
+  void onlyPendingWritesAreDropped() {
+    store.setProfile(Profile.S3_STANDARD);
+    writeText("earlier", "x");
+    List<StoreReply> pending = submitRequest(CALLER, createPut("pending", "x"));
+
+    store.dropPendingWrites();
+    writeText("later", "x");
+
+    assertThat(pending).containsExactly(Failure.NO_REPLY);
+    assertThat(listNames()).containsExactly("earlier", "later");
+  }
+
+  @Test
   void seedDeterminesEveryResultAndLatency() {
     List<String> trace = recordTrace(7);
 

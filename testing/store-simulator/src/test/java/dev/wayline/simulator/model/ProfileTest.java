@@ -45,7 +45,12 @@ class ProfileTest extends StoreFixture {
   void eachPartitionAfterThePrefixHasItsOwnRateLimit() {
     store =
         new SimulatedStore(
-            Profile.S3_STANDARD, TagKind.MD5, new SplittableRandom(1), "bucket/", Persistence.NONE);
+            Profile.S3_STANDARD,
+            TagKind.MD5,
+            new SplittableRandom(1),
+            "bucket/",
+            1,
+            Persistence.NONE);
     for (int millis = 0; millis < 10_000; millis++) {
       for (int i = 0; i < 10; i++) {
         submitRequest(CALLER, createPut("bucket/" + (i < 7 ? "a/" : "f/") + millis + "-" + i, ""));
@@ -59,6 +64,25 @@ class ProfileTest extends StoreFixture {
     assertThat(store.listObjects("bucket/f/")).hasSize(30_000);
     StoreCounters counters = store.getCounters();
     assertThat(counters.throttledRequests()).isEqualTo(100_000 - counters.objectCount());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3500", "4, 875"})
+  void newBucketHasOneRateLimitThatProcessesShare(int processCount, long expectedCount) {
+    store =
+        new SimulatedStore(
+            Profile.S3_NEW_BUCKET,
+            TagKind.MD5,
+            new SplittableRandom(1),
+            "",
+            processCount,
+            Persistence.NONE);
+    for (int i = 0; i < 10_000; i++) {
+      submitRequest(CALLER, createPut(Integer.toHexString(i % 16) + "/" + i, ""));
+    }
+    scheduler.runAllTasks();
+
+    assertThat(store.getCounters().objectCount()).isCloseTo(expectedCount, withinPercentage(1));
   }
 
   private double measureMillis(StoreRequest request) {
