@@ -7,7 +7,7 @@ import dev.wayline.api.v1.AcquireResponse;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.Delivery;
-import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
@@ -78,8 +78,11 @@ final class CallEvents {
       }
       case DELETE_STATE -> addDeleteState(request.getDeleteState());
       case ENQUEUE -> addEnqueue(request.getEnqueue());
-      case DEQUEUE -> addDequeue(request.getDequeue());
-      case ACK -> addReceipts(Kind.ACK, deliveries, response.getAck());
+      case DEQUEUE -> addDeliveries(request.getDequeue().getQueue(), response.getDequeue());
+      case ACK -> {
+        addReceipts(Kind.ACK, deliveries, response.getAck());
+        addDeliveries(request.getAck().getQueue(), response.getAck().getNext());
+      }
       case NACK -> addReceipts(Kind.RELEASE, deliveries, response.getNack());
       case EXTEND -> addReceipts(Kind.RENEW, deliveries, response.getExtend());
       case COMPLETE -> addComplete(request.getComplete(), deliveries.getFirst(), stagedSha256);
@@ -176,22 +179,25 @@ final class CallEvents {
     }
   }
 
-  private void addDequeue(DequeueRequest dequeue) {
-    for (Delivery delivery : response.getDequeue().getMessagesList()) {
+  private void addDeliveries(String queue, DequeueResponse result) {
+    for (Delivery delivery : result.getMessagesList()) {
+      // Each delivery counts as a request of its own, so that two tasks cannot share a token, and a
+      // delivery by `next` does not settle the same call's ack.
+      long messageIdHash = Digests.hashText(delivery.getMessageId());
+      long requestNumber = template.getRequestNumber() ^ messageIdHash;
       String key = delivery.getKey();
       long validityMicros = toValidityMicros(delivery.getValidForMs());
       // The delivery lease of a task is the lease of its key, and is checked there.
       addObservation(
           newMessageEvent(Kind.GRANT, delivery)
-              .setDigest(Digests.hashMessage(dequeue.getQueue(), key, delivery.getBody()))
-              .setMessageIdHash((int) Digests.hashText(delivery.getMessageId()))
+              .setRequestNumber(requestNumber)
+              .setDigest(Digests.hashMessage(queue, key, delivery.getBody()))
+              .setMessageIdHash((int) messageIdHash)
               .setValidityMicros(key.isEmpty() ? validityMicros : 0));
       if (!key.isEmpty()) {
-        // The request number differs for each task, so that two tasks cannot share a token.
         addObservation(
             newKeyEvent(Kind.GRANT, key, delivery.getToken())
-                .setRequestNumber(
-                    template.getRequestNumber() ^ Digests.hashText(delivery.getMessageId()))
+                .setRequestNumber(requestNumber)
                 .setValidityMicros(validityMicros));
         if (validityMicros > 0) {
           addRead(key, delivery.getToken(), delivery.getState());
@@ -244,6 +250,7 @@ final class CallEvents {
           newEnqueueEvent(followUp.getQueue(), followUp.getKey(), followUp.getBody())
               .setIsCompletion(true));
     }
+    addDeliveries(complete.getQueue(), response.getComplete().getNext());
   }
 
   private void addPurge(String queue) {

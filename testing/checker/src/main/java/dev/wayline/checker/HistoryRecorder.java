@@ -95,6 +95,7 @@ public final class HistoryRecorder {
     private final String stagedSha256;
     private final Attempt first;
     private final long requestNumber;
+    private final DeliveryReplays replays;
     private volatile long sendMicros = clockMicros.getAsLong() - maxClockOffsetMicros;
 
     /** In the first attempt: the first final result of each of the request's effects. */
@@ -107,6 +108,7 @@ public final class HistoryRecorder {
       this.stagedSha256 = stagedSha256;
       this.first = first == null ? this : first;
       this.requestNumber = first == null ? requestNumbers.incrementAndGet() : first.requestNumber;
+      this.replays = first == null ? new DeliveryReplays() : first.replays;
     }
 
     private Attempt open() {
@@ -136,6 +138,7 @@ public final class HistoryRecorder {
       CallEvents events = new CallEvents(template, request, response, deliveries, stagedSha256);
       first.recordEffects(events.getEffects());
       events.getObservations().forEach(HistoryRecorder.this::routeEvent);
+      replays.checkAttempt(events.getObservations()).ifPresent(HistoryRecorder.this::routeEvent);
       openAttempts.remove(this);
     }
 

@@ -1,10 +1,12 @@
 package dev.wayline.checker;
 
 import static dev.wayline.checker.Calls.formatBody;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.checker.proto.Violation.Check;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass(name = "online: {0}")
 @ValueSource(booleans = {false, true})
 final class MessageChecksTest {
+  private static final String DEQUEUE = "dequeue { queue: 'q' }";
   private static final String ENQUEUED = "enqueue { message_ids: 'm' }";
   private static final String UNKNOWN = "failure { code: OUTCOME_UNKNOWN }";
   private static final String COMPLETE =
@@ -168,6 +171,52 @@ final class MessageChecksTest {
     assertThat(calls.findViolations()).containsExactly(Check.PARTIAL_COMPLETION);
   }
 
+  @Test
+  void acceptsFollowUpThatItsOwnCompleteDelivers() {
+    String response =
+        "complete { next { messages { attempt: 1 key: 'k' token: 2 valid_for_ms: 1000 %s } } }"
+            .formatted(formatBody(2));
+    Delivery next =
+        calls
+            .recordCall(
+                "complete { queue: 'q' follow_ups { queue: 'q' key: 'k' " + formatBody(2) + " } }",
+                response,
+                recordTask())
+            .getComplete()
+            .getNext()
+            .getMessages(0);
+    recordAck(next);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsNextThatDeliversHiddenMessage() {
+    recordEnqueue("", ENQUEUED);
+    recordDelivery(1, "attempt: 1 valid_for_ms: 1000");
+    calls.recordCall(
+        "ack { queue: 'q' }",
+        "ack { next { messages { message_id: 'm' attempt: 2 " + formatBody(1) + " } } }");
+    assertThat(calls.findViolations()).contains(Check.OVERLAPPING_LEASES);
+  }
+
+  @Test
+  void acceptsRetriedDequeueThatOmitsDeliveriesOrFollowsEmptyResult() {
+    calls.recordAttempts(DEQUEUE, formatResult(), formatResult(1, 2), formatResult(2));
+    assertThat(calls.findViolations()).doesNotContain(Check.APPLIED_TWICE);
+  }
+
+  @Test
+  void detectsRetriedDequeueWithOtherDeliveries() {
+    calls.recordAttempts(DEQUEUE, formatResult(1), formatResult(), formatResult(1, 2));
+    assertThat(calls.findViolations()).containsOnlyOnce(Check.APPLIED_TWICE);
+  }
+
+  private static String formatResult(long... bodyIds) {
+    return LongStream.of(bodyIds)
+        .mapToObj(bodyId -> "messages { attempt: 1 " + formatBody(bodyId) + " }")
+        .collect(joining(" ", "dequeue { ", " }"));
+  }
+
   private Delivery recordTask() {
     recordEnqueue("key: 'k'", ENQUEUED);
     return recordDelivery(1, "attempt: 1 key: 'k' token: 1 valid_for_ms: 1000");
@@ -192,7 +241,7 @@ final class MessageChecksTest {
   private Delivery recordDelivery(long bodyId, String fields) {
     String response =
         "dequeue { messages { message_id: 'm' %s %s } }".formatted(formatBody(bodyId), fields);
-    return calls.recordCall("dequeue { queue: 'q' }", response).getDequeue().getMessages(0);
+    return calls.recordCall(DEQUEUE, response).getDequeue().getMessages(0);
   }
 
   private void recordAck(Delivery delivery) {

@@ -1,0 +1,58 @@
+package dev.wayline.checker;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import dev.wayline.checker.proto.Event;
+import dev.wayline.checker.proto.Event.Kind;
+import dev.wayline.checker.proto.Violation.Check;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Checks that the attempts of one dequeue, or of one {@code next}, yield only the deliveries of its
+ * first result. That result may be lost and a replay omits ended deliveries, so of any two results
+ * the later is a subset of the earlier. An empty result is not recorded, and proves nothing.
+ */
+final class DeliveryReplays {
+  private List<Event> referenceObservations = List.of();
+
+  private record DeliveryId(long bodyId, long attempt) {}
+
+  /** Returns a violation if the deliveries in {@code observations} contradict another attempt's. */
+  synchronized Optional<Event> checkAttempt(List<Event> observations) {
+    if (referenceObservations.isEmpty()) {
+      referenceObservations = observations;
+      return Optional.empty();
+    }
+    Set<DeliveryId> referenceIds = collectIds(referenceObservations);
+    Set<DeliveryId> ids = collectIds(observations);
+    if (referenceIds.containsAll(ids)) {
+      return Optional.empty();
+    }
+    Event reference = referenceObservations.getFirst();
+    Event observation = observations.getFirst();
+    if (observation.getSendMicros() <= Events.getReceiveMicros(reference)
+        && ids.containsAll(referenceIds)) {
+      referenceObservations = observations;
+      return Optional.empty();
+    }
+    long bodyId = Sets.difference(ids, referenceIds).iterator().next().bodyId();
+    return Optional.of(
+        Events.createViolation(
+            Check.APPLIED_TWICE,
+            Events.describeViolation(
+                bodyId,
+                "delivered by a retry, but not by the request's first result",
+                reference,
+                observation)));
+  }
+
+  private static Set<DeliveryId> collectIds(List<Event> observations) {
+    return observations.stream()
+        .filter(event -> event.getKind() == Kind.GRANT && event.getKey().isEmpty())
+        .map(event -> new DeliveryId(event.getBodyId(), event.getToken()))
+        .collect(toSet());
+  }
+}
