@@ -35,7 +35,7 @@ final class Cluster {
     this.bucket = new BucketInvariants(scheduler);
     this.store =
         new SimulatedStore(
-            scenario.storeProfile(), scenario.tagKind(), scheduler.getRandom(), "", bucket);
+            scenario.storeProfile(), scenario.tagKind(), scheduler.getRandom(), "", 1, bucket);
   }
 
   /** Starts a process at {@code address}, unless one is running. */
