@@ -8,6 +8,7 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.StoreClient;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.proto.Blob;
@@ -83,21 +84,21 @@ final class ValueReader implements Cancellable {
   private void readChunk(int index) {
     Blob blob = pointer.getBlob();
     String name = ObjectNames.getChunkName(root, key, blob, index);
-    Consumer<ByteString> onBody =
+    StoreClient.Decoder<ByteString> decoder =
         body -> {
-          try {
-            ByteString chunk = Envelope.decodeObject(body).payloads();
-            if (Digests.computeCrc32c(chunk) != blob.getChunkCrc32C(index)) {
-              throw new CorruptObjectException("its checksum differs from the state pointer's");
-            }
-            verifiedChunks.put(index, chunk);
-            advanceRead();
-          } catch (CorruptObjectException e) {
-            failRead(storage.store().reportCorruption(name, e.getMessage()));
+          ByteString chunk = Envelope.decodeObject(body).payloads();
+          if (Digests.computeCrc32c(chunk) != blob.getChunkCrc32C(index)) {
+            throw new CorruptObjectException("its checksum differs from the state pointer's");
           }
+          return chunk;
+        };
+    Consumer<ByteString> onChunk =
+        chunk -> {
+          verifiedChunks.put(index, chunk);
+          advanceRead();
         };
     int expectedBytes = (int) Math.min(pointer.getState().getSize(), storage.config().chunkBytes());
-    storage.store().getData(name, null, expectedBytes, onBody, this::failRead);
+    storage.store().getData(name, null, expectedBytes, decoder, onChunk, this::failRead);
   }
 
   private void failRead(Failure failure) {

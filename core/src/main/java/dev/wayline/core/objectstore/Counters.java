@@ -27,6 +27,7 @@ public final class Counters {
     FLUSHES,
     CAS_CONFLICTS,
     STALE_READS,
+    DAMAGED_READS,
     CORRUPTED_OBJECTS,
     DELETED_OBJECTS,
     FORWARDS

@@ -1,7 +1,10 @@
 package dev.wayline.core.objectstore;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Payload;
@@ -53,45 +56,20 @@ public final class PayloadReader {
       onData.accept(payload.getData());
       return;
     }
-    Read read = new Read(root, payload, onData, onFailure);
     ByteString cached = cache.getPayload(payload);
-    if (cached != null) {
-      verifyRead(read, cached);
+    if (cached != null && isIntact(payload, cached)) {
+      onData.accept(cached);
       return;
     }
-    DataObject object = payload.getObject();
-    boolean isWhole =
-        extent == Extent.OBJECT
-            || (extent == Extent.ADAPTIVE
-                && object.getSize() <= MAX_READ_AHEAD_BYTES
-                && cache.hasFreeSpace());
-    Fetch fetch =
-        new Fetch(
-            object.getNonce(),
-            isWhole ? null : new Range(payload.getOffset(), payload.getLength()));
-    List<Read> reads = pendingReads.computeIfAbsent(fetch, _ -> new ArrayList<>());
-    reads.add(read);
-    if (reads.size() > 1) {
-      return;
+    Read read = new Read(root, payload, onData, onFailure);
+    if (extent == Extent.OBJECT
+        || (extent == Extent.ADAPTIVE
+            && payload.getObject().getSize() <= MAX_READ_AHEAD_BYTES
+            && cache.hasFreeSpace())) {
+      fetchObject(read);
+    } else {
+      fetchRange(read);
     }
-    store.getData(
-        ObjectNames.getDataName(root, object),
-        fetch.range,
-        isWhole ? object.getSize() : payload.getLength(),
-        data -> {
-          pendingReads.remove(fetch);
-          int offset = isWhole ? 0 : payload.getOffset();
-          cache.putRange(fetch.nonce, offset, data);
-          for (Read waiting : reads) {
-            int start = waiting.payload.getOffset() - offset;
-            int end = start + waiting.payload.getLength();
-            verifyRead(waiting, end <= data.size() ? data.substring(start, end) : null);
-          }
-        },
-        failure -> {
-          pendingReads.remove(fetch);
-          reads.forEach(waiting -> waiting.onFailure.accept(failure));
-        });
   }
 
   /** Caches an object that this server wrote, which the store may not return for a while. */
@@ -110,15 +88,81 @@ public final class PayloadReader {
     cache.removeObject(object.getNonce());
   }
 
-  private void verifyRead(Read read, @Nullable ByteString data) {
-    if (data != null && Digests.computeCrc32c(data) == read.payload.getCrc32C()) {
-      read.onData.accept(data);
+  private void fetchObject(Read first) {
+    DataObject object = first.payload.getObject();
+    Fetch fetch = new Fetch(object.getNonce(), null);
+    if (tryJoinFetch(fetch, first)) {
       return;
     }
-    removeFromCache(read.payload.getObject());
-    String name = ObjectNames.getDataName(read.root, read.payload.getObject());
-    read.onFailure.accept(
-        store.reportCorruption(
-            name, "the checksum at offset " + read.payload.getOffset() + " does not match"));
+    store.getData(
+        ObjectNames.getDataName(first.root, object),
+        null,
+        object.getSize(),
+        body -> {
+          Envelope.decodeObject(body);
+          return body;
+        },
+        body -> {
+          cache.putRange(fetch.nonce, 0, body);
+          takeReads(fetch).forEach(read -> serveFromObject(read, body));
+        },
+        // A damaged object may still have intact payloads.
+        failure ->
+            takeReads(fetch)
+                .forEach(
+                    failure.getCode() == FailureCode.DATA_CORRUPTED
+                        ? this::fetchRange
+                        : read -> read.onFailure.accept(failure)));
+  }
+
+  private void serveFromObject(Read read, ByteString body) {
+    int end = Math.min(body.size(), read.payload.getOffset() + read.payload.getLength());
+    ByteString data = body.substring(Math.min(end, read.payload.getOffset()), end);
+    if (isIntact(read.payload, data)) {
+      read.onData.accept(data);
+    } else {
+      fetchRange(read);
+    }
+  }
+
+  private void fetchRange(Read first) {
+    Payload payload = first.payload;
+    Fetch fetch =
+        new Fetch(
+            payload.getObject().getNonce(), new Range(payload.getOffset(), payload.getLength()));
+    if (tryJoinFetch(fetch, first)) {
+      return;
+    }
+    store.getData(
+        ObjectNames.getDataName(first.root, payload.getObject()),
+        fetch.range,
+        payload.getLength(),
+        data -> {
+          if (!isIntact(payload, data)) {
+            throw new CorruptObjectException(
+                "the checksum at offset " + payload.getOffset() + " does not match");
+          }
+          return data;
+        },
+        data -> {
+          cache.putRange(fetch.nonce, payload.getOffset(), data);
+          takeReads(fetch).forEach(read -> read.onData.accept(data));
+        },
+        failure -> takeReads(fetch).forEach(read -> read.onFailure.accept(failure)));
+  }
+
+  /** Adds {@code read} to the waiters of {@code fetch}, and returns whether that has started. */
+  private boolean tryJoinFetch(Fetch fetch, Read read) {
+    List<Read> reads = pendingReads.computeIfAbsent(fetch, _ -> new ArrayList<>());
+    reads.add(read);
+    return reads.size() > 1;
+  }
+
+  private List<Read> takeReads(Fetch fetch) {
+    return requireNonNull(pendingReads.remove(fetch));
+  }
+
+  private static boolean isIntact(Payload payload, ByteString data) {
+    return Digests.computeCrc32c(data) == payload.getCrc32C();
   }
 }

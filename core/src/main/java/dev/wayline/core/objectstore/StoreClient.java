@@ -7,6 +7,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.StoreRequest.Handler;
 import dev.wayline.core.objectstore.StoreRequest.Operation;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.DeleteResult;
@@ -43,6 +44,12 @@ public final class StoreClient {
   private final LatencyEstimator writeLatency = new LatencyEstimator();
   private long nextLogMillis = Long.MIN_VALUE;
 
+  /** Verifies the bytes of a read, and returns what the caller needs of them. */
+  @FunctionalInterface
+  public interface Decoder<T> {
+    T decodeBody(ByteString body) throws CorruptObjectException;
+  }
+
   StoreClient(Loop loop, ObjectStore store, Counters counters) {
     this.loop = loop;
     this.store = store;
@@ -55,9 +62,15 @@ public final class StoreClient {
     return gate.isCongested();
   }
 
+  /** Reads an {@link Envelope}. The handler sees a damaged one only if it is stored that way. */
   public StoreRequest<GetResult> getObject(
       String name, Priority priority, Handler<GetResult> handler) {
-    return startRequest(createRead(name, null, 0), priority, handler);
+    DamagedReads damagedReads = new DamagedReads();
+    Handler<GetResult> verifier =
+        (result, request) ->
+            (!isDamaged(result) || damagedReads.recordDamage(((Found) result).body(), counters))
+                && handler.acceptResult(result, request);
+    return startRequest(createRead(name, null, 0), priority, verifier);
   }
 
   public StoreRequest<PutResult> putObject(
@@ -108,19 +121,29 @@ public final class StoreClient {
   }
 
   /**
-   * Reads an immutable object that is referenced, so "not found" means lag or a stale reference.
+   * Reads an immutable object that is referenced, so "not found" means lag or a stale reference. A
+   * read that {@code decoder} rejects is repeated, until the stored object proves to be damaged.
    */
-  public void getData(
+  public <T> Cancellable getData(
       String name,
       @Nullable Range range,
       int expectedBytes,
-      Consumer<ByteString> onData,
+      Decoder<T> decoder,
+      Consumer<T> onData,
       Consumer<Failure> onFailure) {
+    DamagedReads damagedReads = new DamagedReads();
     Runnable reportUnavailable = () -> onFailure.accept(createUnavailable("return", name));
     Handler<GetResult> handler =
         (result, request) -> {
           if (result instanceof Found found) {
-            onData.accept(found.body());
+            try {
+              onData.accept(decoder.decodeBody(found.body()));
+            } catch (CorruptObjectException e) {
+              if (!damagedReads.recordDamage(found.body(), counters)) {
+                return false;
+              }
+              onFailure.accept(reportCorruption(name, e.getMessage()));
+            }
             return true;
           }
           if (result instanceof NotFound) {
@@ -132,8 +155,10 @@ public final class StoreClient {
           }
           return false;
         };
-    startRequest(createRead(name, range, expectedBytes), Priority.URGENT, handler)
-        .setTimeout(DATA_TIMEOUT_MILLIS, reportUnavailable);
+    StoreRequest<GetResult> read =
+        startRequest(createRead(name, range, expectedBytes), Priority.URGENT, handler);
+    read.setTimeout(DATA_TIMEOUT_MILLIS, reportUnavailable);
+    return read;
   }
 
   /** Counts and logs an unreadable object, and returns the failure for the callers that need it. */
@@ -174,6 +199,17 @@ public final class StoreClient {
     StoreRequest<R> request = new StoreRequest<>(this, operation, priority, handler);
     request.submitAttempt();
     return request;
+  }
+
+  private static boolean isDamaged(GetResult result) {
+    try {
+      if (result instanceof Found found) {
+        Envelope.decodeObject(found.body());
+      }
+      return false;
+    } catch (CorruptObjectException e) {
+      return true;
+    }
   }
 
   private static Failure createUnavailable(String verb, String name) {

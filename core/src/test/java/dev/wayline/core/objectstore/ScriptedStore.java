@@ -1,0 +1,96 @@
+package dev.wayline.core.objectstore;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** A store whose results a test computes, and its loop in virtual time. */
+final class ScriptedStore implements ObjectStore, Loop {
+  static final long LATENCY_MILLIS = 50;
+
+  final List<Request> requests = new ArrayList<>();
+  Function<Request, GetResult> onGet = _ -> new NotFound();
+  Function<Request, PutResult> onPut = _ -> new Written("tag");
+  Function<List<String>, DeleteResult> onDelete = _ -> new Deleted();
+
+  /** The key has the due time in its high bits, and a sequence number in the low 32. */
+  private final TreeMap<Long, Runnable> tasks = new TreeMap<>();
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private long nowMillis;
+  private int taskCount;
+
+  record Request(
+      String name, Range range, ByteString body, Precondition precondition, long sentMillis) {}
+
+  void runForMillis(long durationMillis) {
+    long endMillis = nowMillis + durationMillis;
+    while (!tasks.isEmpty() && tasks.firstKey() >> 32 <= endMillis) {
+      nowMillis = tasks.firstKey() >> 32;
+      tasks.pollFirstEntry().getValue().run();
+    }
+    nowMillis = endMillis;
+  }
+
+  @Override
+  public void get(String name, Range range, Consumer<GetResult> callback) {
+    requests.add(new Request(name, range, null, null, nowMillis));
+    sendResult(onGet.apply(requests.getLast()), callback);
+  }
+
+  @Override
+  public void put(
+      String name, ByteString body, Precondition precondition, Consumer<PutResult> callback) {
+    requests.add(new Request(name, null, body, precondition, nowMillis));
+    sendResult(onPut.apply(requests.getLast()), callback);
+  }
+
+  @Override
+  public void delete(List<String> names, Consumer<DeleteResult> callback) {
+    sendResult(onDelete.apply(names), callback);
+  }
+
+  @Override
+  public void list(String prefix, String pageToken, Consumer<ListResult> callback) {
+    sendResult(new Page(List.of(), null), callback);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayMillis, Runnable task) {
+    long key = ((nowMillis + delayMillis) << 32) + taskCount++;
+    tasks.put(key, task);
+    return () -> tasks.remove(key);
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  private <R> void sendResult(R result, Consumer<R> callback) {
+    schedule(LATENCY_MILLIS, () -> callback.accept(result));
+  }
+}
