@@ -28,6 +28,7 @@ final class ProbeEvidence {
 
   private final CompletableFuture<ProbeResult> result;
   private final Multiset<Check> passes = EnumMultiset.create(Check.class);
+  private final Multiset<Check> racesWithoutWinner = EnumMultiset.create(Check.class);
   private long lastProgressNanos = System.nanoTime();
   private int consecutiveFailureCount;
   private boolean hasMd5Tags = true;
@@ -54,7 +55,14 @@ final class ProbeEvidence {
     }
   }
 
+  /** Returns whether so many in a row had no winner that repeated writes cannot explain it. */
+  synchronized boolean recordRaceWithoutWinner(Check check) {
+    racesWithoutWinner.add(check);
+    return racesWithoutWinner.count(check) >= MAX_CONSECUTIVE_FAILURE_COUNT;
+  }
+
   synchronized void recordPass(Check check) {
+    racesWithoutWinner.setCount(check, 0);
     if (passes.count(check) < REQUIRED_PASS_COUNT) {
       passes.add(check);
       lastProgressNanos = System.nanoTime();

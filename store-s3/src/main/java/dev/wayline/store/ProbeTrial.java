@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs each check once, on one new object.
  *
- * <p>Every body is unique and nothing is resent, so a correct store accepts at most one write for
- * each precondition, whatever becomes of the failed requests. A failure is never a violation; it
- * only leaves a check inconclusive.
+ * <p>Every body is unique, so a correct store accepts at most one write for each precondition,
+ * whatever becomes of the failed requests. A failure is never a violation; it only leaves a check
+ * inconclusive. So does a race without a winner, because a gateway that repeats an applied write
+ * answers 412.
  */
 final class ProbeTrial {
   /** A trial that was paused for longer proves nothing: another probe may delete its object. */
@@ -76,7 +77,9 @@ final class ProbeTrial {
       return null;
     }
     if (rejectedCount == writes.size()) {
-      recordViolation("rejected every write with a true condition", precondition);
+      if (evidence.recordRaceWithoutWinner(check)) {
+        recordViolation("rejected every write with a true condition", precondition);
+      }
     } else if (writtenCount == 1) {
       // The loser may have failed: correct stores also answer a collision with 409, 429 or 500.
       recordPass(check);

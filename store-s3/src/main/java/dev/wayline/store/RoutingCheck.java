@@ -1,5 +1,7 @@
 package dev.wayline.store;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
@@ -40,6 +42,9 @@ public final class RoutingCheck {
   private static final long MIN_BACKOFF_MILLIS = 20;
   private static final long MAX_BACKOFF_MILLIS = 1000;
   private static final int ATTEMPTS_PER_WARNING = 20;
+
+  /** The texts have no checksum, so only identical reads show that they arrived intact. */
+  private static final int REQUIRED_READ_COUNT = 3;
 
   private RoutingCheck() {}
 
@@ -93,6 +98,7 @@ public final class RoutingCheck {
   private static String getOrCreateText(FutureStore store, String name, String proposedText)
       throws InterruptedException {
     boolean exists = false;
+    Multiset<ByteString> bodies = HashMultiset.create();
     long backoffMillis = MIN_BACKOFF_MILLIS;
     for (int attempt = 1; ; attempt++) {
       Object result =
@@ -104,7 +110,10 @@ public final class RoutingCheck {
           return proposedText;
         }
         case Found found -> {
-          return found.body().toStringUtf8();
+          bodies.add(found.body());
+          if (bodies.count(found.body()) == REQUIRED_READ_COUNT) {
+            return found.body().toStringUtf8();
+          }
         }
         case PreconditionFailed _ -> exists = true;
         default -> {

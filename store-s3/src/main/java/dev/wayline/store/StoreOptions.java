@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -37,8 +39,8 @@ public final class StoreOptions {
       defaultValue = "${env:WAYLINE_STORE_ENDPOINT}",
       description =
           "An S3-compatible server, as http[s]://host[:port]. Objects are sharded over several"
-              + " endpoints, so their order must never change. Default: Amazon S3."
-              + " Env: WAYLINE_STORE_ENDPOINT.")
+              + " endpoints, so their order must never change. Default: AWS_ENDPOINT_URL_S3,"
+              + " AWS_ENDPOINT_URL, or else Amazon S3. Env: WAYLINE_STORE_ENDPOINT.")
   private @Nullable List<String> endpointUrls;
 
   @Option(
@@ -52,7 +54,11 @@ public final class StoreOptions {
 
   /** Validates the options, and throws {@link ParameterException} if one is invalid. */
   public StoreConfig toConfig() {
-    List<String> endpoints = requireNonNullElse(endpointUrls, List.of());
+    return toConfig(System.getenv());
+  }
+
+  StoreConfig toConfig(Map<String, String> environment) {
+    List<String> endpoints = requireNonNullElse(endpointUrls, listAwsEndpoints(environment));
     try {
       checkArgument(
           endpointUrls == null || !endpoints.isEmpty(),
@@ -64,6 +70,18 @@ public final class StoreOptions {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
     }
+  }
+
+  /** Returns the endpoint that the AWS tools would take from {@code environment}, or none. */
+  private static List<String> listAwsEndpoints(Map<String, String> environment) {
+    if (Boolean.parseBoolean(environment.get("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"))) {
+      return List.of();
+    }
+    return Stream.of("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+        .map(name -> environment.getOrDefault(name, ""))
+        .filter(url -> !url.isBlank())
+        .limit(1)
+        .toList();
   }
 
   private static String findDefaultRegion(boolean isAmazonS3) {

@@ -35,6 +35,9 @@ final class FakeStore implements ObjectStore {
 
   double throttledFraction;
 
+  /** These writes run twice, and the caller gets the second result. */
+  double repeatedFraction;
+
   /** Whether a write that overlaps another write of the same name is answered with 409. */
   boolean reportsConflicts;
 
@@ -70,6 +73,9 @@ final class FakeStore implements ObjectStore {
       runLater(
           () -> {
             namesInFlight.remove(name);
+            if (repeatedFraction > 0 && random.nextDouble() < repeatedFraction) {
+              applyWrite(name, isConditionTrue(name, precondition));
+            }
             callback.accept(
                 applyWrite(name, isAtomic ? isConditionTrue(name, precondition) : wasTrue));
           });

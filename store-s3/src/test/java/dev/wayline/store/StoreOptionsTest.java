@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,8 +78,35 @@ final class StoreOptionsTest {
         .hasMessageNotContaining("password");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', http://all, false, '', [http://all]",
+    "http://s3, http://all, false, '', [http://s3]",
+    "http://s3, http://all, true, '', []",
+    "http://s3, http://all, false, --store-endpoint=http://flag, [http://flag]"
+  })
+  void awsVariablesApplyWithoutAnEndpointOption(
+      String s3Url, String generalUrl, String isIgnored, String option, String expectedEndpoints) {
+    Map<String, String> environment =
+        Map.of(
+            "AWS_ENDPOINT_URL_S3",
+            s3Url,
+            "AWS_ENDPOINT_URL",
+            generalUrl,
+            "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS",
+            isIgnored);
+    String[] arguments =
+        ("--store=s3://data --store-region=eu-west-1 " + option).strip().split(" ", -1);
+
+    assertThat(parseOptions(environment, arguments).endpoints()).hasToString(expectedEndpoints);
+  }
+
   private static StoreConfig parseOptions(String... arguments) {
-    return CommandLine.populateCommand(new TestCommand(), arguments).options.toConfig();
+    return parseOptions(Map.of(), arguments);
+  }
+
+  private static StoreConfig parseOptions(Map<String, String> environment, String... arguments) {
+    return CommandLine.populateCommand(new TestCommand(), arguments).options.toConfig(environment);
   }
 
   @CommandLine.Command

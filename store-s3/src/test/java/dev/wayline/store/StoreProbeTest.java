@@ -32,6 +32,14 @@ final class StoreProbeTest {
   }
 
   @Test
+  void acceptsAStoreBehindAGatewayThatRepeatsWrites() throws Exception {
+    FakeStore store = new FakeStore(Defect.NONE, 0);
+    store.repeatedFraction = 0.3;
+
+    assertThat(runProbe(store)).isEqualTo(new Safe(false));
+  }
+
+  @Test
   void acceptsAStoreThatAnswersEveryCollisionWith409() throws Exception {
     FakeStore store = new FakeStore(Defect.NONE, 0);
     store.reportsConflicts = true;

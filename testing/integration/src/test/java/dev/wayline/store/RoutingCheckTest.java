@@ -66,6 +66,13 @@ final class RoutingCheckTest {
     assertThat(findMismatch("ba")).isPresent();
   }
 
+  @Test
+  void acceptsRepeatedWritesAndDamagedReads() {
+    stores.getStore().setFaults(Faults.NONE.withRepeatedWrites(1).withDamagedReads(0.1));
+
+    assertThat(selectAcceptedLists(List.of("abc", "abc", "abc", "abc"))).hasSize(4);
+  }
+
   @RepeatedTest(10)
   void acceptsAtMostOneOfConcurrentDifferentLists() {
     assertThat(selectAcceptedLists(List.of("ab", "ba", "a", "ca"))).hasSizeLessThanOrEqualTo(1);
