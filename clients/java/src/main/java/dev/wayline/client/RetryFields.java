@@ -66,7 +66,13 @@ record RetryFields(String requestId, boolean firstAttempt, int waitMillis) {
               request.getDeleteQueue().getRequestId(),
               request.getDeleteQueue().getFirstAttempt(),
               0);
-      case GET_LEASE, GET_STATE, GET_QUEUE, LIST_QUEUES, GET_CLUSTER_STATUS, OPERATION_NOT_SET ->
+      case GET_LEASE,
+          GET_STATE,
+          GET_QUEUE,
+          LIST_QUEUES,
+          GET_CLUSTER_STATUS,
+          GET_CLUSTER_TIME,
+          OPERATION_NOT_SET ->
           null;
     };
   }

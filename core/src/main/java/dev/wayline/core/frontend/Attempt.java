@@ -3,12 +3,15 @@ package dev.wayline.core.frontend;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.ClusterClock;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Command;
@@ -27,6 +30,7 @@ final class Attempt implements Cancellable {
   private static final int COMMIT_RESERVE_MILLIS = 1000;
 
   private final Loop loop;
+  private final ClusterClock clusterClock;
   private final CommandSender sender;
   private final Consumer<Response> callback;
   private final int requestedTimeoutMillis;
@@ -39,8 +43,12 @@ final class Attempt implements Cancellable {
   private boolean isFinished;
 
   Attempt(
-      Loop loop, CommandSender sender, int requestedTimeoutMillis, Consumer<Response> callback) {
-    this.loop = loop;
+      Storage storage,
+      CommandSender sender,
+      int requestedTimeoutMillis,
+      Consumer<Response> callback) {
+    this.loop = storage.loop();
+    this.clusterClock = storage.clusterClock();
     this.sender = sender;
     this.callback = callback;
     this.requestedTimeoutMillis =
@@ -58,6 +66,10 @@ final class Attempt implements Cancellable {
         RequestKey.newBuilder()
             .setHigh(digest.high())
             .setLow((int) digest.low())
+            .setTimeMs(
+                requestId.isEmpty()
+                    ? clusterClock.getTimeMillis(loop)
+                    : RequestIds.parseTimeMillis(requestId))
             .setFirstAttempt(isFirstAttempt || requestId.isEmpty())
             .build();
     return digest.low() >>> Integer.SIZE;

@@ -1,13 +1,13 @@
 package dev.wayline.core.frontend;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.ClusterTime;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
-import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.queue.QueueDirectory;
@@ -31,20 +31,20 @@ public final class Frontend {
         public void abort() {}
       };
 
-  private final Loop loop;
+  private final Storage storage;
   private final CommandSender sender;
   private final StateOperations state;
   private final MessageOperations messages;
 
   public Frontend(Storage storage, CommandSender sender, QueueDirectory directory) {
-    this.loop = storage.loop();
+    this.storage = storage;
     this.sender = sender;
     this.state = new StateOperations(storage, sender);
     this.messages = new MessageOperations(directory, state);
   }
 
   public Cancellable handleRequest(Request request, Consumer<Response> callback) {
-    Attempt attempt = new Attempt(loop, sender, request.getTimeoutMs(), callback);
+    Attempt attempt = new Attempt(storage, sender, request.getTimeoutMs(), callback);
     try {
       switch (request.getOperationCase()) {
         case ACQUIRE -> LeaseOperations.acquireLease(attempt, request.getAcquire());
@@ -68,6 +68,12 @@ public final class Frontend {
         case PURGE_QUEUE -> QueueAdministration.purgeQueue(attempt, request.getPurgeQueue());
         case REDRIVE_QUEUE -> QueueAdministration.redriveQueue(attempt, request.getRedriveQueue());
         case DELETE_QUEUE -> QueueAdministration.deleteQueue(attempt, request.getDeleteQueue());
+        case GET_CLUSTER_TIME ->
+            attempt.sendResponse(
+                Response.newBuilder()
+                    .setGetClusterTime(
+                        ClusterTime.newBuilder()
+                            .setTimeMs(storage.clusterClock().getTimeMillis(storage.loop()))));
         default ->
             throw Validation.createInvalid("The request has no operation that this server knows");
       }
@@ -78,7 +84,7 @@ public final class Frontend {
   }
 
   public Service.Upload openUpload(PutStateRequest header, Consumer<Response> callback) {
-    Attempt attempt = new Attempt(loop, sender, 0, callback);
+    Attempt attempt = new Attempt(storage, sender, 0, callback);
     try {
       return state.openUpload(attempt, header);
     } catch (InvalidRequestException e) {

@@ -255,8 +255,12 @@ public final class KeyMachine implements StateMachine {
           finish.run();
         },
         failure -> {
-          // A holder could take a grant without the value for an empty checkpoint.
-          reply.setFailure(failure);
+          // Only a holder can replace a damaged value, so that must not prevent a grant.
+          if (failure.getCode() == FailureCode.DATA_CORRUPTED && !call.getCommand().hasGetState()) {
+            state.setError(failure);
+          } else {
+            reply.setFailure(failure);
+          }
           finish.run();
         });
   }

@@ -25,7 +25,7 @@ final class KeyReplies {
                   + subject
                   + " is held by owner \""
                   + key.getLease().getOwner()
-                  + "\"; set wait_ms to wait for it";
+                  + (command.getWaitMs() == 0 ? "\"; set wait_ms to wait for it" : "\"");
           case VERSION_MISMATCH ->
               "expected_version is "
                   + command.getWriteState().getExpectedVersion()
@@ -35,9 +35,12 @@ final class KeyReplies {
                   + key.getVersion()
                   + "; read the state again";
           case INVALID_ARGUMENT ->
-              "staged_state was not staged for "
-                  + subject
-                  + " under this token; stage the value again";
+              command.hasWriteState()
+                  ? "The lease on %s has written before, so this write could be a late one; add sequence=%d or expected_version=%d"
+                      .formatted(subject, key.getLease().getWriteSequence() + 1, key.getVersion())
+                  : "staged_state was not staged for "
+                      + subject
+                      + " under this token; stage the value again";
           case SUPERSEDED ->
               "A write to "
                   + subject

@@ -142,6 +142,11 @@ final class KeyRules {
   private static Change writeState(Entry entry, Command command) {
     Command.WriteState write = command.getWriteState();
     KeyState key = entry.getKey();
+    boolean isUnordered = write.getSequence() == 0 && !write.hasExpectedVersion();
+    // Nothing could tell such a write from a late one.
+    if (isUnordered && (key.getLease().getHasWritten() || key.getLease().getWriteSequence() > 0)) {
+      return refuseCommand(entry, FailureCode.INVALID_ARGUMENT);
+    }
     if (write.getSequence() != 0 && write.getSequence() <= key.getLease().getWriteSequence()) {
       return refuseCommand(entry, FailureCode.SUPERSEDED);
     }
@@ -153,11 +158,14 @@ final class KeyRules {
       return refuseCommand(entry, FailureCode.VERSION_MISMATCH);
     }
     Entry written = withNextVersion(entry, command.hasNewState() ? command.getNewState() : null);
-    long writeSequence = Math.max(write.getSequence(), key.getLease().getWriteSequence());
+    long writeSequence =
+        Math.max(isUnordered ? 1 : write.getSequence(), key.getLease().getWriteSequence());
     return acceptVersion(
         write.getRelease()
             ? endLease(written)
-            : withLease(written, key.getLease().toBuilder().setWriteSequence(writeSequence)));
+            : withLease(
+                written,
+                key.getLease().toBuilder().setWriteSequence(writeSequence).setHasWritten(true)));
   }
 
   private static Entry withNextVersion(Entry entry, @Nullable NewState state) {

@@ -50,7 +50,7 @@ public final class ObjectInspector {
           };
       String header =
           "kind: %s\nformat_version: %d\npayload_bytes: %d\n"
-              .formatted(envelope.kind(), Envelope.FORMAT_VERSION, envelope.payloads().size());
+              .formatted(envelope.kind(), envelope.formatVersion(), envelope.payloads().size());
       return TextFormat.printer()
           .escapingNonAscii(false)
           .printToString(message)

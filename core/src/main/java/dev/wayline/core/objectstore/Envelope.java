@@ -19,8 +19,8 @@ import java.util.List;
  * "WAYL" | format version (1) | CRC32C of all that follows (4) | kind (1) | message length (4)
  * </pre>
  */
-public record Envelope(Kind kind, ByteString payloads, ByteString message) {
-  public static final int FORMAT_VERSION = 1;
+public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteString message) {
+  public static final int FORMAT_VERSION = 2;
   public static final int HEADER_BYTES = 14;
 
   private static final int MAGIC = 0x5741594c;
@@ -78,9 +78,9 @@ public record Envelope(Kind kind, ByteString payloads, ByteString message) {
       throw new CorruptObjectException("it has no Wayline header");
     }
     int version = Byte.toUnsignedInt(header.get());
-    if (version != FORMAT_VERSION) {
+    if (version == 0 || version > FORMAT_VERSION) {
       throw new CorruptObjectException(
-          "it has format version %d, and this release reads version %d"
+          "it has format version %d, and this release reads versions 1 to %d"
               .formatted(version, FORMAT_VERSION));
     }
     if (header.getInt() != Digests.computeCrc32c(body.substring(CHECKED_OFFSET))) {
@@ -91,7 +91,10 @@ public record Envelope(Kind kind, ByteString payloads, ByteString message) {
     for (Kind kind : Kind.values()) {
       if (kind.code == code && messageOffset >= HEADER_BYTES && messageOffset <= body.size()) {
         return new Envelope(
-            kind, body.substring(HEADER_BYTES, messageOffset), body.substring(messageOffset));
+            version,
+            kind,
+            body.substring(HEADER_BYTES, messageOffset),
+            body.substring(messageOffset));
       }
     }
     throw new CorruptObjectException("its header is invalid");

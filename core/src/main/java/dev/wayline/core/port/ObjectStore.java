@@ -50,7 +50,7 @@ public interface ObjectStore {
 
   record Written(String tag) implements PutResult {}
 
-  /** This request was not applied. An earlier request of the caller may be what it lost to. */
+  /** The request may have lost to an earlier attempt, or to a gateway's repetition of itself. */
   record PreconditionFailed() implements PutResult {}
 
   /** The result of {@link #delete}. */

@@ -121,7 +121,7 @@ public final class Router implements CommandSender {
     } else {
       routeCall(call);
     }
-    return call::cancelWait;
+    return call::abandonWait;
   }
 
   // A local call always passes through a task, so a state machine is never entered recursively.
@@ -146,7 +146,8 @@ public final class Router implements CommandSender {
     }
     Call copy = call.copyTo(target.loop, reply -> loop.execute(() -> call.sendReply(reply)));
     call.markInFlight();
-    call.setCancelListener(() -> target.loop.execute(copy::cancelWait));
+    call.setCancelListener(
+        () -> target.loop.execute(call.isAbandoned() ? copy::abandonWait : copy::cancelWait));
     target.loop.execute(() -> target.submitCall(copy, queuedMillis));
   }
 

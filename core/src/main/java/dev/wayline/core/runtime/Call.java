@@ -33,6 +33,7 @@ public final class Call {
   private boolean isAmbiguous;
   private boolean isInFlight;
   private boolean isWaitCancelled;
+  private boolean isAbandoned;
   private boolean isFinished;
   private @Nullable Cancellable deadlineTimer;
   private Cancellable waitTimer = Cancellable.NONE;
@@ -104,6 +105,15 @@ public final class Call {
     return command.getRequest().getFirstAttempt() && !isAmbiguous;
   }
 
+  /** Returns whether a second application is refused, or harmless, even without a record. */
+  boolean isSelfOrdering() {
+    Command.WriteState write = command.getWriteState();
+    // Version 0 recurs after a delete.
+    boolean canRecur =
+        write.getSequence() == 0 && write.hasExpectedVersion() && write.getExpectedVersion() == 0;
+    return command.hasStageState() || (command.hasWriteState() && !canRecur);
+  }
+
   /** Returns the time from the arrival until {@code monotonicMillis}, rounded down. */
   public int getMillisUntil(long monotonicMillis) {
     // Both times are truncated, so their difference can be up to 1 ms too large.
@@ -112,7 +122,7 @@ public final class Call {
 
   /** Returns whether the command may still be applied. A timer can be late after a pause. */
   public boolean isLive() {
-    return !isFinished && loop.getMonotonicMillis() < getDeadlineMillis();
+    return !isFinished && !isAbandoned && loop.getMonotonicMillis() < getDeadlineMillis();
   }
 
   public void startDeadlineTimer() {
@@ -153,6 +163,21 @@ public final class Call {
       isWaitCancelled = true;
       notifyWaitEnd();
     }
+  }
+
+  /**
+   * Ends the wait of a call whose sender has gone. It records no refusal for a reroute to replay.
+   */
+  public void abandonWait() {
+    if (command.getWaitMs() > 0 && !isFinished) {
+      isAbandoned = true;
+      cancelWait();
+      sendFailure(FailureCode.UNAVAILABLE, "was abandoned by the forwarding server");
+    }
+  }
+
+  public boolean isAbandoned() {
+    return isAbandoned;
   }
 
   public void setFinishListener(Runnable listener) {

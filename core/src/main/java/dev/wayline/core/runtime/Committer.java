@@ -24,6 +24,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The commit loop of one root object. Calls are applied to the cached {@link Root} as they arrive;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * committed into replays.
  */
 final class Committer {
+  private static final Logger logger = LoggerFactory.getLogger(Committer.class);
   private static final long IDLE_CHECK_MILLIS = 4000;
 
   /** Long enough to outlast the usual read lag. */
@@ -61,6 +64,7 @@ final class Committer {
   private @Nullable String expectedReleaseKey;
   private boolean isCommitRequested;
   private boolean isRetiring;
+  private long knownSequence;
   private long minSequence;
   private int failureCount;
   private long lastReplyMillis;
@@ -82,6 +86,7 @@ final class Committer {
     this.host = host;
     this.storage = storage;
     this.loop = storage.loop();
+    this.knownSequence = host.getKnownVersions().getSequence(id);
     this.lastReplyMillis = loop.getMonotonicMillis();
   }
 
@@ -151,19 +156,43 @@ final class Committer {
 
   private void loadRoot(Priority priority) {
     RootLoader loader =
-        new RootLoader(id, storage, host.getClockMemory(), this::onLoaded, this::onLoadFailure);
+        new RootLoader(id, storage, knownSequence, this::onLoaded, this::onLoadFailure);
     activity = loader;
     loader.start(minSequence, priority);
   }
 
   private void onLoaded(RootLoader.Loaded loaded) {
     precondition = loaded.precondition();
-    Root newRoot = new Root(id, storage, this, loaded);
-    root = newRoot;
-    newRoot.start(host.getMachineFactory(), discardedRoot);
+    recordSequence(loaded.version().getSequence());
+    Root newRoot;
+    try {
+      newRoot = new Root(id, storage, this, loaded);
+      root = newRoot;
+      newRoot.start(host.getMachineFactory(), discardedRoot);
+    } catch (RuntimeException e) {
+      recoverFromException(e);
+      return;
+    }
     discardedRoot = null;
-    List.copyOf(openCalls).forEach(newRoot::applyCall);
     becomeReady();
+    List.copyOf(openCalls).forEach(newRoot::applyCall);
+  }
+
+  private void recordSequence(long sequence) {
+    knownSequence = sequence;
+    host.getKnownVersions().recordSequence(id, sequence);
+  }
+
+  /**
+   * Discards tentative state that may be inconsistent. The calls fail, since one may be the cause.
+   */
+  void recoverFromException(RuntimeException exception) {
+    logger.error("The root {} is loaded again after an exception", id, exception);
+    activity.cancel();
+    discardRoot();
+    List.copyOf(openCalls)
+        .forEach(call -> call.sendFailure(FailureCode.UNAVAILABLE, "met an internal error"));
+    reloadAfterBackoff();
   }
 
   private void onLoadFailure(Failure failure) {
@@ -193,7 +222,16 @@ final class Committer {
       return;
     }
     phase = Phase.WRITING;
-    Root.Commit commit = requireNonNull(root).buildCommit(host.getClockMemory());
+    Root.Commit commit;
+    try {
+      commit = requireNonNull(root).buildCommit();
+    } catch (RuntimeException e) {
+      recoverFromException(e);
+      return;
+    }
+    if (root == null) {
+      return;
+    }
     isCommitRequested = false;
     uncommittedBytes = 0;
     rootBytes = commit.body().size();
@@ -207,10 +245,12 @@ final class Committer {
             commit,
             result -> {
               switch (result) {
-                case Committed(String tag) ->
-                    onCommitted(tag, loop.getMonotonicMillis() - startMillis);
+                case Committed(String tag) -> {
+                  recordSequence(commit.sequence());
+                  onCommitted(tag, loop.getMonotonicMillis() - startMillis);
+                }
                 case Predicted(String tag) -> onPredicted(tag);
-                case Lost(boolean mayBeApplied) -> onLost(commit.sequence(), mayBeApplied);
+                case Lost() -> onLost();
               }
               if (isRetiring) {
                 close();
@@ -256,10 +296,10 @@ final class Committer {
     becomeReady();
   }
 
-  private void onLost(long sequence, boolean mayBeApplied) {
+  private void onLost() {
     storage.counters().incrementCounter(Counter.CAS_CONFLICTS);
-    minSequence = sequence - unconfirmedBatches.size() + 1;
-    discardRoot(mayBeApplied || unconfirmedBatches.size() > 1);
+    minSequence = knownSequence + 1;
+    discardRoot();
     if (failureCount >= MAX_CONFLICT_COUNT) {
       // The other writer is unreachable from here, but clients may be able to reach it.
       List.copyOf(openCalls)
@@ -271,7 +311,7 @@ final class Committer {
     reloadAfterBackoff();
   }
 
-  private void discardRoot(boolean mayBeApplied) {
+  private void discardRoot() {
     if (root != null) {
       root.close();
       discardedRoot = root;
@@ -279,7 +319,7 @@ final class Committer {
     }
     isCommitRequested = false;
     unconfirmedBatches.clear();
-    openCalls.forEach(call -> call.markReturned(mayBeApplied));
+    openCalls.forEach(call -> call.markReturned(true));
   }
 
   private void checkIdle() {
@@ -302,7 +342,7 @@ final class Committer {
     phase = Phase.CLOSED;
     activity.cancel();
     idleTimer.cancel();
-    discardRoot(true);
+    discardRoot();
     host.onClosed(id, this, List.copyOf(openCalls));
   }
 

@@ -32,6 +32,12 @@ public final class Outcomes {
     return Reply.newBuilder().setFailure(Failures.create(code, message)).build();
   }
 
+  static Failure createTimeFailure(FailureCode code, String predicate, long clusterTimeMillis) {
+    return Failures.create(code, "The time in request_id " + predicate).toBuilder()
+        .setClusterTimeMs(clusterTimeMillis)
+        .build();
+  }
+
   /** Restates {@code failure} for a request that may have been applied, wholly or in part. */
   public static Failure toUnknown(Failure failure) {
     if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {

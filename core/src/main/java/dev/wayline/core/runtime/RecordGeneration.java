@@ -38,6 +38,7 @@ final class RecordGeneration {
 
   private final long firstClockMillis;
   private long lastClockMillis;
+  private long maxRequestTimeMillis;
   private byte[] log;
   private int logBytes;
   private int recordCount;
@@ -53,6 +54,7 @@ final class RecordGeneration {
   RecordGeneration(RecordLog stored, ByteString content) {
     firstClockMillis = stored.getFirstClockMs();
     lastClockMillis = stored.getLastClockMs();
+    maxRequestTimeMillis = stored.getMaxRequestTimeMs();
     parts.addAll(stored.getPartsList());
     log = content.toByteArray();
     logBytes = log.length;
@@ -61,6 +63,10 @@ final class RecordGeneration {
 
   long getLastClockMillis() {
     return lastClockMillis;
+  }
+
+  long getMaxRequestTimeMillis() {
+    return maxRequestTimeMillis;
   }
 
   boolean isFull(long clockMillis) {
@@ -107,6 +113,7 @@ final class RecordGeneration {
       throw new UncheckedIOException(e);
     }
     lastClockMillis = clockMillis;
+    maxRequestTimeMillis = Math.max(maxRequestTimeMillis, request.getTimeMs());
     if (recordCount >= index.length - index.length / 4) {
       rebuildIndex(index.length * 2);
     } else {
@@ -128,6 +135,7 @@ final class RecordGeneration {
     return RecordLog.newBuilder()
         .setFirstClockMs(firstClockMillis)
         .setLastClockMs(lastClockMillis)
+        .setMaxRequestTimeMs(maxRequestTimeMillis)
         .addAllParts(parts)
         .setTail(getBytesAfter(parts.size()))
         .build();

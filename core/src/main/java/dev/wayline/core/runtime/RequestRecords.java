@@ -17,9 +17,19 @@ final class RequestRecords {
 
   private final List<RecordGeneration> generations = new ArrayList<>();
   private final SpaceMap space;
+  private long horizonMillis;
 
   RequestRecords(SpaceMap space) {
     this.space = space;
+  }
+
+  /** Returns the highest request time of any dropped record. */
+  long getHorizonMillis() {
+    return horizonMillis;
+  }
+
+  void raiseHorizon(long timeMillis) {
+    horizonMillis = Math.max(horizonMillis, timeMillis);
   }
 
   void loadGeneration(RecordLog stored, ByteString content) {
@@ -59,7 +69,9 @@ final class RequestRecords {
 
   void removeExpired(long clockMillis) {
     while (hasExpired(clockMillis)) {
-      generations.removeFirst().parts.forEach(space::removeReference);
+      RecordGeneration expired = generations.removeFirst();
+      raiseHorizon(expired.getMaxRequestTimeMillis());
+      expired.parts.forEach(space::removeReference);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.wayline.core.runtime;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Envelope;
@@ -62,6 +63,7 @@ public final class Root {
     this.compactor = new Compactor(this, content, storage);
     this.term = loaded.version().getSequence() + 1;
     this.clockOffsetMillis = loaded.version().getClockMs() - loaded.knownSinceMillis();
+    storage.clusterClock().advanceTo(getLoop(), loaded.version().getClusterTimeMs());
     content.loadVersion(loaded.version(), loaded.parts());
     committedChangeCount = content.table.getChangeCount();
   }
@@ -114,6 +116,10 @@ public final class Root {
     Outcome outcome = content.records.findOutcome(request);
     if (outcome == null) {
       outcome = rule.get();
+      if (Outcomes.isRefusal(outcome) && isBelowHorizon(request)) {
+        refuseLateCall(call);
+        return;
+      }
       // A recorded refusal keeps a delayed earlier attempt from being applied after it.
       if (!Outcomes.isRefusal(outcome) || !call.isOnlyAttempt()) {
         content.records.addRecord(request, outcome, getClockMillis());
@@ -240,23 +246,61 @@ public final class Root {
   }
 
   void applyCall(Call call) {
-    if (!call.isLive()) {
-      return;
-    }
-    expireEntries();
-    if (call.getCommand().hasCollect()) {
-      OrphanCollector.collectOrphans(this, content, call);
-    } else {
-      machine.applyCall(call);
-    }
+    runIfOpen(
+        () -> {
+          if (!call.isLive() || !checkRequestTime(call)) {
+            return;
+          }
+          expireEntries();
+          if (call.getCommand().hasCollect()) {
+            OrphanCollector.collectOrphans(this, content, call);
+          } else {
+            machine.applyCall(call);
+          }
+        });
   }
 
-  Commit buildCommit(ClockMemory clockMemory) {
+  /** Returns false after it has failed a call whose generated request ID is too old or too new. */
+  private boolean checkRequestTime(Call call) {
+    RequestKey request = call.getCommand().getRequest();
+    long clusterTimeMillis = storage.clusterClock().getTimeMillis(getLoop());
+    boolean isEarly = request.getTimeMs() > clusterTimeMillis + RequestIds.MAX_LEAD_MILLIS;
+    boolean isLate = isBelowHorizon(request) && !call.isSelfOrdering();
+    if ((!isEarly && !isLate) || hasRecord(call)) {
+      return true;
+    }
+    if (isEarly) {
+      call.sendFailure(
+          Outcomes.createTimeFailure(
+              FailureCode.UNAVAILABLE, "is ahead of the cluster time", clusterTimeMillis));
+    } else {
+      refuseLateCall(call);
+    }
+    return false;
+  }
+
+  private boolean isBelowHorizon(RequestKey request) {
+    return request.getTimeMs() != 0 && request.getTimeMs() <= content.records.getHorizonMillis();
+  }
+
+  private void refuseLateCall(Call call) {
+    call.sendFailure(
+        Outcomes.createTimeFailure(
+            FailureCode.OUTCOME_UNKNOWN,
+            "is so old that the record of an earlier attempt may have been dropped",
+            storage.clusterClock().getTimeMillis(getLoop())));
+  }
+
+  Commit buildCommit() {
     machine.prepareCommit();
     long commitId = getLoop().getRandom().nextLong();
     long clockMillis = getClockMillis();
-    RootVersion version = content.buildNextVersion(commitId, clockMillis);
-    clockMemory.recordCommit(id, commitId, clockMillis - clockOffsetMillis);
+    RootVersion version =
+        content.buildNextVersion(commitId, clockMillis).toBuilder()
+            .setClusterTimeMs(storage.clusterClock().getTimeMillis(getLoop()))
+            .setProcessId(storage.processClocks().getLocalProcessId())
+            .setProcessClockMs(clockMillis - clockOffsetMillis)
+            .build();
     committedChangeCount = content.table.getChangeCount();
     for (DataObject object : content.space.removeUnreferenced()) {
       batch.actions.add(
@@ -304,8 +348,13 @@ public final class Root {
   }
 
   private void runIfOpen(Runnable action) {
-    if (!isClosed) {
+    if (isClosed) {
+      return;
+    }
+    try {
       action.run();
+    } catch (RuntimeException e) {
+      committer.recoverFromException(e);
     }
   }
 

@@ -37,6 +37,7 @@ final class RootContent {
 
   void loadVersion(RootVersion version, List<ByteString> parts) {
     sequence = version.getSequence();
+    records.raiseHorizon(version.getRequestHorizonMs());
     // A new writer must not publish what an earlier one staged: cleanup may have deleted it.
     epoch = version.getEpoch() + 1;
     Iterator<ByteString> remainingParts = parts.iterator();
@@ -72,6 +73,7 @@ final class RootContent {
             .setSequence(++sequence)
             .setCommitId(commitId)
             .setEpoch(epoch)
+            .setRequestHorizonMs(records.getHorizonMillis())
             .setClockMs(clockMillis);
     table.getInlineEntries().forEach(version::addEntries);
     segments.forEach(segment -> version.addSegments(segment.location));

@@ -27,7 +27,7 @@ public final class RootHost {
   private final Storage storage;
   private final Function<Root, StateMachine> machineFactory;
   private final Consumer<Call> rerouter;
-  private final ClockMemory clockMemory;
+  private final KnownVersions knownVersions;
   private final Map<RootId, Committer> committers = new HashMap<>();
   private long openBytes;
 
@@ -37,8 +37,8 @@ public final class RootHost {
     this.storage = storage;
     this.machineFactory = machineFactory;
     this.rerouter = rerouter;
-    this.clockMemory =
-        new ClockMemory(Math.clamp(storage.config().cacheBytes() >> 12, 16, 1 << 18));
+    this.knownVersions =
+        new KnownVersions(Math.clamp(storage.config().cacheBytes() >> 12, 16, 1 << 18));
   }
 
   public void submitCall(Call call) {
@@ -86,8 +86,8 @@ public final class RootHost {
     return status.build();
   }
 
-  ClockMemory getClockMemory() {
-    return clockMemory;
+  KnownVersions getKnownVersions() {
+    return knownVersions;
   }
 
   Function<Root, StateMachine> getMachineFactory() {

@@ -35,14 +35,17 @@ final class RootLoader implements Cancellable {
   /** Lets the load end although another server keeps writing the root. */
   private static final int MAX_VERSION_READ_COUNT = 5;
 
+  private static final int MAX_DAMAGED_READ_COUNT = 5;
+
   private final RootId id;
   private final Storage storage;
-  private final ClockMemory clockMemory;
+  private final long knownSequence;
   private final Consumer<Loaded> onLoaded;
   private final Consumer<Failure> onFailure;
   private Cancellable rootRead = Cancellable.NONE;
   private long selectedSequence = -1;
   private int versionReadCount;
+  private int damagedReadCount;
   private boolean isFinished;
 
   /**
@@ -60,17 +63,17 @@ final class RootLoader implements Cancellable {
   RootLoader(
       RootId id,
       Storage storage,
-      ClockMemory clockMemory,
+      long knownSequence,
       Consumer<Loaded> onLoaded,
       Consumer<Failure> onFailure) {
     this.id = id;
     this.storage = storage;
-    this.clockMemory = clockMemory;
+    this.knownSequence = knownSequence;
     this.onLoaded = onLoaded;
     this.onFailure = onFailure;
   }
 
-  /** Starts the load. Versions before {@code minSequence} are known to be stale. */
+  /** Starts the load. Versions before {@code minSequence} are probably stale. */
   void start(long minSequence, Priority priority) {
     rootRead =
         storage
@@ -84,10 +87,11 @@ final class RootLoader implements Cancellable {
                   }
                   RootVersion version = decodeVersion(result);
                   if (version == null) {
-                    return true;
+                    return isFinished;
                   }
-                  if (version.getSequence() < minSequence
-                      && request.getResultCount() < MAX_STALE_READ_COUNT) {
+                  if (version.getSequence() < knownSequence
+                      || (version.getSequence() < minSequence
+                          && request.getResultCount() < MAX_STALE_READ_COUNT)) {
                     storage.counters().incrementCounter(Counter.STALE_READS);
                     return false;
                   }
@@ -111,24 +115,29 @@ final class RootLoader implements Cancellable {
     rootRead.cancel();
   }
 
-  /** Returns null after it has failed the load. */
+  /** Returns null for a damaged body, and fails the load unless that happened only in transit. */
   private @Nullable RootVersion decodeVersion(GetResult result) {
     try {
       return result instanceof Found found
           ? Envelope.decodeObject(found.body(), Envelope.Kind.ROOT, RootVersion.parser())
           : RootVersion.getDefaultInstance();
     } catch (CorruptObjectException e) {
-      cancel();
-      onFailure.accept(
-          storage.store().reportCorruption(ObjectNames.getRootName(id), e.getMessage()));
+      if (++damagedReadCount == MAX_DAMAGED_READ_COUNT) {
+        cancel();
+        onFailure.accept(
+            storage.store().reportCorruption(ObjectNames.getRootName(id), e.getMessage()));
+      }
       return null;
     }
   }
 
   private void readParts(RootVersion version, Precondition precondition) {
-    // The version can be newer than the request, so its clock counts from the response.
-    long knownSinceMillis =
-        clockMemory.getOrDefault(id, version.getCommitId(), storage.loop().getMonotonicMillis());
+    long elapsedMillis =
+        storage
+            .processClocks()
+            .getMinElapsedMillis(
+                storage.loop(), version.getProcessId(), version.getProcessClockMs());
+    long knownSinceMillis = storage.loop().getMonotonicMillis() - elapsedMillis;
     Join.<Payload, ByteString>runAll(
         RootContent.listParts(version),
         (part, onData, onPartFailure) ->

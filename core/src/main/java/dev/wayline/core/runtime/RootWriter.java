@@ -43,8 +43,11 @@ final class RootWriter implements Cancellable {
    */
   record Predicted(String tag) implements Result {}
 
-  /** Another version is the newest. It may descend from ours if {@code mayBeApplied}. */
-  record Lost(boolean mayBeApplied) implements Result {}
+  /**
+   * Another version is the newest. It may be ours, or descend from it: a gateway may repeat a
+   * write.
+   */
+  record Lost() implements Result {}
 
   RootWriter(RootId id, Storage storage, Root.Commit commit, Consumer<Result> callback) {
     this.name = ObjectNames.getRootName(id);
@@ -71,7 +74,7 @@ final class RootWriter implements Cancellable {
     if (result instanceof Written written) {
       callback.accept(new Committed(written.tag()));
     } else if (!request.isAmbiguous()) {
-      callback.accept(new Lost(false));
+      callback.accept(new Lost());
     } else if (storage.config().hasMd5Tags()) {
       callback.accept(new Predicted(Digests.computeMd5Hex(commit.body())));
     } else {
@@ -87,7 +90,7 @@ final class RootWriter implements Cancellable {
     }
     if ((result instanceof Found found && !isOlder(found.body()))
         || request.getResultCount() >= MAX_READ_COUNT) {
-      callback.accept(new Lost(true));
+      callback.accept(new Lost());
       return true;
     }
     return false;

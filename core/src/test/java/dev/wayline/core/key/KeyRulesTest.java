@@ -72,7 +72,8 @@ class KeyRulesTest {
     assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)).getRefusal())
         .isEqualTo(FailureCode.VERSION_MISMATCH);
     applyCommand(
-        Command.newBuilder().setWriteState(Command.WriteState.newBuilder().setHolder(FIRST_HOLDER)),
+        Command.newBuilder()
+            .setWriteState(Command.WriteState.newBuilder().setHolder(FIRST_HOLDER).setSequence(1)),
         0);
     assertThat(entry.getKey().hasValue()).isFalse();
     assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)))

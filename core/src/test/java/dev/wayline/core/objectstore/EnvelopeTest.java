@@ -43,7 +43,7 @@ class EnvelopeTest {
     byte[] newer = BODY.toByteArray();
     newer[4] = Envelope.FORMAT_VERSION + 1;
     assertThatThrownBy(() -> Envelope.decodeObject(ByteString.copyFrom(newer)))
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
   }
 
   @Test

@@ -49,7 +49,8 @@ record Route(HttpMethod method, String path, OperationCase operation, String sum
               OperationCase.REDRIVE_QUEUE,
               "Make dead letters ready"),
           new Route(GET, "/v1/queues", OperationCase.LIST_QUEUES, "List queues"),
-          new Route(GET, "/v1/cluster", OperationCase.GET_CLUSTER_STATUS, "Describe the servers"));
+          new Route(GET, "/v1/cluster", OperationCase.GET_CLUSTER_STATUS, "Describe the servers"),
+          new Route(GET, "/v1/time", OperationCase.GET_CLUSTER_TIME, "Read the cluster time"));
 
   private static final ImmutableListMultimap<String, Route> ROUTES_BY_PATH =
       Multimaps.index(ALL, Route::path);

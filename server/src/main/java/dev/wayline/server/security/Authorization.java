@@ -49,6 +49,7 @@ public final class Authorization {
       case PURGE_QUEUE -> checkQueue(caller, ADMIN, request.getPurgeQueue().getQueue());
       case REDRIVE_QUEUE -> checkQueue(caller, ADMIN, request.getRedriveQueue().getQueue());
       case DELETE_QUEUE -> checkQueue(caller, ADMIN, request.getDeleteQueue().getQueue());
+      case GET_CLUSTER_TIME -> {}
       // The results of the first two are filtered, and the core refuses the third.
       case LIST_QUEUES, GET_CLUSTER_STATUS, OPERATION_NOT_SET -> {}
     }

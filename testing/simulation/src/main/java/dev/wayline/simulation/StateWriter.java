@@ -29,7 +29,7 @@ final class StateWriter {
 
   void putState(boolean isRelease, Consumer<Response> callback) {
     PutStateRequest.Builder request =
-        createPut().setRelease(isRelease).setSequence(hasSequence ? ++lastSequence : 0);
+        createPut().setRelease(isRelease).setSequence(allocateSequence());
     if (random.drawBoolean(0.2)) {
       request.setExpectedVersion(knownVersion + (random.drawBoolean(0.2) ? 1 : 0));
     }
@@ -52,8 +52,12 @@ final class StateWriter {
             DeleteStateRequest.newBuilder()
                 .setKey(key)
                 .setToken(token)
-                .setSequence(hasSequence ? ++lastSequence : 0))
+                .setSequence(allocateSequence()))
         .start(callback);
+  }
+
+  private long allocateSequence() {
+    return ++lastSequence > 1 || hasSequence ? lastSequence : 0;
   }
 
   private PutStateRequest.Builder createPut() {

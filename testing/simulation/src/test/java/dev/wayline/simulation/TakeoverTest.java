@@ -3,7 +3,6 @@ package dev.wayline.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReleaseRequest;
 import dev.wayline.api.v1.Response;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ final class TakeoverTest {
     // Which heartbeat is lost, and which server receives each call, differ between the rounds.
     for (int token = 1; token <= 100; token++) {
       List<Response> responses = new ArrayList<>();
-      startWaiter(responses);
+      createWait().start(responses::add);
       scheduler.runForMillis(3_000 + token);
       simulation.cluster.getNetwork().blockLink(link, 100);
       scheduler.runForMillis(1_500);
@@ -40,22 +39,6 @@ final class TakeoverTest {
           .containsExactly(token + 1L);
     }
     clients.checkFinalHistory();
-  }
-
-  /**
-   * Cancelling a forward can record a refusal, which the rerouted call replays. Only one refusal is
-   * followed by another call, so that polling cannot hide a missed wake-up.
-   */
-  private void startWaiter(List<Response> responses) {
-    createWait()
-        .start(
-            response -> {
-              if (response.getFailure().getCode() == FailureCode.LEASE_HELD) {
-                createWait().start(responses::add);
-              } else {
-                responses.add(response);
-              }
-            });
   }
 
   private ClientCall createWait() {
