@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import dev.wayline.bench.group.GeneratorGroup;
 import dev.wayline.bench.group.Supervisor;
+import dev.wayline.bench.target.Credentials;
 import dev.wayline.bench.target.LocalOptions;
 import dev.wayline.bench.target.LocalTarget;
 import dev.wayline.bench.target.RemoteTarget;
@@ -68,6 +69,9 @@ public final class BenchCommand implements Callable<Integer> {
           "Uses this cluster instead of starting one. Restarts and faults are then not applied.")
   List<String> endpoints = new ArrayList<>();
 
+  @Mixin(name = "credentials")
+  Credentials credentials = new Credentials(System.getenv());
+
   @Option(
       names = "--output",
       paramLabel = "DIRECTORY",
@@ -126,7 +130,7 @@ public final class BenchCommand implements Callable<Integer> {
     try (Target target =
             endpoints.isEmpty()
                 ? new LocalTarget(localOptions, workload, directory)
-                : new RemoteTarget(endpoints);
+                : new RemoteTarget(endpoints, credentials);
         LocalGenerators children = new LocalGenerators()) {
       if (target instanceof LocalTarget local) {
         local.vacateServerCores();
@@ -140,7 +144,12 @@ public final class BenchCommand implements Callable<Integer> {
               : LocalGenerators.computeProcessCount(runOptions.getConnectionCount(workload));
       if (addresses.isEmpty() && processCount > 1) {
         addresses =
-            children.startProcesses(processCount, createChildFlags(target), directory, supervisor);
+            children.startProcesses(
+                processCount,
+                createChildFlags(target),
+                target.getCredentials(),
+                directory,
+                supervisor);
       }
       try (GeneratorGroup group = GeneratorGroup.joinGroup(addresses, generatorIndex)) {
         BenchRun run =
@@ -172,6 +181,9 @@ public final class BenchCommand implements Callable<Integer> {
     if (!endpoints.isEmpty()) {
       List<String> names = findGivenOptions("local").map(OptionSpec::longestName).toList();
       checkArgument(names.isEmpty(), "--endpoints starts no cluster, so it excludes %s", names);
+    } else {
+      List<String> names = findGivenOptions("credentials").map(OptionSpec::longestName).toList();
+      checkArgument(names.isEmpty(), "%s need --endpoints; a local cluster takes --secure", names);
     }
     for (String address : Iterables.concat(endpoints, generatorAddresses)) {
       checkArgument(HostAndPort.fromString(address).hasPort(), "\"%s\" is not host:port", address);

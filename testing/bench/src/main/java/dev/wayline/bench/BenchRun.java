@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * step; only the coordinator controls the target and reports.
  */
 final class BenchRun {
-  /** Partition counts are fixed when a queue is created, so a search plans for this much load. */
-  private static final double SEARCH_HEADROOM = 3;
 
   private final RunOptions options;
   private final Workload workload;
@@ -77,15 +75,16 @@ final class BenchRun {
     topology =
         Topology.planTopology(
             "bench-" + Long.toString(runId, Character.MAX_RADIX) + "-",
-            workload.withScale(options.findsMaximum ? SEARCH_HEADROOM : 1, 1, 1),
-            endpoints.size(),
-            group.getSize(),
+            workload,
             new Topology.Overrides(
                 options.taskQueueCount,
                 options.taskPartitionCount,
                 options.followUpPartitionCount));
-    environment = new Generator.Environment(group, clock, supervisor, history, counters, output);
-    generator = new Generator(workload, options.api, topology, environment);
+    environment =
+        new Generator.Environment(
+            group, clock, supervisor, history, counters, target.getCredentials(), output);
+    generator =
+        new Generator(workload, options.api, options.enqueueBatchSize, topology, environment);
   }
 
   /** Returns the exit status, which is 0 in every generator but the coordinator. */
@@ -196,7 +195,9 @@ final class BenchRun {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("workload", workload.name());
     json.put("api", options.api.toString());
+    json.put("enqueue_batch", options.enqueueBatchSize);
     json.put("scale", options.scale);
+    json.put("rate_factor", options.rateFactor);
     json.put("seed", workload.seed());
     target.describeCluster(json);
     json.put("generators", group.getSize());

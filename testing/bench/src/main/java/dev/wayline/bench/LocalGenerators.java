@@ -4,6 +4,7 @@ import com.google.common.base.Joiner;
 import com.google.common.net.HostAndPort;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wayline.bench.group.Supervisor;
+import dev.wayline.bench.target.Credentials;
 import dev.wayline.cluster.Ports;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -30,7 +31,11 @@ final class LocalGenerators implements AutoCloseable {
 
   /** Starts generators 1 and up, and returns the addresses of all, including this process's. */
   List<HostAndPort> startProcesses(
-      int generatorCount, List<String> flags, Path outputDirectory, Supervisor supervisor)
+      int generatorCount,
+      List<String> flags,
+      Credentials credentials,
+      Path outputDirectory,
+      Supervisor supervisor)
       throws IOException {
     List<HostAndPort> addresses =
         Stream.generate(() -> HostAndPort.fromParts("127.0.0.1", Ports.reservePort()))
@@ -51,6 +56,7 @@ final class LocalGenerators implements AutoCloseable {
               "--generator-addresses=" + Joiner.on(',').join(addresses));
       builder.command().addAll(flags);
       builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+      credentials.exportVariables(builder.environment());
       Path log = outputDirectory.resolve("generator-" + index + ".log");
       Process process = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
       processes.add(process);

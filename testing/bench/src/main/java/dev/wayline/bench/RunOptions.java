@@ -2,6 +2,7 @@ package dev.wayline.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.wayline.api.Limits;
 import dev.wayline.bench.load.Api;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.bench.workload.WorkloadReader;
@@ -12,6 +13,8 @@ import picocli.CommandLine.Option;
 
 /** The flags that say what load to generate. All generators of a run must have the same ones. */
 final class RunOptions {
+  private static final int MAX_JOB_KEY_BYTES = 32;
+
   @Option(
       names = "--workload",
       required = true,
@@ -27,6 +30,19 @@ final class RunOptions {
       paramLabel = "X",
       description = "Multiplies rates, workers, connections, consumers, keys and backlog.")
   double scale = 1;
+
+  @Option(
+      names = "--rate-factor",
+      paramLabel = "X",
+      description =
+          "Multiplies rates, and adds workers and consumers, as one trial of --find-max does.")
+  double rateFactor = 1;
+
+  @Option(
+      names = "--enqueue-batch",
+      paramLabel = "N",
+      description = "Tasks in each enqueue call. Default: ${DEFAULT-VALUE}.")
+  int enqueueBatchSize = 1;
 
   @Option(names = "--seed", paramLabel = "N", description = "Overrides the file's seed.")
   @Nullable Long seed;
@@ -54,23 +70,19 @@ final class RunOptions {
       description = "Shortens --find-max, which then starts at X times the workload's rate.")
   double expectedRateFactor;
 
-  @Option(
-      names = "--task-queues",
-      paramLabel = "N",
-      description = "Default: one for each generator.")
-  int taskQueueCount;
+  @Option(names = "--task-queues", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int taskQueueCount = 1;
 
   @Option(
       names = "--task-partitions",
       paramLabel = "N",
-      description = "Over all task queues. Default: 4 for each server; fewer on an instant store.")
+      description = "Configures this many, over all task queues. Default: no setting.")
   int taskPartitionCount;
 
   @Option(
       names = "--queue-partitions",
       paramLabel = "N",
-      description =
-          "Of each follow-up queue. Default: one for each 8,000 messages/s; fewer on an instant store.")
+      description = "Configures this many for each follow-up queue. Default: no setting.")
   int followUpPartitionCount;
 
   @Option(
@@ -96,16 +108,34 @@ final class RunOptions {
         "--expected-factor is %s; it must be at most %s",
         expectedRateFactor,
         RateSearch.MAX_FACTOR);
+    checkArgument(
+        rateFactor > 0 && Double.isFinite(rateFactor),
+        "--rate-factor is %s; it must be positive",
+        rateFactor);
+    checkArgument(
+        taskQueueCount >= 1, "--task-queues is %s; it must be at least 1", taskQueueCount);
     Workload file = WorkloadReader.readWorkload(workloadFile);
     checkArgument(
         !findsMaximum || file.getPeakCyclesPerSecond() + file.queues().enqueuesPerSecond() > 0,
         "--find-max needs a positive rate in %s",
         workloadFile);
-    return file.withSchedule(
-            Objects.requireNonNullElse(seed, file.seed()),
-            Objects.requireNonNullElse(warmupSeconds, file.warmupSeconds()),
-            Objects.requireNonNullElse(durationSeconds, file.durationSeconds()))
-        .withScale(scale, scale, scale);
+    int maxBatchSize =
+        Math.min(
+            Limits.MAX_BATCH_COUNT,
+            Limits.MAX_BATCH_BYTES
+                / (file.queues().messageBytes().getMaximum() + MAX_JOB_KEY_BYTES));
+    checkArgument(
+        enqueueBatchSize >= 1 && enqueueBatchSize <= maxBatchSize,
+        "--enqueue-batch is %s; with this message_bytes it must be from 1 to %s",
+        enqueueBatchSize,
+        maxBatchSize);
+    Workload workload =
+        file.withSchedule(
+                Objects.requireNonNullElse(seed, file.seed()),
+                Objects.requireNonNullElse(warmupSeconds, file.warmupSeconds()),
+                Objects.requireNonNullElse(durationSeconds, file.durationSeconds()))
+            .withScale(scale, scale, scale);
+    return rateFactor == 1 ? workload : TrialRunner.scaleLoad(workload, rateFactor);
   }
 
   int getConnectionCount(Workload workload) {

@@ -138,7 +138,7 @@ final class TrialRunner {
   }
 
   /** Adds enough workers for every cycle to use the whole wait limit, and consumers in step. */
-  private static Workload scaleLoad(Workload workload, double factor) {
+  static Workload scaleLoad(Workload workload, double factor) {
     double cycleSeconds =
         workload.job().workMillis().getMean() / 1000 + Measurements.WAIT_LIMIT_MICROS / 1e6;
     double requiredCount = workload.getPeakCyclesPerSecond() * factor * cycleSeconds;

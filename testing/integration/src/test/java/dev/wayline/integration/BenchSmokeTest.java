@@ -9,13 +9,15 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
-/** Runs {@code smoke.json}: store faults, crashed and paused workers, and a killed server. */
+/** Runs the small workloads: store faults, crashed and paused workers, and killed servers. */
 class BenchSmokeTest {
   /** A busy test machine may delay the generator, which says nothing about the answers. */
   private static final int EXIT_BEHIND_SCHEDULE = 3;
@@ -24,20 +26,25 @@ class BenchSmokeTest {
   Path outputDirectory;
 
   @ParameterizedTest
-  @CsvSource({"objects, tasks, 1", "objects, steps, 1", "packed, tasks, 2", "packed, steps, 1"})
-  void keepsEveryPromise(String layout, String api, int generatorCount) throws IOException {
+  @CsvSource({
+    "smoke, --layout=objects",
+    "smoke, --layout=objects --api=steps --secure",
+    "smoke, --layout=packed --generator-count=2 --enqueue-batch=5",
+    "smoke, --layout=packed --api=steps",
+    "smoke-crash, --layout=objects",
+    "smoke-crash, --layout=packed"
+  })
+  void keepsEveryPromise(String workload, String flags) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of(flags.split(" ", -1)));
+    arguments.add("--workload=../../workloads/" + workload + ".json");
+    arguments.add("--output=" + outputDirectory);
     StringWriter text = new StringWriter();
     PrintWriter writer = new PrintWriter(text);
     int exitStatus =
         new CommandLine(new BenchCommand())
             .setOut(writer)
             .setErr(writer)
-            .execute(
-                "--workload=../../workloads/smoke.json",
-                "--layout=" + layout,
-                "--api=" + api,
-                "--generator-count=" + generatorCount,
-                "--output=" + outputDirectory);
+            .execute(arguments.toArray(String[]::new));
 
     String output = text.toString();
     assertThat(exitStatus).as(output).isIn(0, EXIT_BEHIND_SCHEDULE);
@@ -45,7 +52,9 @@ class BenchSmokeTest {
     assertThat(report.get("violations").asLong()).as(output).isZero();
     assertThat(report.get("cycles_per_second").asDouble()).as(output).isPositive();
     assertThat(report.get("usd_per_million_cycles").asDouble()).as(output).isPositive();
-    // 900 tasks, each with an enqueue, a delivery and an acknowledgement, on about 1,000 keys.
+    assertThat(report.get("cycle_latency_p50_ms").asDouble()).as(output).isPositive();
+    // At least 900 tasks, each with an enqueue, a delivery and an acknowledgement, on about 1,000
+    // keys.
     assertThat(report.get("checked_events").asLong()).isGreaterThan(2700);
     assertThat(report.get("audited_keys").asLong()).isGreaterThan(900);
     assertThat(outputDirectory.resolve("timeline.csv")).content().contains(",measure,");

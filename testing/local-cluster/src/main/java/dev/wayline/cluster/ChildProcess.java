@@ -120,11 +120,19 @@ final class ChildProcess {
     }
   }
 
-  /** Sends SIGKILL and waits for the exit. */
-  synchronized void killProcess() {
+  /** Sends SIGKILL. The exit can take long, because it frees the heap. */
+  synchronized void sendKill() {
     if (process != null) {
       sampleCpuTime();
-      process.destroyForcibly().onExit().join();
+      process.destroyForcibly();
+    }
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  synchronized void killProcess() {
+    sendKill();
+    if (process != null) {
+      process.onExit().join();
     }
     resumeProcess();
   }
@@ -154,11 +162,15 @@ final class ChildProcess {
     }
   }
 
-  synchronized ProcessUsage getUsage() {
+  synchronized Duration getCpuTime() {
     sampleCpuTime();
+    return earlierCpuTime.plus(currentCpuTime);
+  }
+
+  synchronized ProcessUsage getUsage() {
     long pid = requireNonNull(process).pid();
     long residentBytes = isRunning() ? ProcessUsage.readResidentBytes(pid) : 0;
-    return new ProcessUsage(pid, earlierCpuTime.plus(currentCpuTime), residentBytes);
+    return new ProcessUsage(pid, getCpuTime(), residentBytes);
   }
 
   void waitUntilListening() {

@@ -37,6 +37,9 @@ public final class ClusterOptions {
   int coresPerServer;
   int coresPerStore;
   List<Integer> sharedCores = List.of();
+  ServerDistribution distribution = ServerDistribution.loadCurrent();
+  @Nullable ClusterSecrets secrets;
+  boolean instrumentsSockets;
 
   /**
    * How to reach a store.
@@ -198,6 +201,31 @@ public final class ClusterOptions {
   @CanIgnoreReturnValue
   public ClusterOptions setSharedCores(List<Integer> cores) {
     this.sharedCores = List.copyOf(cores);
+    return this;
+  }
+
+  /** Runs the servers of another build. The simulator remains this build's. */
+  @CanIgnoreReturnValue
+  public ClusterOptions setDistribution(ServerDistribution distribution) {
+    this.distribution = distribution;
+    return this;
+  }
+
+  /**
+   * Enables bearer tokens and TLS on every connection. The simulator then closes connections as S3
+   * does.
+   */
+  @CanIgnoreReturnValue
+  public ClusterOptions setSecrets(ClusterSecrets secrets) {
+    this.secrets = secrets;
+    serverFlags.addAll(secrets.getServerFlags());
+    return this;
+  }
+
+  /** Enables {@link LocalCluster#setSendDelay} and {@link LocalCluster#getSentSegmentCount}. */
+  @CanIgnoreReturnValue
+  public ClusterOptions instrumentSockets() {
+    instrumentsSockets = true;
     return this;
   }
 }

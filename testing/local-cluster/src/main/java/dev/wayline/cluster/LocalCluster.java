@@ -3,7 +3,6 @@ package dev.wayline.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.wayline.cluster.ChildProcess.appendEnvironmentFlags;
 
-import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.simulator.control.StoreControl;
@@ -13,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +20,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.HttpsURLConnection;
 
 /**
  * A store and servers, each in its own JVM on the loopback interface. No process outlives this JVM.
@@ -40,6 +40,7 @@ public final class LocalCluster implements AutoCloseable {
   private final StoreControl storeControl;
   private final List<ChildProcess> servers = new CopyOnWriteArrayList<>();
   private final Set<ChildProcess> isolatedServers = new HashSet<>();
+  private final List<InstrumentationFile> instrumentation = new CopyOnWriteArrayList<>();
   private volatile Faults faultsBeforeKill;
 
   private LocalCluster(ClusterOptions options) {
@@ -154,6 +155,8 @@ public final class LocalCluster implements AutoCloseable {
     server.startProcess(
         arguments,
         Map.of(
+            "CLASSPATH",
+            options.distribution.classPath(),
             "AWS_ACCESS_KEY_ID",
             getAccessKeyId(index),
             "AWS_SECRET_ACCESS_KEY",
@@ -177,8 +180,13 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns whether the server answers {@code /readyz} with 200. */
   public boolean isServerReady(int index) {
     try {
-      URI uri = URI.create("http://" + getEndpoint(index) + "/readyz");
+      String scheme = options.secrets == null ? "http://" : "https://";
+      URI uri = URI.create(scheme + getEndpoint(index) + "/readyz");
       var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+      if (options.secrets != null) {
+        ((HttpsURLConnection) connection)
+            .setSSLSocketFactory(options.secrets.getClientContext().getSocketFactory());
+      }
       connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
       connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
       int status = connection.getResponseCode();
@@ -207,7 +215,16 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void killServers() {
+    servers.forEach(ChildProcess::sendKill);
     servers.forEach(ChildProcess::killProcess);
+  }
+
+  /** Kills every server at once, and drops the writes that the store has not applied yet. */
+  public void killServersAndDropWrites() {
+    servers.forEach(ChildProcess::sendKill);
+    // Before the exits, which take longer than the writes in flight.
+    getStore().dropPendingWrites();
+    killServers();
   }
 
   /** Sends SIGTERM, and waits until the server has handed over and exited. */
@@ -236,6 +253,28 @@ public final class LocalCluster implements AutoCloseable {
 
   public void resumeServer(int index) {
     servers.get(index).resumeProcess();
+  }
+
+  /**
+   * Limits the server to the CPU time of {@code coreCount} cores, and blocks for {@code duration}.
+   */
+  public void limitServerCpu(int index, double coreCount, Duration duration) {
+    DutyCycles.limitCpu(servers.get(index), coreCount, duration);
+  }
+
+  /** Stops the server for 1 s in every 1.33 s, and blocks for {@code duration}. */
+  public void flapServer(int index, Duration duration) {
+    DutyCycles.flapProcess(servers.get(index), duration);
+  }
+
+  /** Delays all that the server writes to its clients, its peers and the store. */
+  public void setSendDelay(int index, Duration delay) {
+    getInstrumentation().get(index).setSendDelayNanos(delay.toNanos());
+  }
+
+  /** Returns the TCP segments that all servers had sent up to a second ago. Linux only. */
+  public long getSentSegmentCount() {
+    return getInstrumentation().stream().mapToLong(InstrumentationFile::getSegmentCount).sum();
   }
 
   /** Cuts the server off from the store and, in both directions, its peers, but not its clients. */
@@ -281,6 +320,14 @@ public final class LocalCluster implements AutoCloseable {
 
   private synchronized int createServer() {
     int index = servers.size();
+    List<String> jvmFlags = getServerJvmFlags();
+    if (options.instrumentsSockets) {
+      Path file = logDirectory.resolve("server-" + index + "-" + UUID.randomUUID() + ".sockets");
+      instrumentation.add(new InstrumentationFile(file));
+      file.toFile().deleteOnExit();
+      jvmFlags.add("-Dio.netty.bootstrap.extensions=serviceload");
+      jvmFlags.add("-D" + InstrumentationFile.PATH_PROPERTY + "=" + file);
+    }
     servers.add(
         new ChildProcess(
             "server-" + index,
@@ -288,21 +335,22 @@ public final class LocalCluster implements AutoCloseable {
             logDirectory,
             cores.allocateCores(options.coresPerServer),
             options.coresPerServer,
-            appendEnvironmentFlags(getServerJvmFlags(), "WAYLINE_SERVER_JVM_FLAGS")));
+            appendEnvironmentFlags(jvmFlags, "WAYLINE_SERVER_JVM_FLAGS")));
     return index;
   }
 
   private List<String> getServerJvmFlags() {
-    try {
-      List<String> flags =
-          Resources.readLines(
-              Resources.getResource(LocalCluster.class, "server.options"), StandardCharsets.UTF_8);
-      flags.removeIf(line -> !line.startsWith("-"));
-      flags.addAll(options.serverJvmFlags);
-      return flags;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    List<String> flags = new ArrayList<>(options.distribution.jvmFlags());
+    if (options.secrets != null && options.externalStore == null) {
+      flags.addAll(options.secrets.getServerJvmFlags());
     }
+    flags.addAll(options.serverJvmFlags);
+    return flags;
+  }
+
+  private List<InstrumentationFile> getInstrumentation() {
+    checkState(options.instrumentsSockets, "the cluster was started without instrumentSockets()");
+    return instrumentation;
   }
 
   private static void sendPeerCommand(ChildProcess server, String command, ChildProcess isolated) {

@@ -38,8 +38,9 @@ final class SimulatorGroup {
   }
 
   StoreAccess getAccess() {
+    String scheme = options.secrets == null ? "http://" : "https://";
     List<URI> endpoints =
-        processes.stream().map(process -> URI.create("http://" + process.getAddress())).toList();
+        processes.stream().map(process -> URI.create(scheme + process.getAddress())).toList();
     return new StoreAccess("s3://" + PREFIX, endpoints, "wayline-local", "wayline-local-secret");
   }
 
@@ -64,6 +65,9 @@ final class SimulatorGroup {
       }
       if (options.dataDirectory != null) {
         arguments.add("--data-dir=" + options.dataDirectory.resolve(process.getName()));
+      }
+      if (options.secrets != null) {
+        arguments.addAll(options.secrets.getStoreFlags());
       }
       process.startProcess(arguments, Map.of());
     }

@@ -3,9 +3,11 @@ package dev.wayline.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.google.common.base.Stopwatch;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,24 @@ class LocalClusterTest {
       assertThat(cluster.getFreeCores()).isEqualTo(cores.subList(0, cores.size() - 1));
       assertThat(usage.cpuTime()).isPositive();
       assertThat(usage.residentBytes()).isGreaterThan(10 << 20);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void instrumentedServerCountsSegmentsAndDelaysReplies() {
+    Duration delay = Duration.ofMillis(250);
+    try (LocalCluster cluster = createOptions().instrumentSockets().start()) {
+      cluster.setSendDelay(0, delay);
+      long initialCount = cluster.getSentSegmentCount();
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      int probeCount = 0;
+      do {
+        assertThat(++probeCount).as("probes without a counted segment").isLessThan(100);
+        cluster.waitUntilReady(0);
+      } while (cluster.getSentSegmentCount() == initialCount);
+
+      assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(delay.multipliedBy(probeCount));
     }
   }
 

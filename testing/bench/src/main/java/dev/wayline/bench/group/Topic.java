@@ -4,5 +4,6 @@ package dev.wayline.bench.group;
 public enum Topic {
   CONTROL,
   HISTORY,
+  TASKS,
   TIMELINE
 }

@@ -52,7 +52,7 @@ public final class BulkPhases implements AutoCloseable {
     sessions = connections.createSessions(new Measurements(Window.EMPTY, counters));
   }
 
-  /** Creates the queues, the preloaded keys and the initial backlog. */
+  /** Creates the configured queues, the preloaded keys and the initial backlog. */
   public void runPreload() {
     configureQueues(generator.topology.taskQueues());
     configureQueues(generator.topology.followUpQueues());
@@ -101,7 +101,8 @@ public final class BulkPhases implements AutoCloseable {
   }
 
   private void configureQueues(List<Topology.QueueSpec> queues) {
-    List<Topology.QueueSpec> owned = generator.selectOwned(queues);
+    List<Topology.QueueSpec> owned =
+        generator.selectOwned(queues).stream().filter(queue -> queue.partitionCount() > 0).toList();
     generator.supervisor.runInParallel(
         owned.size(),
         KEY_CONCURRENCY,
@@ -172,13 +173,13 @@ public final class BulkPhases implements AutoCloseable {
                 () -> generator.createMessage(Payloads.UNSCHEDULED, ThreadLocalRandom.current()))
             .limit(size)
             .toList();
-    return session.runCall(Requests.createEnqueue(queue, "", bodies)).response().hasEnqueue();
+    return session.runCall(Requests.createEnqueue(queue, bodies)).response().hasEnqueue();
   }
 
   private void forEachOwnedKey(IntConsumer action) {
     GeneratorGroup group = generator.group;
     generator.supervisor.runInParallel(
-        group.countOwned(workload.keys().count()),
+        group.countOwned(generator.keyCount.get()),
         KEY_CONCURRENCY,
         index -> action.accept(index * group.getSize() + group.getIndex()));
   }

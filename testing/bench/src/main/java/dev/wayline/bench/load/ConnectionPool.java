@@ -19,7 +19,7 @@ public final class ConnectionPool implements AutoCloseable {
   public ConnectionPool(Generator generator, List<String> endpoints, int connectionCount) {
     this.generator = generator;
     ClientOptions.Builder options =
-        ClientOptions.newBuilder(endpoints).setEventLoops(generator.eventLoops);
+        generator.credentials.createClientOptions(endpoints).setEventLoops(generator.eventLoops);
     for (int index = 0; index < connectionCount; index++) {
       String endpoint =
           endpoints.get((generator.group.getIndex() * connectionCount + index) % endpoints.size());

@@ -7,6 +7,9 @@ import dev.wayline.bench.group.RunClock;
 import dev.wayline.bench.group.SharedHistory;
 import dev.wayline.bench.group.Supervisor;
 import dev.wayline.bench.measure.IntervalCounters;
+import dev.wayline.bench.measure.KeyTable;
+import dev.wayline.bench.measure.TaskLedger;
+import dev.wayline.bench.target.Credentials;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.bench.workload.ZipfDistribution;
 import dev.wayline.client.EventLoops;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -26,6 +30,7 @@ public final class Generator implements AutoCloseable {
 
   final Workload workload;
   final Api api;
+  final int enqueueBatchSize;
   final Topology topology;
   final GeneratorGroup group;
   final RunClock clock;
@@ -33,7 +38,11 @@ public final class Generator implements AutoCloseable {
   final SharedHistory history;
   final Payloads payloads;
   final KeyTable keys;
-  final TaskTable tasks = new TaskTable();
+  final TaskLedger ledger;
+
+  /** Includes the keys that {@code keys.new_fraction} has added. */
+  final AtomicInteger keyCount;
+
   final ZipfDistribution keyDistribution;
   final ZipfDistribution queueDistribution;
 
@@ -45,6 +54,7 @@ public final class Generator implements AutoCloseable {
   final EventLoops eventLoops =
       new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
 
+  final Credentials credentials;
   final PrintWriter log;
   private final Set<String> loggedFailures = ConcurrentHashMap.newKeySet();
 
@@ -55,19 +65,29 @@ public final class Generator implements AutoCloseable {
       Supervisor supervisor,
       SharedHistory history,
       IntervalCounters counters,
+      Credentials credentials,
       PrintWriter log) {}
 
-  public Generator(Workload workload, Api api, Topology topology, Environment environment) {
+  public Generator(
+      Workload workload,
+      Api api,
+      int enqueueBatchSize,
+      Topology topology,
+      Environment environment) {
     this.workload = workload;
     this.api = api;
+    this.enqueueBatchSize = enqueueBatchSize;
     this.topology = topology;
     group = environment.group;
     clock = environment.clock;
     supervisor = environment.supervisor;
     history = environment.history;
     log = environment.log;
+    credentials = environment.credentials;
     payloads = new Payloads(workload.seed(), group.getIndex());
-    keys = new KeyTable(workload.keys().count(), group.getSize());
+    keys = new KeyTable(group.getSize());
+    ledger = new TaskLedger(keys);
+    keyCount = new AtomicInteger(workload.keys().count());
     keyDistribution = workload.keys().createDistribution();
     queueDistribution = workload.queues().createDistribution();
   }

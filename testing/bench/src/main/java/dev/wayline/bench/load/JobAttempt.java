@@ -13,6 +13,8 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import dev.wayline.bench.measure.Counter;
 import dev.wayline.bench.measure.Measurements;
+import dev.wayline.bench.measure.TaskEvent;
+import dev.wayline.bench.measure.TaskEventExchange;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.client.Reply;
 import java.util.ArrayList;
@@ -36,8 +38,8 @@ abstract class JobAttempt {
   final Worker worker;
   final Session session;
   final Delivery task;
-  final TaskTable.Entry taskEntry;
-  final int keyIndex;
+  final long taskId;
+  final long attemptId;
   final String key;
   final RandomGenerator random;
 
@@ -45,19 +47,25 @@ abstract class JobAttempt {
   final List<BooleanSupplier> steps = new ArrayList<>();
 
   long token;
-  long waitMicros;
 
   private final Measurements measurements;
   private final Workload.Job job;
-  private final Payloads.Header header;
+  private final int keyIndex;
   private final List<Renewer> renewers = new ArrayList<>(2);
+  private long callMicros;
+  private long sleptMicros;
   private long writeSequence;
   private boolean isDisrupted;
   private boolean isAccelerated;
   private boolean hasLostLease;
 
   /** What all attempts of one logical worker share. */
-  record Worker(Generator generator, Measurements measurements, Session session, String queue) {}
+  record Worker(
+      Generator generator,
+      Measurements measurements,
+      TaskEventExchange events,
+      Session session,
+      QueueReader reader) {}
 
   JobAttempt(Worker worker, Delivery task) {
     this.worker = worker;
@@ -66,11 +74,12 @@ abstract class JobAttempt {
     session = worker.session;
     measurements = worker.measurements;
     job = generator.workload.job();
-    header = Payloads.parseHeader(task.getBody());
-    taskEntry = generator.tasks.getTask(header);
+    Payloads.Header header = Payloads.parseHeader(task.getBody());
+    taskId = header.id();
+    attemptId = generator.payloads.createId();
     keyIndex = header.keyIndex();
     key = generator.topology.formatJobKey(keyIndex);
-    random = new SplittableRandom(taskEntry.seed + task.getAttempt());
+    random = new SplittableRandom(taskId + task.getAttempt());
   }
 
   /** Starts renewing the task's delivery lease, and adds the steps that follow the dequeue. */
@@ -79,26 +88,14 @@ abstract class JobAttempt {
   /** Runs the attempt of a worker that has been dequeuing since {@code idleSinceMicros}. */
   final void runAttempt(Reply dequeueReply, long idleSinceMicros) {
     long startMicros = generator.clock.getMicros();
-    waitMicros =
-        computeDequeueMicros(Math.max(idleSinceMicros, taskEntry.getReadyMicros()), startMicros);
-    long waitStartMicros = startMicros - waitMicros;
-    if (taskEntry.recordDelivery()) {
-      long scheduledMicros = header.scheduledMicros();
-      measurements.recordDelivery(
-          scheduledMicros, startMicros, computeDequeueMicros(scheduledMicros, startMicros));
-    }
+    addEvent(
+        new TaskEvent.Delivered(
+            startMicros, attemptId, taskId, keyIndex, !task.getKey().isEmpty(), idleSinceMicros));
     measurements.addCount(Counter.ATTEMPTS_STARTED, 1);
     planSteps(dequeueReply);
     boolean isFinished = runSteps(startMicros < measurements.getWindow().getEndMicros());
-    recordResult(waitStartMicros, isFinished);
+    recordResult(isFinished);
     renewers.forEach(Renewer::awaitTermination);
-  }
-
-  /** Only the dequeue of a message with a key can be behind the key's holder. */
-  private long computeDequeueMicros(long fromMicros, long toMicros) {
-    return task.getKey().isEmpty()
-        ? Math.max(0, toMicros - fromMicros)
-        : generator.keys.computeUnblockedMicros(keyIndex, fromMicros, toMicros);
   }
 
   /** Returns whether the last step, which acknowledges the task, succeeded. */
@@ -132,22 +129,26 @@ abstract class JobAttempt {
     return hasSucceeded;
   }
 
-  private void recordResult(long startMicros, boolean isFinished) {
+  private void recordResult(boolean isFinished) {
     measurements.addCount(Counter.ATTEMPTS_ENDED, 1);
     if (isFinished) {
       measurements.addCount(Counter.CYCLES, 1);
-      generator.tasks.removeTask(header.id());
+    } else if (!isDisrupted) {
+      measurements.addCount(Counter.MISSED_ATTEMPTS, 1);
     }
-    if (isDisrupted) {
-      return;
-    }
-    long endMicros = generator.clock.getMicros();
-    if (!isFinished) {
-      measurements.recordMiss(startMicros, endMicros);
-    } else if (!isAccelerated || waitMicros > Measurements.WAIT_LIMIT_MICROS) {
-      // An accelerated attempt ends on an idle cluster, so it may only make the result worse.
-      measurements.recordWait(startMicros, endMicros, waitMicros);
-    }
+    addEvent(
+        new TaskEvent.AttemptEnded(
+            generator.clock.getMicros(),
+            attemptId,
+            callMicros,
+            sleptMicros,
+            isFinished,
+            isDisrupted,
+            isAccelerated));
+  }
+
+  final void addEvent(TaskEvent event) {
+    worker.events.addEvent(keyIndex, event);
   }
 
   final Renewer addRenewer(int periodMillis, Supplier<Reply> renewal, LongConsumer expiryListener) {
@@ -163,14 +164,15 @@ abstract class JobAttempt {
             visibilityMillis,
             () ->
                 session.runCall(
-                    Requests.createExtend(worker.queue, task, visibilityMillis), List.of(task)),
+                    Requests.createExtend(worker.reader.getQueue(), task, visibilityMillis),
+                    List.of(task)),
             expiryListener);
     renewer.startRenewing(dequeueReply, task.getValidForMs());
     return renewer;
   }
 
   final void setKeyHeldUntil(long micros) {
-    generator.keys.setHeldUntil(keyIndex, micros);
+    addEvent(new TaskEvent.KeyHeld(generator.clock.getMicros(), keyIndex, micros));
   }
 
   /** Call this before the request that releases the key is sent. */
@@ -234,7 +236,7 @@ abstract class JobAttempt {
   final <T> T timeCall(Supplier<T> call) {
     long startMicros = generator.clock.getMicros();
     T result = call.get();
-    waitMicros += generator.clock.getMicros() - startMicros;
+    callMicros += generator.clock.getMicros() - startMicros;
     return result;
   }
 
@@ -261,6 +263,7 @@ abstract class JobAttempt {
       isAccelerated = true;
       wakeMicros = accelerationMicros + (wakeMicros - accelerationMicros) / ACCELERATION_FACTOR;
     }
+    sleptMicros += wakeMicros - nowMicros;
     generator.clock.sleepUntil(wakeMicros);
   }
 

@@ -38,6 +38,11 @@ final class Payloads {
     return lastId.incrementAndGet();
   }
 
+  /** A task's ID also seeds its attempts, in any generator. Only these IDs are negative. */
+  static long deriveTaskId(long seed) {
+    return seed | Long.MIN_VALUE;
+  }
+
   /** The body has at least the 20 bytes of its header. */
   ByteString createMessage(Header header, int size) {
     byte[] body = copySlice(Math.max(size, MESSAGE_HEADER_BYTES));

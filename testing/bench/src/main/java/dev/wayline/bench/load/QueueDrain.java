@@ -3,6 +3,7 @@ package dev.wayline.bench.load;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.TextFormat;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.Response;
 import dev.wayline.bench.workload.Workload;
@@ -29,19 +30,11 @@ record QueueDrain(Generator generator, IntFunction<Session> sessions) {
   }
 
   private Runnable createConsumer(Session session, Topology.QueueSpec queue) {
-    AtomicInteger nextPartition = new AtomicInteger();
+    var reader = new QueueReader(generator, session, queue, 0, AUDIT_BATCH_SIZE, new StopSignal());
     return () -> {
-      var reader =
-          new QueueReader(
-              generator,
-              session,
-              queue,
-              nextPartition.getAndIncrement(),
-              AUDIT_BATCH_SIZE,
-              new StopSignal());
-      List<Delivery> messages = QueueReader.getMessages(reader.dequeueMessages(POLL_MILLIS));
+      List<Delivery> messages = reader.receiveMessages(POLL_MILLIS).messages();
       if (!messages.isEmpty()) {
-        session.runCall(Requests.createAck(queue.name(), messages), messages);
+        reader.acknowledgeMessages(messages);
       }
     };
   }
@@ -78,7 +71,8 @@ record QueueDrain(Generator generator, IntFunction<Session> sessions) {
     while (true) {
       Response response = session.runCall(Requests.createGetQueue(queue)).response();
       long count = response.hasGetQueue() ? countMessages(response.getGetQueue()) : Long.MAX_VALUE;
-      if (count <= maxCount) {
+      // A queue exists from its first message. The checker reports those of a queue that was lost.
+      if (count <= maxCount || response.getFailure().getCode() == FailureCode.NOT_FOUND) {
         return true;
       } else if (count < lowestCount) {
         lowestCount = count;

@@ -1,7 +1,6 @@
 package dev.wayline.bench.load;
 
 import com.google.protobuf.ByteString;
-import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
@@ -46,17 +45,10 @@ final class Requests {
     return Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey(key)).build();
   }
 
-  /** An empty {@code key} makes plain messages. */
-  static Request createEnqueue(String queue, String key, List<ByteString> bodies) {
+  static Request createEnqueue(String queue, List<ByteString> bodies) {
     var enqueue = EnqueueRequest.newBuilder().setQueue(queue);
-    bodies.forEach(body -> enqueue.addMessages(NewMessage.newBuilder().setBody(body).setKey(key)));
+    bodies.forEach(body -> enqueue.addMessages(NewMessage.newBuilder().setBody(body)));
     return Request.newBuilder().setEnqueue(enqueue).build();
-  }
-
-  static Request createAck(String queue, List<Delivery> deliveries) {
-    var ack = AckRequest.newBuilder().setQueue(queue);
-    deliveries.forEach(delivery -> ack.addReceipts(delivery.getReceipt()));
-    return Request.newBuilder().setAck(ack).build();
   }
 
   static Request createExtend(String queue, Delivery delivery, int visibilityMillis) {

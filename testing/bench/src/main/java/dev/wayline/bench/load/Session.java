@@ -85,11 +85,11 @@ final class Session {
   }
 
   /**
-   * Starts a call that carries the receipts of {@code deliveries}, if any. {@code callback} runs on
-   * the event loop, which saves waking a thread, and must not block.
+   * Starts a call. {@code callback} runs on the event loop, which saves waking a thread, and must
+   * not block.
    */
-  void startCall(Request request, List<Delivery> deliveries, Consumer<Reply> callback) {
-    RecordedCall call = new RecordedCall(request, recorder.begin(request, deliveries));
+  void startCall(Request request, Consumer<Reply> callback) {
+    RecordedCall call = new RecordedCall(request, recorder.begin(request));
     client.send(
         request,
         reply -> {
@@ -112,7 +112,7 @@ final class Session {
     return new RecordedCall(request, recorder.begin(request, deliveries)).runCall();
   }
 
-  Reply runStagedComplete(Request request, Delivery task, String sha256) {
+  Reply runComplete(Request request, Delivery task, String sha256) {
     return new RecordedCall(request, recorder.beginStagedComplete(request, task, sha256)).runCall();
   }
 

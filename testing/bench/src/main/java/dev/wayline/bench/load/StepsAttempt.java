@@ -9,6 +9,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.State;
+import dev.wayline.bench.measure.TaskEvent;
 import dev.wayline.client.Reply;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +29,9 @@ final class StepsAttempt extends JobAttempt {
 
   @Override
   void planSteps(Reply dequeueReply) {
-    startExtending(dequeueReply, taskEntry::setHiddenUntil);
+    startExtending(
+        dequeueReply,
+        micros -> addEvent(new TaskEvent.TaskHidden(generator.clock.getMicros(), taskId, micros)));
     steps.add(this::acquireKey);
     steps.add(() -> readCheckpoint(state));
     if (addWorkSteps()) {
@@ -48,8 +51,7 @@ final class StepsAttempt extends JobAttempt {
     do {
       reply = session.runCall(acquire);
     } while (reply.response().getFailure().getCode() == FailureCode.LEASE_HELD);
-    waitMicros +=
-        generator.keys.computeUnblockedMicros(keyIndex, startMicros, generator.clock.getMicros());
+    addEvent(new TaskEvent.KeyAcquired(generator.clock.getMicros(), attemptId, startMicros));
     if (!checkSuccess(reply)) {
       return false;
     }
@@ -80,8 +82,7 @@ final class StepsAttempt extends JobAttempt {
               (queue, bodies) -> {
                 CompletableFuture<Reply> reply = new CompletableFuture<>();
                 replies.add(reply);
-                session.startCall(
-                    Requests.createEnqueue(queue, "", bodies), List.of(), reply::complete);
+                session.startCall(Requests.createEnqueue(queue, bodies), reply::complete);
               });
           boolean hasSucceeded = true;
           for (CompletableFuture<Reply> reply : replies) {
@@ -97,7 +98,6 @@ final class StepsAttempt extends JobAttempt {
   }
 
   private boolean acknowledgeTask() {
-    Request ack = Requests.createAck(worker.queue(), List.of(task));
-    return checkSuccess(timeCall(() -> session.runCall(ack, List.of(task))));
+    return checkSuccess(timeCall(() -> worker.reader().acknowledgeMessages(List.of(task))));
   }
 }

@@ -3,15 +3,11 @@ package dev.wayline.bench.load;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
-import dev.wayline.api.v1.PutStateResponse;
-import dev.wayline.api.v1.Request;
 import dev.wayline.client.Reply;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A job cycle whose dequeue acquires the key, and which ends with one {@code complete}. */
 final class TasksAttempt extends JobAttempt {
-  private @Nullable PutStateResponse stagedCheckpoint;
+  private String stagedSha256 = "";
   private final CompleteRequest.Builder complete = CompleteRequest.newBuilder();
 
   TasksAttempt(Worker worker, Delivery task) {
@@ -37,24 +33,15 @@ final class TasksAttempt extends JobAttempt {
     }
     Reply reply = timeCall(() -> session.writeState(createPut().setStage(true), data));
     if (reply.response().hasPutState()) {
-      stagedCheckpoint = reply.response().getPutState();
-      complete.setStagedState(stagedCheckpoint.getStagedState());
+      stagedSha256 = reply.response().getPutState().getSha256();
+      complete.setStagedState(reply.response().getPutState().getStagedState());
     }
     return checkSuccess(reply);
   }
 
   private boolean completeTask(Renewer renewer) {
-    complete
-        .setQueue(worker.queue())
-        .setReceipt(task.getReceipt())
-        .addAllFollowUps(createFollowUps());
-    Request request = Request.newBuilder().setComplete(complete).build();
+    complete.addAllFollowUps(createFollowUps());
     recordRelease(renewer);
-    return checkSuccess(
-        timeCall(
-            () ->
-                stagedCheckpoint == null
-                    ? session.runCall(request, List.of(task))
-                    : session.runStagedComplete(request, task, stagedCheckpoint.getSha256())));
+    return checkSuccess(timeCall(() -> worker.reader().completeTask(complete, task, stagedSha256)));
   }
 }

@@ -1,10 +1,12 @@
 package dev.wayline.bench.load;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.wayline.api.Limits;
-import dev.wayline.bench.workload.RootSizing;
 import dev.wayline.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The names of a run's keys and queues, and the partition count of each queue.
@@ -13,34 +15,27 @@ import java.util.List;
  */
 public record Topology(
     String namePrefix, List<QueueSpec> taskQueues, List<QueueSpec> followUpQueues) {
+  /** A {@code partitionCount} of 0 leaves the queue unconfigured. */
   public record QueueSpec(String name, int partitionCount) {}
 
   /**
-   * The counts given on the command line; 0 lets {@link #planTopology} choose.
+   * The counts given on the command line; 0 where there is none.
    *
-   * @param taskQueueCount in all; rounded up so that each generator has the same number
    * @param taskPartitionCount over all task queues
    * @param followUpPartitionCount of each follow-up queue
    */
   public record Overrides(int taskQueueCount, int taskPartitionCount, int followUpPartitionCount) {}
 
-  public static Topology planTopology(
-      String namePrefix,
-      Workload workload,
-      int serverCount,
-      int generatorCount,
-      Overrides overrides) {
-    RootSizing sizing = RootSizing.chooseSizing(workload.store(), serverCount);
-    int taskQueueCount =
-        generatorCount * Math.max(1, Math.ceilDiv(overrides.taskQueueCount, generatorCount));
-    int taskPartitionCount =
-        overrides.taskPartitionCount > 0
-            ? overrides.taskPartitionCount
-            : sizing.taskPartitionCount();
+  public static Topology planTopology(String namePrefix, Workload workload, Overrides overrides) {
+
+    int taskQueueCount = overrides.taskQueueCount;
+
     List<QueueSpec> taskQueues = new ArrayList<>();
     for (int index = 0; workload.workers() > 0 && index < taskQueueCount; index++) {
       taskQueues.add(
-          createSpec(namePrefix + "tasks-" + index, (double) taskPartitionCount / taskQueueCount));
+          createSpec(
+              namePrefix + "tasks-" + index,
+              Math.ceilDiv(overrides.taskPartitionCount, taskQueueCount)));
     }
 
     Workload.Queues queues = workload.queues();
@@ -48,18 +43,10 @@ public record Topology(
         overrides.followUpPartitionCount > 0
             ? overrides.followUpPartitionCount
             : queues.partitions();
-    double messageRate =
-        workload.getPeakCyclesPerSecond() * workload.job().messagesPerCycle().getMean()
-            + queues.enqueuesPerSecond();
-    List<QueueSpec> followUpQueues = new ArrayList<>();
-    for (double share : queues.createDistribution().computeProbabilities()) {
-      followUpQueues.add(
-          createSpec(
-              namePrefix + "queue-" + followUpQueues.size(),
-              fixedCount > 0
-                  ? fixedCount
-                  : share * messageRate / sizing.messagesPerSecondPerPartition()));
-    }
+    List<QueueSpec> followUpQueues =
+        IntStream.range(0, queues.count())
+            .mapToObj(index -> createSpec(namePrefix + "queue-" + index, fixedCount))
+            .toList();
     return new Topology(namePrefix, taskQueues, followUpQueues);
   }
 
@@ -75,8 +62,13 @@ public record Topology(
     return namePrefix + "job/" + keyIndex;
   }
 
-  private static QueueSpec createSpec(String name, double partitionCount) {
-    return new QueueSpec(
-        name, Math.clamp((long) Math.ceil(partitionCount), 1, Limits.MAX_PARTITION_COUNT));
+  private static QueueSpec createSpec(String name, int partitionCount) {
+    checkArgument(
+        partitionCount <= Limits.MAX_PARTITION_COUNT,
+        "Queue %s would have %s partitions; the limit is %s",
+        name,
+        partitionCount,
+        Limits.MAX_PARTITION_COUNT);
+    return new QueueSpec(name, partitionCount);
   }
 }

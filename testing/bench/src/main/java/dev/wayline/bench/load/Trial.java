@@ -5,8 +5,8 @@ import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.bench.group.Supervisor;
 import dev.wayline.bench.measure.Measurements;
+import dev.wayline.bench.measure.TaskEventExchange;
 import dev.wayline.bench.workload.Workload;
-import dev.wayline.client.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +25,7 @@ public final class Trial {
   private final Measurements measurements;
   private final long coldStartMicros;
   private final IntFunction<Session> sessions;
+  private final TaskEventExchange events;
   private int clientCount;
 
   /** Which tasks a trial waits for after its window. */
@@ -62,30 +63,37 @@ public final class Trial {
     this.measurements = measurements;
     this.coldStartMicros = coldStartMicros;
     sessions = connections.createSessions(measurements);
+    events =
+        new TaskEventExchange(generator.group, generator.clock, generator.ledger, measurements);
   }
 
   /** Returns when the queues of all generators are drained, or have stopped shrinking. */
   public void runTrial(Drain extent) {
+    Thread exchanger = generator.supervisor.startPlatformThread("task-ledger", events::runRounds);
     ClientGroup consumers = startConsumers();
     ClientGroup workers = startWorkers();
     ClientGroup contenders = startContenders();
     List<Thread> schedules =
-        new OpenLoop(generator, workload, measurements, sessions)
+        new OpenLoop(generator, workload, measurements, events, sessions)
             .startSchedules(new SplittableRandom(workload.seed()));
     generator.clock.sleepUntil(measurements.getWindow().getEndMicros());
     contenders.stopClients();
     Supervisor.joinThreads(schedules);
+    generator.group.awaitBarrier();
 
     // The audit reports a queue that is left with messages.
     QueueDrain drain = new QueueDrain(generator, sessions);
     drain.awaitDrain(
         generator.topology.taskQueues(),
         extent == Drain.ALL_TASKS ? 0 : estimateAbandonedTaskCount());
+    generator.group.awaitBarrier();
     workers.stopClients();
+    events.finishRounds();
     generator.group.awaitBarrier();
     drain.awaitDrain(generator.topology.followUpQueues(), 0);
     generator.group.awaitBarrier();
     consumers.stopClients();
+    Supervisor.joinThreads(List.of(exchanger));
   }
 
   /** Returns twice the expected number for one queue, since other tasks wait for the same keys. */
@@ -98,7 +106,7 @@ public final class Trial {
 
   private ClientGroup startWorkers() {
     ClientGroup workers = new ClientGroup();
-    List<Topology.QueueSpec> queues = generator.selectOwned(generator.topology.taskQueues());
+    List<Topology.QueueSpec> queues = generator.topology.taskQueues();
     int workerCount = Math.max(queues.size(), generator.group.countOwned(workload.workers()));
     // Shuffled, or a worker's partition would determine the server that it connects to.
     List<Integer> indexes = new ArrayList<>(IntStream.range(0, workerCount).boxed().toList());
@@ -113,17 +121,18 @@ public final class Trial {
   }
 
   private void runWorker(Session session, Topology.QueueSpec queue, int index, StopSignal stop) {
-    var worker = new JobAttempt.Worker(generator, measurements, session, queue.name());
     QueueReader reader = new QueueReader(generator, session, queue, index, 1, stop);
+    var worker = new JobAttempt.Worker(generator, measurements, events, session, reader);
     long idleSinceMicros = generator.clock.getMicros();
-    while (!stop.isRaised()) {
-      Reply reply = reader.dequeueMessages(Requests.LONG_POLL_MILLIS);
-      for (Delivery task : QueueReader.getMessages(reply)) {
+    while (reader.isOpen()) {
+      QueueReader.Batch batch = reader.receiveMessages(Requests.LONG_POLL_MILLIS);
+      for (Delivery task : batch.messages()) {
         JobAttempt attempt =
             generator.api == Api.TASKS
                 ? new TasksAttempt(worker, task)
                 : new StepsAttempt(worker, task);
-        attempt.runAttempt(reply, idleSinceMicros);
+        // A call that ends one task and delivers the next counts toward the waits of both.
+        attempt.runAttempt(batch.reply(), Math.min(idleSinceMicros, batch.startMicros()));
         idleSinceMicros = generator.clock.getMicros();
       }
     }

@@ -19,6 +19,8 @@ public final class Measurements {
   // Histograms.
   static final String WAIT = "wait";
   static final String DELIVERY = "delivery";
+  static final String CYCLE_LATENCY = "cycle latency";
+  static final String CALM_CYCLE_LATENCY = "cycle latency (calm)";
   static final String CALM_WAIT = "wait (calm)";
   static final String CALM_DELIVERY = "delivery (calm)";
   static final String LARGE_WRITE = "50 MB write";
@@ -51,13 +53,12 @@ public final class Measurements {
   }
 
   /** Records the wait of an attempt that ran from {@code startMicros} to {@code endMicros}. */
-  public void recordWait(long startMicros, long endMicros, long waitMicros) {
+  void recordWait(long startMicros, long endMicros, long waitMicros) {
     recordFigure(WAIT, CALM_WAIT, startMicros, endMicros, waitMicros);
   }
 
-  public void recordMiss(long startMicros, long endMicros) {
-    addCount(Counter.MISSED_ATTEMPTS, 1);
-    recordWait(startMicros, endMicros, Snapshot.MAX_MICROS);
+  void recordCycleLatency(long scheduledMicros, long endMicros, long latencyMicros) {
+    recordFigure(CYCLE_LATENCY, CALM_CYCLE_LATENCY, scheduledMicros, endMicros, latencyMicros);
   }
 
   public void recordDelivery(long scheduledMicros, long deliveredMicros, long delayMicros) {

@@ -79,14 +79,16 @@ public final class TrialReport {
   }
 
   public ObjectNode toJson() {
-    ObjectNode report = summarizeRows(rows, Measurements.WAIT, Measurements.DELIVERY);
+    ObjectNode report =
+        summarizeRows(rows, Measurements.WAIT, Measurements.DELIVERY, Measurements.CYCLE_LATENCY);
     report.put("meets_limits", meetsLimits());
     report.set(
         "calm",
         summarizeRows(
             rows.selectSeconds(window::isCalmSecond),
             Measurements.CALM_WAIT,
-            Measurements.CALM_DELIVERY));
+            Measurements.CALM_DELIVERY,
+            Measurements.CALM_CYCLE_LATENCY));
     // A call or an attempt that began in the window may fail after its end.
     for (Counter counter :
         List.of(
@@ -117,6 +119,8 @@ public final class TrialReport {
             "wait_p50_ms",
             "wait_p99_ms",
             "delivery_p99_ms",
+            "cycle_latency_p50_ms",
+            "cycle_latency_p99_ms",
             "server_cpu_ms_per_cycle",
             "meets_limits",
             "backlog_flat",
@@ -126,7 +130,8 @@ public final class TrialReport {
             "generator_lag_max_ms");
   }
 
-  private ObjectNode summarizeRows(Rows selected, String wait, String delivery) {
+  private ObjectNode summarizeRows(
+      Rows selected, String wait, String delivery, String cycleLatency) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     double cycleRate = selected.getMean(Counter.CYCLES);
     putFigure(report, "cycles_per_second", cycleRate);
@@ -135,12 +140,30 @@ public final class TrialReport {
     putPercentile(report, "wait_p99_ms", wait, 99);
     putPercentile(report, "delivery_p50_ms", delivery, 50);
     putPercentile(report, "delivery_p99_ms", delivery, 99);
+    putPercentile(report, "cycle_latency_p50_ms", cycleLatency, 50);
+    putPercentile(report, "cycle_latency_p99_ms", cycleLatency, 99);
     putFigure(report, "store_writes_per_second", selected.getMean(Usage.STORE_WRITES));
     putFigure(report, "store_reads_per_second", selected.getMean(Usage.STORE_READS));
     putFigure(report, "store_requests_per_cycle", selected.getStoreRequestsPerCycle());
     putFigure(report, "usd_per_million_cycles", selected.getUsdPerSecond() / cycleRate * 1e6);
     putFigure(report, "usd_per_hour", selected.getUsdPerSecond() * 3600);
     putFigure(report, "server_cpu_ms_per_cycle", selected.getMean(Usage.SERVER_CPU_MS) / cycleRate);
+    putFigure(
+        report,
+        "server_tcp_segments_per_cycle",
+        selected.getMean(Usage.SERVER_TCP_SEGMENTS) / cycleRate);
+    putFigure(
+        report,
+        "store_written_bytes_per_cycle",
+        selected.getMean(Usage.STORE_WRITTEN_BYTES) / cycleRate);
+    putFigure(report, "calls_per_cycle", selected.getMean(Counter.CALLS) / cycleRate);
+    // A rate of 0 means that the servers have no such counter.
+    double commandRate = selected.getMean(Usage.COMMANDS);
+    putFigure(report, "commands_per_cycle", commandRate > 0 ? commandRate / cycleRate : Double.NaN);
+    double throttledRate = selected.getMean(Usage.STORE_THROTTLED_REQUESTS);
+    putFigure(report, "store_throttled_requests", selected.getSum(Usage.STORE_THROTTLED_REQUESTS));
+    putFigure(report, "store_throttled_requests_per_cycle", throttledRate / cycleRate);
+    putFigure(report, "store_throttled_fraction", throttledRate / selected.getStoreRequestRate());
     report.put("seconds", selected.rows().size());
     return report;
   }

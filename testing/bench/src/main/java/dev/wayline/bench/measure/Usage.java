@@ -15,6 +15,9 @@ public record Usage(Map<String, Double> totals, Map<String, Double> gauges) {
   public static final String STORE_DELETES = "store_deletes";
   public static final String STORE_READ_BYTES = "store_read_bytes";
   public static final String STORE_WRITTEN_BYTES = "store_written_bytes";
+  public static final String STORE_THROTTLED_REQUESTS = "store_throttled_requests";
+  public static final String COMMANDS = "commands";
+  public static final String SERVER_TCP_SEGMENTS = "server_tcp_segments";
   public static final String STORE_CPU_MS = "store_cpu_ms";
   public static final String SERVER_CPU_MS = "server_cpu_ms";
   public static final String HOT_KEY_REQUESTS_PREFIX = "store_requests_";

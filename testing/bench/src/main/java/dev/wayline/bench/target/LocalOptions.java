@@ -3,11 +3,11 @@ package dev.wayline.bench.target;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.wayline.bench.workload.Fault;
-import dev.wayline.bench.workload.RootSizing;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.cluster.ClusterOptions;
 import dev.wayline.cluster.CoreAllocator;
 import dev.wayline.cluster.LocalCluster;
+import dev.wayline.cluster.ServerDistribution;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Profile;
 import java.net.URI;
@@ -30,8 +30,7 @@ public final class LocalOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description =
-          "Key roots of the packed layout. Default: 16 for each server; fewer on an instant store.")
+      description = "The shard roots of the packed layout. Default: that of wayline init.")
   int shardCount;
 
   @Option(
@@ -59,6 +58,18 @@ public final class LocalOptions {
       description = "An extra flag of every server, as in --server-flag=--threads=2. Repeatable.")
   List<String> serverFlags = new ArrayList<>();
 
+  @Option(
+      names = "--server-distribution",
+      paramLabel = "DIRECTORY",
+      description = "Runs the servers of another distribution or built checkout, for a comparison.")
+  @Nullable Path serverDistribution;
+
+  @Option(
+      names = "--secure",
+      description =
+          "Bearer tokens, and TLS to clients, peers and the simulator, which then closes connections as S3 does.")
+  boolean isSecure;
+
   @Option(names = "--durable-store", description = "The simulator calls fsync before it replies.")
   boolean isStoreDurable;
 
@@ -83,10 +94,6 @@ public final class LocalOptions {
           "An existing bucket at --store-endpoint; each run writes under a new prefix. Default: ${DEFAULT-VALUE}.")
   String storeBucket = "wayline";
 
-  int getShardCount(Workload.Store store) {
-    return shardCount > 0 ? shardCount : RootSizing.chooseSizing(store, serverCount).shardCount();
-  }
-
   boolean usesSimulator() {
     return storeEndpoints.isEmpty();
   }
@@ -106,7 +113,7 @@ public final class LocalOptions {
         LocalCluster.newBuilder()
             .setServerCount(serverCount)
             .setLayout(layout)
-            .addServerFlags("--shards=" + getShardCount(workload.store()))
+            .instrumentSockets()
             .addServerFlags(serverFlags.toArray(String[]::new))
             .setServerHeapMebibytes(serverHeapMebibytes)
             .setCoresPerServer(coresPerServer)
@@ -118,6 +125,12 @@ public final class LocalOptions {
                     : coresPerServer > 0 && sharedCoreCount == 0 ? 4 : 1)
             .setSeed(workload.seed())
             .setTagKind(Profile.parse(workload.store().profile()).getTagKind());
+    if (shardCount > 0) {
+      cluster.addServerFlags("--shards=" + shardCount);
+    }
+    if (serverDistribution != null) {
+      cluster.setDistribution(ServerDistribution.loadDirectory(serverDistribution));
+    }
     if (coresPerServer > 0 || sharedCoreCount > 0) {
       // As the launcher does for a server that has a machine of its own.
       cluster.addServerJvmFlags("-Xms" + serverHeapMebibytes + "m", "-XX:+AlwaysPreTouch");
@@ -137,7 +150,11 @@ public final class LocalOptions {
   private void checkWithoutSimulator(Workload workload) {
     checkArgument(!isStoreDurable, "--durable-store needs the simulator; omit --store-endpoint");
     Set<Fault.Kind> storeFaults =
-        Set.of(Fault.Kind.ISOLATE_SERVER, Fault.Kind.STORE_OUTAGE, Fault.Kind.STORE_THROTTLE);
+        Set.of(
+            Fault.Kind.ISOLATE_SERVER,
+            Fault.Kind.STORE_OUTAGE,
+            Fault.Kind.STORE_THROTTLE,
+            Fault.Kind.KILL_ALL_SERVERS);
     for (Fault fault : workload.faults()) {
       checkArgument(
           !storeFaults.contains(fault.kind()),

@@ -6,18 +6,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Joiner;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.bench.measure.Usage;
 import dev.wayline.bench.workload.Fault;
 import dev.wayline.bench.workload.Workload;
-import dev.wayline.client.ClientOptions;
 import dev.wayline.client.ExchangeClient;
+import dev.wayline.cluster.ClusterOptions;
+import dev.wayline.cluster.ClusterSecrets;
 import dev.wayline.cluster.CoreAllocator;
 import dev.wayline.cluster.LocalCluster;
 import dev.wayline.cluster.ProcessUsage;
-import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.Profile;
@@ -25,39 +24,47 @@ import dev.wayline.simulator.model.StoreCounters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster of child processes. */
 public final class LocalTarget implements Target {
-  private static final double THROTTLED_FRACTION = 0.5;
-  private static final Duration CLOCK_JUMP = Duration.ofSeconds(60);
 
   private final LocalOptions options;
   private final Workload.Store store;
   private final Path dataDirectory;
   private final LocalCluster cluster;
-  private final ServerMonitor monitor = new ServerMonitor();
+  private final FaultInjector faultInjector;
+  private final @Nullable ClusterSecrets secrets;
+  private final Credentials credentials;
+  private final ServerMonitor monitor;
   private final Map<String, String> watchedObjectsByLabel = new ConcurrentHashMap<>();
   private int crashedServerCount;
 
   /** Starts the cluster. Its logs, and a durable store's data, go in {@code outputDirectory}. */
-  public LocalTarget(LocalOptions options, Workload workload, Path outputDirectory) {
+  public LocalTarget(LocalOptions options, Workload workload, Path outputDirectory)
+      throws IOException {
     this.options = options;
     store = workload.store();
     dataDirectory = outputDirectory.resolve("store-data-" + UUID.randomUUID());
-    cluster =
-        options
-            .createClusterOptions(workload, dataDirectory)
-            .setLogDirectory(outputDirectory)
-            .start();
+    ClusterOptions settings =
+        options.createClusterOptions(workload, dataDirectory).setLogDirectory(outputDirectory);
+    secrets = options.isSecure ? new ClusterSecrets() : null;
+    if (secrets != null) {
+      settings.setSecrets(secrets);
+    }
+    credentials = Credentials.createLocal(secrets);
+    monitor = new ServerMonitor(credentials);
+    cluster = settings.start();
+    faultInjector = new FaultInjector(cluster);
   }
 
   /** Moves this process, its future children and an unpinned simulator off the servers' cores. */
@@ -88,6 +95,11 @@ public final class LocalTarget implements Target {
     return cluster.getEndpoints();
   }
 
+  @Override
+  public Credentials getCredentials() {
+    return credentials;
+  }
+
   /** Even a read of a key writes its root, so the root is the object whose tag changes. */
   @Override
   public void watchKey(String label, String key) {
@@ -95,7 +107,7 @@ public final class LocalTarget implements Target {
       return;
     }
     Set<ObjectSummary> objectsBefore = Set.copyOf(cluster.getStore().listObjects(""));
-    try (var client = new ExchangeClient(ClientOptions.newBuilder(getEndpoints()).build())) {
+    try (var client = new ExchangeClient(credentials.createClientOptions(getEndpoints()).build())) {
       Request request =
           Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(key)).build();
       client.send(request).join().toOutcome().getOrThrow();
@@ -114,13 +126,16 @@ public final class LocalTarget implements Target {
   @Override
   public Usage sampleUsage() {
     Usage usage = new Usage(new HashMap<>(), new HashMap<>());
+    monitor.sampleCounters(getEndpoints(), usage);
     if (options.usesSimulator()) {
       sampleSimulator(usage);
-    } else {
-      monitor.sampleStoreCounters(getEndpoints(), usage);
     }
     List<ProcessUsage> servers =
         IntStream.range(0, cluster.getServerCount()).mapToObj(cluster::getServerUsage).toList();
+    faultInjector.recordUsage(servers);
+    if (System.getProperty("os.name").equals("Linux")) {
+      usage.setTotal(Usage.SERVER_TCP_SEGMENTS, cluster.getSentSegmentCount());
+    }
     monitor.sampleMetrics(getEndpoints(), usage);
     // Replaces the figure from the metrics, which a paused or busy server does not report in time.
     usage.setTotal(Usage.SERVER_CPU_MS, sumCpuMillis(servers));
@@ -138,6 +153,7 @@ public final class LocalTarget implements Target {
     usage.setTotal(Usage.STORE_DELETES, counters.deletes());
     usage.setTotal(Usage.STORE_READ_BYTES, counters.readBytes());
     usage.setTotal(Usage.STORE_WRITTEN_BYTES, counters.writtenBytes());
+    usage.setTotal(Usage.STORE_THROTTLED_REQUESTS, counters.throttledRequests());
     usage.setTotal(Usage.STORE_CPU_MS, sumCpuMillis(cluster.getStoreUsage()));
     usage.setGauge(Usage.STORED_BYTES, counters.storedBytes());
     usage.setGauge(Usage.STORED_OBJECTS, counters.objectCount());
@@ -189,55 +205,7 @@ public final class LocalTarget implements Target {
 
   @Override
   public void runFault(Fault fault, int faultIndex) {
-    int server = faultIndex % options.serverCount;
-    Duration duration = Duration.ofSeconds(fault.durationSeconds());
-    switch (fault.kind()) {
-      case KILL_SERVER ->
-          applyFor(duration, () -> cluster.killServer(server), () -> cluster.startServer(server));
-      case PAUSE_SERVER ->
-          applyFor(duration, () -> cluster.pauseServer(server), () -> cluster.resumeServer(server));
-      case ISOLATE_SERVER ->
-          applyFor(
-              duration, () -> cluster.isolateServer(server), () -> cluster.reconnectServer(server));
-      case CLOCK_JUMP ->
-          applyFor(
-              duration,
-              () -> cluster.setClockOffset(server, CLOCK_JUMP),
-              () -> cluster.setClockOffset(server, Duration.ZERO));
-      case STORE_OUTAGE ->
-          applyFor(
-              duration,
-              () -> cluster.getStore().updateFaults(faults -> faults.withOutage(true)),
-              () -> cluster.getStore().updateFaults(faults -> faults.withOutage(false)));
-      case STORE_THROTTLE ->
-          applyFor(
-              duration,
-              () ->
-                  cluster
-                      .getStore()
-                      .updateFaults(faults -> faults.withThrottle(THROTTLED_FRACTION)),
-              () -> cluster.getStore().updateFaults(faults -> faults.withThrottle(0)));
-      case ADD_SERVER -> cluster.addServer();
-      case ROLLING_RESTART -> runRollingRestart(duration);
-    }
-  }
-
-  private static void applyFor(Duration duration, Runnable inject, Runnable undo) {
-    inject.run();
-    Uninterruptibles.sleepUninterruptibly(duration);
-    undo.run();
-  }
-
-  /** Spreads the restarts evenly over {@code duration}, but never has two servers down. */
-  private void runRollingRestart(Duration duration) {
-    int serverCount = cluster.getServerCount();
-    for (int server = 0; server < serverCount; server++) {
-      long startNanos = System.nanoTime();
-      cluster.stopServer(server);
-      cluster.startServer(server);
-      Uninterruptibles.sleepUninterruptibly(
-          duration.dividedBy(serverCount).minusNanos(System.nanoTime() - startNanos));
-    }
+    faultInjector.runFault(fault, faultIndex % options.serverCount);
   }
 
   @Override
@@ -246,7 +214,9 @@ public final class LocalTarget implements Target {
     report.put("servers", options.serverCount);
     report.put("server_cores", options.coresPerServer);
     report.put("shared_cores", options.sharedCoreCount);
-    report.put("shards", options.layout == Layout.PACKED ? options.getShardCount(store) : 0);
+    report.put("shards", options.shardCount);
+    report.put("secure", options.isSecure);
+    report.put("server_distribution", Objects.toString(options.serverDistribution, null));
     report.put("store_profile", options.usesSimulator() ? store.profile() : "external");
     report.put("durable_store", options.isStoreDurable);
     report.put("restarts_and_faults_applied", true);
@@ -257,6 +227,9 @@ public final class LocalTarget implements Target {
   public void close() throws IOException {
     monitor.close();
     cluster.close();
+    if (secrets != null) {
+      secrets.close();
+    }
     if (Files.exists(dataDirectory)) {
       MoreFiles.deleteRecursively(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }

@@ -12,10 +12,18 @@ import java.util.List;
  */
 public final class RemoteTarget implements Target {
   private final List<String> endpoints;
-  private final ServerMonitor monitor = new ServerMonitor();
+  private final Credentials credentials;
+  private final ServerMonitor monitor;
 
-  public RemoteTarget(List<String> endpoints) {
+  public RemoteTarget(List<String> endpoints, Credentials credentials) {
     this.endpoints = endpoints;
+    this.credentials = credentials;
+    monitor = new ServerMonitor(credentials);
+  }
+
+  @Override
+  public Credentials getCredentials() {
+    return credentials;
   }
 
   @Override
@@ -26,7 +34,7 @@ public final class RemoteTarget implements Target {
   @Override
   public Usage sampleUsage() {
     Usage usage = new Usage(new HashMap<>(), new HashMap<>());
-    monitor.sampleStoreCounters(endpoints, usage);
+    monitor.sampleCounters(endpoints, usage);
     monitor.sampleMetrics(endpoints, usage);
     return usage;
   }
@@ -47,6 +55,7 @@ public final class RemoteTarget implements Target {
   public void describeCluster(ObjectNode report) {
     report.put("layout", monitor.getLayout());
     report.put("servers", endpoints.size());
+    report.put("secure", credentials.usesTls());
     report.put("store_profile", "external");
     report.put("restarts_and_faults_applied", false);
   }

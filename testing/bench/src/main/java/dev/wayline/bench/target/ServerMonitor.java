@@ -25,14 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the servers' metrics and status over HTTP. A server that does not answer is left out. */
 final class ServerMonitor implements AutoCloseable {
-  private static final List<String> STORE_COUNTERS =
+  private static final List<String> COUNTERS =
       List.of(
           Usage.STORE_READS,
           Usage.STORE_WRITES,
           Usage.STORE_LISTS,
           Usage.STORE_DELETES,
           Usage.STORE_READ_BYTES,
-          Usage.STORE_WRITTEN_BYTES);
+          Usage.STORE_WRITTEN_BYTES,
+          Usage.COMMANDS);
 
   private static final String CPU_SECONDS = "process_cpu_seconds_total";
   private static final String HEAP_BYTES = "wayline_heap_after_gc_bytes";
@@ -44,12 +45,23 @@ final class ServerMonitor implements AutoCloseable {
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http;
+  private final String scheme;
+  private final HttpRequest.Builder requestTemplate = HttpRequest.newBuilder().timeout(TIMEOUT);
 
   private final Map<List<String>, Double> previousValues = new HashMap<>();
   private final Map<String, Double> totals = new HashMap<>();
   private volatile @Nullable String layout;
+
+  ServerMonitor(Credentials credentials) {
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    credentials.createTlsContext().ifPresent(tls -> builder.sslContext(tls.context()));
+    credentials
+        .readBearerToken()
+        .ifPresent(token -> requestTemplate.header("Authorization", "Bearer " + token));
+    scheme = credentials.usesTls() ? "https://" : "http://";
+    http = builder.build();
+  }
 
   /** Sets the servers' CPU time and heap in {@code usage}. */
   void sampleMetrics(List<String> endpoints, Usage usage) {
@@ -66,13 +78,13 @@ final class ServerMonitor implements AutoCloseable {
     usage.gauges().put(Usage.SERVER_HEAP_BYTES, heapBytes.build().max().orElse(Double.NaN));
   }
 
-  /** Sets the store requests that the servers have counted in {@code usage}. */
-  void sampleStoreCounters(List<String> endpoints, Usage usage) {
+  /** Sets the store requests and commands that the servers have counted in {@code usage}. */
+  void sampleCounters(List<String> endpoints, Usage usage) {
     for (var entry : fetchBodies(endpoints, "/v1/cluster?local_only=true").entrySet()) {
       try {
         JsonNode status = MAPPER.readTree(entry.getValue());
         layout = status.path("layout").asText();
-        for (String counter : STORE_COUNTERS) {
+        for (String counter : COUNTERS) {
           addIncrease(
               entry.getKey(), counter, status.at("/servers/0/counters/" + counter).asDouble());
         }
@@ -80,11 +92,10 @@ final class ServerMonitor implements AutoCloseable {
         throw new UncheckedIOException("The status of " + entry.getKey() + " is not JSON", e);
       }
     }
-    STORE_COUNTERS.forEach(
-        counter -> usage.totals().put(counter, totals.getOrDefault(counter, 0.0)));
+    COUNTERS.forEach(counter -> usage.totals().put(counter, totals.getOrDefault(counter, 0.0)));
   }
 
-  /** Returns the layout that {@link #sampleStoreCounters} saw last. */
+  /** Returns the layout that {@link #sampleCounters} saw last. */
   @Nullable String getLayout() {
     return layout;
   }
@@ -115,7 +126,7 @@ final class ServerMonitor implements AutoCloseable {
     List<CompletableFuture<Boolean>> fetches = new ArrayList<>();
     for (String endpoint : endpoints) {
       HttpRequest request =
-          HttpRequest.newBuilder(URI.create("http://" + endpoint + path)).timeout(TIMEOUT).build();
+          requestTemplate.copy().uri(URI.create(scheme + endpoint + path)).build();
       fetches.add(
           http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
               .thenAccept(

@@ -10,6 +10,8 @@ import java.util.List;
 public interface Target extends AutoCloseable {
   List<String> getEndpoints();
 
+  Credentials getCredentials();
+
   /**
    * Starts counting the store requests for the root object of {@code key}, where that is possible.
    */

@@ -17,7 +17,11 @@ public record Fault(int atSecond, Kind kind, @OptionalField int durationSeconds)
     STORE_THROTTLE,
     CLOCK_JUMP,
     ADD_SERVER,
-    ROLLING_RESTART;
+    ROLLING_RESTART,
+    SLOW_SERVER,
+    DELAY_SERVER,
+    FLAP_SERVER,
+    KILL_ALL_SERVERS;
 
     @Override
     public String toString() {

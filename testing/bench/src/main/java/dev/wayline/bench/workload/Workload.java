@@ -3,11 +3,13 @@ package dev.wayline.bench.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.wayline.api.Limits;
+import dev.wayline.simulator.model.Profile;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A validated workload file. {@code workloads/README.md} describes the fields. */
@@ -54,11 +56,13 @@ public record Workload(
     }
   }
 
-  public record Keys(int count, double zipfExponent, double preloadedFraction) {
+  public record Keys(
+      int count, double zipfExponent, double preloadedFraction, @OptionalField double newFraction) {
     public Keys {
       checkRange("count", count, 1, 1_000_000_000);
       checkRange("zipf_exponent", zipfExponent, 0, MAX_ZIPF_EXPONENT);
       checkRange("preloaded_fraction", preloadedFraction, 0, 1);
+      checkRange("new_fraction", newFraction, 0, 1);
     }
 
     public ZipfDistribution createDistribution() {
@@ -141,7 +145,7 @@ public record Workload(
       double unknownWriteFraction,
       double errorFraction) {
     public Store {
-      List<String> profiles = List.of("s3-standard", "s3-express", "instant");
+      List<String> profiles = Stream.of(Profile.values()).map(Profile::toString).toList();
       checkArgument(
           profiles.contains(profile), "profile is %s; it must be one of %s", profile, profiles);
       checkRange("read_lag_millis", readLagMillis, 0, Integer.MAX_VALUE);
@@ -206,7 +210,10 @@ public record Workload(
             .map(step -> new RateStep(step.atSecond(), step.cyclesPerSecond() * loadFactor))
             .toList(),
         new Keys(
-            scaleCount(keys.count(), sizeFactor), keys.zipfExponent(), keys.preloadedFraction()),
+            scaleCount(keys.count(), sizeFactor),
+            keys.zipfExponent(),
+            keys.preloadedFraction(),
+            keys.newFraction()),
         hotLeases,
         job,
         new Queues(

@@ -46,9 +46,9 @@ class TrialReportTest {
 
   @Test
   void countsMissesAndLeavesFaultsOutOfCalmFigures() throws Exception {
-    measurements.recordMiss(SECOND, 9 * SECOND);
+    measurements.recordWait(SECOND, 9 * SECOND, Snapshot.MAX_MICROS);
     measurements.recordWait(11 * SECOND, 12 * SECOND, 1000);
-    measurements.recordMiss(39 * SECOND, 41 * SECOND);
+    measurements.recordWait(39 * SECOND, 41 * SECOND, Snapshot.MAX_MICROS);
     measurements.recordWait(40 * SECOND, 41 * SECOND, 2000);
     JsonNode report = createReport(500);
     assertThat(report.get("wait_p50_ms").asDouble()).isEqualTo(2);
