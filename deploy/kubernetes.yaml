@@ -4,6 +4,9 @@
 # create the secret. The certificate must name wayline.default.svc.
 #   kubectl create secret generic wayline --from-file=tokens.json --from-file=peer-secret \
 #     --from-file=tls.crt --from-file=tls.key --from-file=ca.crt
+#
+# Run `wayline init --store ...` once for a new bucket. Do not make it an init container: that
+# would turn a mistyped prefix or an emptied bucket into a new cluster, which grants held keys.
 apiVersion: v1
 kind: ServiceAccount
 metadata:

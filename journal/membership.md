@@ -1,12 +1,7 @@
 # Membership and routing
 
-Nothing here is needed for safety, with one exception, so the choices are about recovery time and wasted writes.
-
-## The exception: the bucket ID
-
-The `members` object outlives its servers. If a server of another cluster later listens on a listed address, a forwarded call
-would be answered from the wrong bucket. The `format` object therefore has a random ID, and every peer call carries it. That
-ruled out a shortcut: without the ID the object's MD5 is predictable, and a server could start with no successful read.
+Admission and the deadline of a forward are needed for safety; [peer-safety.md](peer-safety.md) has both. The choices here are about
+recovery time and wasted writes.
 
 ## Disagreeing views
 

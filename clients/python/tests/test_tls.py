@@ -48,10 +48,15 @@ def endpoint(directory, tls):
     ):
         assert "ready" in store.stdout.readline()
         endpoint = f"127.0.0.1:{port}"
-        with start_wayline(
-            "server",
+        store_flags = [
             "--store=s3://bucket/prefix",
             f"--store-endpoint=http://127.0.0.1:{store_port}",
+        ]
+        with start_wayline("init", *store_flags) as initialization:
+            assert initialization.wait() == 0
+        with start_wayline(
+            "server",
+            *store_flags,
             f"--listen={endpoint}",
             f"--token-file={directory}/tokens.json",
             f"--peer-secret-file={directory}/peer-secret",

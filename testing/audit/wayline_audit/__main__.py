@@ -28,6 +28,7 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
     ) as cluster:
         cluster.store.command += [f"--tags={options.tags}", f"--profile={options.profile}"]
         cluster.start_store(MILD_STORE_FAULTS)
+        cluster.initialize_bucket()
         cluster.start_servers()
         # In its own process, the load does not share an interpreter lock with the proxies.
         load_command = [

@@ -15,6 +15,7 @@ from .history import Json
 from .proxy import HOST, Proxy
 
 SERVER_COUNT = 3
+STORE_FLAG = "--store=s3://wayline/local"
 START_TIMEOUT_SECONDS = 180
 ENVIRONMENT = {
     "AWS_ACCESS_KEY_ID": "audit",
@@ -83,7 +84,7 @@ class Server(Process):
         self._clock_path = log_path.with_suffix(".clock")
         self.set_clock_offset(0)
         self.command += [
-            "--store=s3://wayline/local",
+            STORE_FLAG,
             f"--store-endpoint=http://{self.store_proxy.address}",
             f"--advertise={self.peer_proxy.address}",
             "--cleanup-interval-ms=3000",
@@ -112,8 +113,7 @@ class Cluster:
             Server(launcher, directory / f"server-{index}.log", self.store, libfaketime)
             for index in range(SERVER_COUNT)
         ]
-        for server in self.servers:
-            server.command += [f"--layout={layout}", "--shards=4"]
+        self._init_command = [str(launcher), "init", f"--layout={layout}", "--shards=4"]
         # One server evicts constantly, so that it reads from the stale store more often.
         self.servers[0].command.append("--cache-bytes=1048576")
         self.processes = [*self.servers, self.store]
@@ -130,6 +130,10 @@ class Cluster:
             response = connection.getresponse()
             if response.status != 200:
                 raise RuntimeError(f"set_faults({faults}) failed: {response.read()!r}")
+
+    def initialize_bucket(self) -> None:
+        command = [*self._init_command, STORE_FLAG, f"--store-endpoint=http://{self.store.address}"]
+        subprocess.run(command, env=self.store.environment, stdout=subprocess.DEVNULL, check=True)
 
     def start_servers(self) -> None:
         for server in self.servers:

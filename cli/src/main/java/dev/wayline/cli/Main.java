@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.wayline.bench.BenchCommand;
 import dev.wayline.cluster.DevCommand;
+import dev.wayline.server.InitCommand;
 import dev.wayline.server.ServerCommand;
 import dev.wayline.simulator.SimulatorCommand;
 import dev.wayline.store.DoctorCommand;
@@ -34,6 +35,7 @@ public final class Main {
           "work",
           "cluster",
           "dev",
+          "init",
           "server",
           "doctor",
           "inspect",
@@ -121,6 +123,7 @@ public final class Main {
       case "work" -> WorkCommand.class;
       case "cluster" -> ClusterCommand.class;
       case "dev" -> DevCommand.class;
+      case "init" -> InitCommand.class;
       case "server" -> ServerCommand.class;
       case "doctor" -> DoctorCommand.class;
       case "inspect" -> InspectCommand.class;

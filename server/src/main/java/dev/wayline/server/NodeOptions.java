@@ -8,6 +8,7 @@ import com.google.common.net.InetAddresses;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.proto.Format;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,6 @@ import picocli.CommandLine.Option;
 
 /** The flags of {@code wayline server} that configure its {@link Node}. */
 final class NodeOptions {
-  private static final int MAX_SHARD_COUNT = 4096;
-
   @Option(
       names = "--advertise",
       paramLabel = "HOST:PORT",
@@ -29,18 +28,6 @@ final class NodeOptions {
       split = ",",
       description = "Servers to contact, in addition to those that the bucket names.")
   private List<String> seedAddresses = new ArrayList<>();
-
-  @Option(
-      names = "--layout",
-      paramLabel = "objects|packed",
-      description = "The bucket's layout, fixed at its first use. Default: ${DEFAULT-VALUE}.")
-  private Layout layout = Layout.OBJECTS;
-
-  @Option(
-      names = "--shards",
-      paramLabel = "COUNT",
-      description = "The key root objects of a new packed bucket. Default: ${DEFAULT-VALUE}.")
-  private int shardCount = NodeConfig.DEFAULT_SHARD_COUNT;
 
   @Option(
       names = "--cache-bytes",
@@ -66,7 +53,7 @@ final class NodeOptions {
   }
 
   /** Validates the flags, and throws {@link IllegalArgumentException} if one is invalid. */
-  NodeConfig toConfig(String listenAddress, boolean hasMd5Tags) {
+  NodeConfig toConfig(String listenAddress, Format format, boolean hasMd5Tags) {
     HostAndPort address =
         parseAddress("--advertise", requireNonNullElse(advertisedAddress, listenAddress));
     checkArgument(
@@ -74,11 +61,6 @@ final class NodeOptions {
             || !InetAddresses.forString(address.getHost()).isAnyLocalAddress(),
         "Other servers cannot connect to %s. Set --advertise to this server's own address.",
         address);
-    checkArgument(
-        shardCount > 0 && shardCount <= MAX_SHARD_COUNT,
-        "--shards must be 1 to %s, not %s.",
-        MAX_SHARD_COUNT,
-        shardCount);
     checkArgument(cacheBytes > 0, "--cache-bytes must be positive, not %s.", cacheBytes);
     checkArgument(
         cleanupIntervalMillis > 0,
@@ -92,8 +74,8 @@ final class NodeOptions {
     return new NodeConfig(
         address.toString(),
         seeds,
-        layout,
-        shardCount,
+        Layout.parseName(format.getLayout()),
+        format.getShardCount(),
         hasMd5Tags,
         cacheBytes,
         cleanupIntervalMillis,

@@ -8,6 +8,8 @@ import com.google.common.base.CaseFormat;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Format;
 import dev.wayline.server.security.SecurityOptions;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreOptions;
@@ -54,6 +56,7 @@ public final class ServerCommand implements Callable<Integer> {
   private String listenAddress = "127.0.0.1:7400";
 
   @Mixin private NodeOptions nodeOptions = new NodeOptions();
+  @Mixin private FormatOptions formatOptions = new FormatOptions();
   @Mixin private SecurityOptions securityOptions = new SecurityOptions();
 
   @Option(
@@ -112,7 +115,8 @@ public final class ServerCommand implements Callable<Integer> {
     return new ServerRunner(
             config,
             storeConfig,
-            hasMd5Tags -> nodeOptions.toConfig(listenAddress, hasMd5Tags),
+            formatOptions,
+            (format, hasMd5Tags) -> nodeOptions.toConfig(listenAddress, format, hasMd5Tags),
             listenAddress,
             threadCount,
             hooks)
@@ -140,7 +144,9 @@ public final class ServerCommand implements Callable<Integer> {
               Runtime.getRuntime().maxMemory() / 4,
               ServerConfig.DEFAULT_STALL_TIMEOUT_MILLIS);
       // Reports an invalid flag before the probe, which may wait long for the store.
-      var _ = nodeOptions.toConfig(listenAddress, false);
+      formatOptions.validateFlags();
+      Format anyFormat = Format.newBuilder().setLayout(Layout.OBJECTS.toString()).build();
+      var _ = nodeOptions.toConfig(listenAddress, anyFormat, false);
       return config;
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(

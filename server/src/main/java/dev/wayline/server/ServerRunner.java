@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.proto.Format;
 import dev.wayline.server.peer.PeerClient;
 import dev.wayline.store.NettyTransport;
 import dev.wayline.store.ProbeResult;
@@ -20,7 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
@@ -28,12 +29,13 @@ import picocli.CommandLine.ExitCode;
 /**
  * The life cycle of a server process: event loops, the store probe, the node and the shutdown hook.
  *
- * @param createNodeConfig takes whether the store's tags are MD5 digests
+ * @param createNodeConfig takes the bucket's format, and whether the store's tags are MD5 digests
  */
 record ServerRunner(
     ServerConfig config,
     StoreConfig storeConfig,
-    Function<Boolean, NodeConfig> createNodeConfig,
+    FormatOptions formatOptions,
+    BiFunction<Format, Boolean, NodeConfig> createNodeConfig,
     String listenAddress,
     int threadCount,
     ServerHooks hooks) {
@@ -52,6 +54,9 @@ record ServerRunner(
     EventLoopGroup group = NettyTransport.createEventLoopGroup(threadCount, "wayline");
     try (S3StoreFactory stores = new S3StoreFactory(storeConfig)) {
       return startNode(group, stores);
+    } catch (UnusableBucketException exception) {
+      LOGGER.error("Cannot use the bucket {}: {}", storeConfig.getUrl(), exception.getMessage());
+      return ExitCode.SOFTWARE;
     } catch (IOException exception) {
       LOGGER.error(
           "Cannot listen on {}: {}",
@@ -64,7 +69,7 @@ record ServerRunner(
   }
 
   private int startNode(EventLoopGroup group, S3StoreFactory stores)
-      throws IOException, InterruptedException {
+      throws IOException, InterruptedException, UnusableBucketException {
     List<NettyLoop> loops = NettyLoop.wrapGroup(group);
     List<Node.LoopResources> resources = new ArrayList<>();
     for (int index = 0; index < loops.size(); index++) {
@@ -75,20 +80,26 @@ record ServerRunner(
               index,
               new Node.LoopResources(loops.get(index), stores.createStore(eventLoop), peers)));
     }
+    // First, so that nothing is written to a mistyped prefix.
+    Format format = formatOptions.readFormat(loops.getFirst(), resources.getFirst().store());
     ProbeResult probe = probeUntilReachable(resources.getFirst());
     if (probe instanceof ProbeResult.Unsafe(String reason)) {
       LOGGER.error("The store is not safe to use: {}", reason);
       return ExitCode.SOFTWARE;
     }
-    Optional<String> mismatch =
-        RoutingCheck.findMismatch(stores.createEndpointStores(loops.getFirst().getEventLoop()));
-    if (mismatch.isPresent()) {
-      LOGGER.error("Cannot use the bucket: {}", mismatch.get());
-      return ExitCode.SOFTWARE;
-    }
-    NodeConfig nodeConfig = createNodeConfig.apply(((ProbeResult.Safe) probe).hasMd5Tags());
+    checkRouting(stores, loops.getFirst());
+    NodeConfig nodeConfig = createNodeConfig.apply(format, ((ProbeResult.Safe) probe).hasMd5Tags());
     Node node = hooks.decorateNode(new WaylineNode(nodeConfig, resources));
     return serveUntilSignal(new WaylineServer(config, group, loops, node), nodeConfig);
+  }
+
+  static void checkRouting(S3StoreFactory stores, NettyLoop loop)
+      throws InterruptedException, UnusableBucketException {
+    Optional<String> mismatch =
+        RoutingCheck.findMismatch(stores.createEndpointStores(loop.getEventLoop()));
+    if (mismatch.isPresent()) {
+      throw new UnusableBucketException(mismatch.get());
+    }
   }
 
   /** Returns when the node refuses the bucket. After a signal, the shutdown hook ends the JVM. */

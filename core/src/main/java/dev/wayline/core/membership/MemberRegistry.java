@@ -1,40 +1,56 @@
 package dev.wayline.core.membership;
 
-import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Backoff;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Priority;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.Members;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import dev.wayline.core.proto.Members.Member;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Keeps this server's address in the bucket's list, through which servers find each other. */
+/**
+ * Keeps this process in the bucket's member list, through which servers find each other. The list
+ * also holds the feature level. Registering and raising the level are both a CAS on it, so the
+ * level never passes a listed process, and none registers below it.
+ */
 final class MemberRegistry {
+  private static final Logger logger = LoggerFactory.getLogger(MemberRegistry.class);
   private static final long REFRESH_MILLIS = 15_000;
+  private static final int MAX_READ_COUNT = 5;
 
   private final Storage storage;
-  private final Consumer<List<String>> onAddresses;
-  private final Predicate<String> isAbandoned;
+  private final Member self;
+  private final Consumer<Member> onMember;
+  private final Predicate<Member> isAbandoned;
+  private final Consumer<String> onRefused;
   private boolean isRegistered;
+  private int featureLevel = 1;
 
   MemberRegistry(
-      Storage storage, Consumer<List<String>> onAddresses, Predicate<String> isAbandoned) {
+      Storage storage,
+      Member self,
+      Consumer<Member> onMember,
+      Predicate<Member> isAbandoned,
+      Consumer<String> onRefused) {
     this.storage = storage;
-    this.onAddresses = onAddresses;
+    this.self = self;
+    this.onMember = onMember;
     this.isAbandoned = isAbandoned;
+    this.onRefused = onRefused;
   }
 
   /** Returns whether a CAS has proved that every earlier server's address was reported. */
@@ -42,59 +58,96 @@ final class MemberRegistry {
     return isRegistered;
   }
 
-  void refreshMembers(int conflictCount) {
+  int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  void start() {
+    refreshMembers(0);
+  }
+
+  private void refreshMembers(int conflictCount) {
     storage
         .store()
         .getObject(
             ObjectNames.MEMBERS,
-            Priority.NORMAL,
-            (result, _) -> {
-              if (result instanceof Found found) {
-                updateMembers(
-                    decodeAddresses(found.body()), new IfMatch(found.tag()), conflictCount);
-              } else if (result instanceof NotFound) {
-                updateMembers(List.of(), new IfAbsent(), conflictCount);
-              }
-              return !(result instanceof Failed);
-            });
+            Priority.URGENT,
+            (result, request) -> acceptRead(result, request.getResultCount(), conflictCount));
   }
 
-  private List<String> decodeAddresses(ByteString body) {
-    try {
-      return Envelope.decodeObject(body, Envelope.Kind.MEMBERS, Members.parser())
-          .getAddressesList();
-    } catch (CorruptObjectException e) {
-      // The list is a hint, and every server adds itself again.
-      storage.store().reportCorruption(ObjectNames.MEMBERS, e.getMessage());
-      return List.of();
+  private boolean acceptRead(GetResult result, int readCount, int conflictCount) {
+    if (result instanceof NotFound) {
+      updateMembers(Members.getDefaultInstance(), new IfAbsent(), conflictCount);
+      return true;
     }
+    if (!(result instanceof Found found)) {
+      return false;
+    }
+    Members listed;
+    try {
+      listed = Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser());
+    } catch (CorruptObjectException e) {
+      if (readCount < MAX_READ_COUNT) {
+        return false;
+      }
+      // Every server adds itself and the feature level again.
+      storage.store().reportCorruption(ObjectNames.MEMBERS, e.getMessage());
+      listed = Members.getDefaultInstance();
+    }
+    updateMembers(listed, new IfMatch(found.tag()), conflictCount);
+    return true;
   }
 
-  private void updateMembers(List<String> listed, Precondition precondition, int conflictCount) {
-    Set<String> addresses = new TreeSet<>(listed);
-    addresses.removeIf(isAbandoned);
-    addresses.add(storage.config().address());
-    onAddresses.accept(List.copyOf(addresses));
-    if (isRegistered && addresses.equals(Set.copyOf(listed))) {
-      scheduleRefresh();
+  private void updateMembers(Members listed, Precondition precondition, int conflictCount) {
+    if (listed.getFeatureLevel() > self.getMaxFeatureLevel()) {
+      onRefused.accept(
+          "The bucket has feature level %d, and this release supports up to %d; run a newer release"
+              .formatted(listed.getFeatureLevel(), self.getMaxFeatureLevel()));
       return;
     }
-    Members members =
-        Members.newBuilder()
-            .setCommitId(storage.loop().getRandom().nextLong())
-            .addAllAddresses(addresses)
-            .build();
-    ByteString body = Envelope.encodeObject(Envelope.Kind.MEMBERS, members);
+    raiseFeatureLevel(listed.getFeatureLevel());
+    Map<String, Member> members = new TreeMap<>();
+    for (Member member : listed.getMembersList()) {
+      if (!isAbandoned.test(member)) {
+        members.put(member.getAddress(), member);
+        onMember.accept(member);
+      }
+    }
+    boolean isListed = self.equals(members.put(self.getAddress(), self));
+    isRegistered |= isListed;
+    // A list that lacks this server may have been damaged or deleted, and lack others too.
+    int commonLevel =
+        isListed
+            ? members.values().stream().mapToInt(Member::getMaxFeatureLevel).min().orElseThrow()
+            : 0;
+    Members.Builder updated =
+        listed.toBuilder()
+            .clearLegacyAddresses()
+            .clearMembers()
+            .addAllMembers(members.values())
+            .setFeatureLevel(Math.max(featureLevel, commonLevel));
+    if (updated.build().equals(listed)) {
+      scheduleRefresh();
+    } else {
+      long commitId = storage.loop().getRandom().nextLong();
+      writeMembers(listed, updated.setCommitId(commitId).build(), precondition, conflictCount);
+    }
+  }
+
+  private void writeMembers(
+      Members previous, Members members, Precondition precondition, int conflictCount) {
     storage
         .store()
         .putObject(
             ObjectNames.MEMBERS,
-            body,
+            Envelope.encodeObject(Envelope.Kind.MEMBERS, members),
             precondition,
-            Priority.NORMAL,
+            Priority.URGENT,
             (result, _) -> {
               if (result instanceof Written) {
                 isRegistered = true;
+                deleteRemovedProcesses(previous, members);
+                raiseFeatureLevel(members.getFeatureLevel());
                 scheduleRefresh();
               } else {
                 Backoff.scheduleRetry(
@@ -102,6 +155,21 @@ final class MemberRegistry {
               }
               return true;
             });
+  }
+
+  private void deleteRemovedProcesses(Members previous, Members members) {
+    for (Member member : previous.getMembersList()) {
+      if (!members.getMembersList().contains(member)) {
+        storage.deleter().deleteObject(ObjectNames.getProcessName(member.getProcessId()));
+      }
+    }
+  }
+
+  private void raiseFeatureLevel(int storedLevel) {
+    if (storedLevel > featureLevel) {
+      featureLevel = storedLevel;
+      logger.info("The bucket has feature level {}", storedLevel);
+    }
   }
 
   private void scheduleRefresh() {

@@ -3,17 +3,23 @@ package dev.wayline.core.membership;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * One server's opinion of the cluster. Views can differ between servers; that costs only conflicts.
  *
- * @param reachableAddresses the other servers that answer heartbeats, whether they own or not
+ * @param processIds the other servers that answer heartbeats, owning or not, by address
  * @param isStoreDown whether the store has stopped answering this server
+ * @param featureLevel the level that every server of the bucket supports, now and later
  */
 public record View(
-    List<Owner> owners, Placement placement, Set<String> reachableAddresses, boolean isStoreDown) {
-  public static final View EMPTY = new View(List.of(), Set.of(), false);
+    List<Owner> owners,
+    Placement placement,
+    Map<String, Long> processIds,
+    boolean isStoreDown,
+    int featureLevel) {
+  public static final View EMPTY = new View(List.of(), Map.of(), false, 1);
 
   /** An owning server. Calls for it go to {@code nextHop}, which differs if it is unreachable. */
   public record Owner(String address, String nextHop, int share, long hash) {
@@ -25,8 +31,17 @@ public record View(
     }
   }
 
-  View(List<Owner> owners, Set<String> reachableAddresses, boolean isStoreDown) {
-    this(owners, new Placement(owners), reachableAddresses, isStoreDown);
+  View(List<Owner> owners, Map<String, Long> processIds, boolean isStoreDown, int featureLevel) {
+    this(owners, new Placement(owners), processIds, isStoreDown, featureLevel);
+  }
+
+  public Set<String> reachableAddresses() {
+    return processIds.keySet();
+  }
+
+  /** Returns 0, which names no process, if {@code address} is unreachable. */
+  public long getProcessId(String address) {
+    return processIds.getOrDefault(address, 0L);
   }
 
   public boolean isOwner(String address, RootId root) {

@@ -1,4 +1,4 @@
-/** Membership, ownership and routing. Nothing here is needed for safety. */
+/** Which servers cooperate, and which of them owns each root. Safety needs only the former. */
 @NullMarked
 package dev.wayline.core.membership;
 

@@ -1,78 +1,146 @@
 package dev.wayline.core.node;
 
-import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.Backoff;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.objectstore.Priority;
-import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Layout;
-import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.core.port.ObjectStore.IfMatch;
+import dev.wayline.core.port.ObjectStore.NotFound;
+import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.Format;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Creates or checks the object that fixes a bucket's layout. */
-final class BucketFormat {
-  private BucketFormat() {}
+/**
+ * The object that identifies a bucket and fixes its layout. Only {@code wayline init} creates it: a
+ * server that did would take a mistyped prefix or an emptied bucket for a new one, and grant held
+ * keys again. Every method retries for as long as the store is unreachable.
+ */
+public final class BucketFormat {
+  private static final Logger logger = LoggerFactory.getLogger(BucketFormat.class);
+  private static final int STORAGE_VERSION = 2;
 
-  /** Writes first, because a read that finds nothing proves nothing. */
-  static void openBucket(Storage storage, Consumer<Format> onOpen, Consumer<String> onRefused) {
-    NodeConfig config = storage.config();
-    Format proposed =
-        Format.newBuilder()
-            .setBucketId(storage.loop().getRandom().nextLong())
-            .setLayout(config.layout().toString())
-            .setShardCount(config.layout() == Layout.PACKED ? config.shardCount() : 0)
-            .build();
-    ByteString body = Envelope.encodeObject(Envelope.Kind.FORMAT, proposed);
-    storage
-        .store()
-        .putObject(
-            ObjectNames.FORMAT,
-            body,
-            new IfAbsent(),
-            Priority.URGENT,
-            (result, _) -> {
-              if (result instanceof Written) {
-                onOpen.accept(proposed);
-              } else if (result instanceof PreconditionFailed) {
-                readExisting(storage, onOpen, onRefused);
-              }
-              return !(result instanceof Failed);
-            });
+  /** A 404 may be stale. */
+  private static final long NOT_FOUND_TIMEOUT_MILLIS = 30_000;
+
+  private static final long REREAD_MILLIS = 200;
+  private static final int MAX_DAMAGED_READ_COUNT = 10;
+  private static final int ATTEMPTS_PER_WARNING = 10;
+
+  private final Loop loop;
+  private final ObjectStore store;
+  private final Consumer<String> onRefused;
+  private String tag = "";
+  private int failureCount;
+  private int notFoundCount;
+  private int damagedReadCount;
+
+  /** {@code onRefused} receives the reason why the bucket cannot be used, in place of a format. */
+  public BucketFormat(Loop loop, ObjectStore store, Consumer<String> onRefused) {
+    this.loop = loop;
+    this.store = store;
+    this.onRefused = onRefused;
   }
 
-  private static void readExisting(
-      Storage storage, Consumer<Format> onOpen, Consumer<String> onRefused) {
-    storage
-        .store()
-        .getObject(
-            ObjectNames.FORMAT,
-            Priority.URGENT,
-            (result, _) -> {
-              if (!(result instanceof Found found)) {
-                return false;
-              }
-              try {
-                Format format =
-                    Envelope.decodeObject(found.body(), Envelope.Kind.FORMAT, Format.parser());
-                Layout layout = storage.config().layout();
-                if (format.getLayout().equals(layout.toString())) {
-                  onOpen.accept(format);
-                } else {
-                  onRefused.accept(
-                      "The bucket has the layout \"%s\", but --layout is \"%s\"; a bucket's layout cannot change"
-                          .formatted(format.getLayout(), layout));
-                }
-              } catch (CorruptObjectException e) {
-                onRefused.accept("The bucket's format object cannot be used: " + e.getMessage());
-              }
-              return true;
-            });
+  /** Returns whether release 0.1.0 wrote {@code format}, and may still be serving its bucket. */
+  static boolean isLegacy(Format format) {
+    return format.getStorageVersion() < STORAGE_VERSION;
+  }
+
+  public static Format buildFormat(long bucketId, Layout layout, int shardCount) {
+    return Format.newBuilder()
+        .setBucketId(bucketId)
+        .setLayout(layout.toString())
+        .setShardCount(layout == Layout.PACKED ? shardCount : 0)
+        .setStorageVersion(STORAGE_VERSION)
+        .build();
+  }
+
+  /** Creates the object unless it exists, and reports the format that is stored. */
+  public void createFormat(Layout layout, int shardCount, Consumer<Format> onFormat) {
+    writeFormat(
+        buildFormat(loop.getRandom().nextLong(), layout, shardCount), new IfAbsent(), onFormat);
+  }
+
+  public void readFormat(Consumer<Format> onFormat) {
+    Runnable retry = () -> readFormat(onFormat);
+    store.get(
+        ObjectNames.FORMAT,
+        null,
+        result -> {
+          switch (result) {
+            case Found found -> decodeFormat(found, onFormat, retry);
+            case NotFound _ -> retryNotFound(retry);
+            case Failed failed -> retryFailure(failed, retry);
+          }
+        });
+  }
+
+  /**
+   * Rewrites the format that was last read so that release 0.1.0 refuses it, and reports the format
+   * that is stored. After a stale read, that can be the legacy one again.
+   */
+  void upgradeFormat(Format legacyFormat, Consumer<Format> onFormat) {
+    writeFormat(
+        legacyFormat.toBuilder().setStorageVersion(STORAGE_VERSION).build(),
+        new IfMatch(tag),
+        onFormat);
+  }
+
+  private void writeFormat(Format format, Precondition precondition, Consumer<Format> onFormat) {
+    store.put(
+        ObjectNames.FORMAT,
+        Envelope.encodeObject(Envelope.Kind.FORMAT, format),
+        precondition,
+        result -> {
+          switch (result) {
+            case Written _ -> onFormat.accept(format);
+            case PreconditionFailed _ -> readFormat(onFormat);
+            case Failed failed ->
+                retryFailure(failed, () -> writeFormat(format, precondition, onFormat));
+          }
+        });
+  }
+
+  private void decodeFormat(Found found, Consumer<Format> onFormat, Runnable retry) {
+    try {
+      Format format = Envelope.decodeObject(found.body(), Envelope.Kind.FORMAT, Format.parser());
+      tag = found.tag();
+      onFormat.accept(format);
+    } catch (CorruptObjectException e) {
+      if (++damagedReadCount < MAX_DAMAGED_READ_COUNT) {
+        loop.schedule(REREAD_MILLIS, retry);
+      } else {
+        onRefused.accept("The bucket's format object cannot be used: " + e.getMessage());
+      }
+    }
+  }
+
+  private void retryNotFound(Runnable retry) {
+    if (++notFoundCount * REREAD_MILLIS > NOT_FOUND_TIMEOUT_MILLIS) {
+      onRefused.accept(
+          "The prefix has no format object. Check --store and --store-endpoint; if the bucket is new, run `wayline init` first");
+      return;
+    }
+    if (notFoundCount == ATTEMPTS_PER_WARNING) {
+      logger.warn("Waiting for the format object, which `wayline init` creates");
+    }
+    loop.schedule(REREAD_MILLIS, retry);
+  }
+
+  private void retryFailure(Failed failed, Runnable retry) {
+    if (failureCount++ % ATTEMPTS_PER_WARNING == 0) {
+      logger.warn("Waiting for the store: {}", failed.reason());
+    }
+    Backoff.scheduleRetry(loop, failureCount, retry);
   }
 }

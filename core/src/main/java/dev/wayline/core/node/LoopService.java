@@ -8,6 +8,9 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.frontend.Frontend;
+import dev.wayline.core.objectstore.Counters;
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
@@ -31,10 +34,17 @@ final class LoopService implements Service {
   /** What serves the calls. */
   record Handlers(
       long bucketId,
+      Storage storage,
       Frontend frontend,
       Router router,
       StatusReporter status,
-      BiConsumer<Heartbeat, Consumer<Heartbeat>> heartbeats) {}
+      BiConsumer<Heartbeat, Consumer<PeerResponse>> heartbeats) {
+    boolean isReceiver(PeerRequest request) {
+      return request.hasHeartbeat()
+          ? request.getBucketId() == bucketId
+          : request.getProcessId() == storage.processClocks().getLocalProcessId();
+    }
+  }
 
   void setHandlers(Handlers openHandlers) {
     handlers = openHandlers;
@@ -50,23 +60,36 @@ final class LoopService implements Service {
           request.getTimeoutMs(),
           status -> callback.accept(Response.newBuilder().setGetClusterStatus(status).build()));
     } else {
-      return handlers.frontend.handleRequest(request, callback);
+      Counters counters = handlers.storage.counters();
+      return handlers.frontend.handleRequest(
+          request,
+          response -> {
+            if (mayStartExpiry(response)) {
+              counters.incrementCounter(Counter.LEASE_CALLS);
+            }
+            callback.accept(response);
+          });
     }
     return Cancellable.NONE;
   }
 
+  private static boolean mayStartExpiry(Response response) {
+    return switch (response.getResultCase()) {
+      case ACQUIRE, RENEW, EXTEND, COMPLETE, ACK -> true;
+      default -> response.getDequeue().getMessagesCount() > 0;
+    };
+  }
+
   @Override
   public Cancellable callFromPeer(PeerRequest request, Consumer<PeerResponse> callback) {
-    if (handlers == null || handlers.bucketId != request.getBucketId()) {
+    if (handlers == null || !handlers.isReceiver(request)) {
       callback.accept(PeerResponse.getDefaultInstance());
     } else if (request.hasForward()) {
       return handlers.router.receiveForward(
           request.getForward(),
           reply -> callback.accept(PeerResponse.newBuilder().setReply(reply).build()));
     } else if (request.hasHeartbeat()) {
-      handlers.heartbeats.accept(
-          request.getHeartbeat(),
-          heartbeat -> callback.accept(PeerResponse.newBuilder().setHeartbeat(heartbeat).build()));
+      handlers.heartbeats.accept(request.getHeartbeat(), callback);
     } else {
       handlers.status.getServerStatus(
           status -> callback.accept(PeerResponse.newBuilder().setStatus(status).build()));

@@ -10,6 +10,7 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Blob;
+import dev.wayline.core.proto.ClockReadings;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Members;
@@ -45,6 +46,7 @@ public final class ObjectInspector {
           switch (envelope.kind()) {
             case FORMAT -> Format.parseFrom(envelope.message());
             case MEMBERS -> Members.parseFrom(envelope.message());
+            case CLOCKS -> ClockReadings.parseFrom(envelope.message());
             case ROOT -> RootVersion.parseFrom(envelope.message());
             case SEGMENT, ITEM, CHUNK -> Segment.parseFrom(envelope.message());
           };

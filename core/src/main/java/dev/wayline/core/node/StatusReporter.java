@@ -5,12 +5,9 @@ import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.Command.Empty;
-import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.PeerRequest;
-import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.queue.QueueCounts;
 import dev.wayline.core.routing.Router;
 import java.util.List;
@@ -28,24 +25,13 @@ final class StatusReporter {
   private final Router router;
   private final List<Router> allRouters;
   private final PeerTransport transport;
-  private final PeerRequest statusRequest;
   private final long startMillis;
 
-  StatusReporter(
-      Storage storage,
-      Format format,
-      Router router,
-      List<Router> allRouters,
-      PeerTransport transport) {
+  StatusReporter(Storage storage, Router router, List<Router> allRouters, PeerTransport transport) {
     this.storage = storage;
     this.router = router;
     this.allRouters = allRouters;
     this.transport = transport;
-    this.statusRequest =
-        PeerRequest.newBuilder()
-            .setBucketId(format.getBucketId())
-            .setGetStatus(Empty.getDefaultInstance())
-            .build();
     this.startMillis = storage.loop().getMonotonicMillis();
   }
 
@@ -67,7 +53,7 @@ final class StatusReporter {
           if (address.equals(ownAddress)) {
             getServerStatus(onStatus);
           } else {
-            new PeerQuery(address, onStatus).start(timeoutMillis);
+            queryPeer(address, timeoutMillis, onStatus);
           }
         },
         servers ->
@@ -113,38 +99,15 @@ final class StatusReporter {
     return status.addAllQueues(queues.values()).build();
   }
 
-  private final class PeerQuery implements PeerTransport.Callback {
-    private final String address;
-    private final Consumer<ServerStatus> callback;
-    private Cancellable timer = Cancellable.NONE;
-
-    PeerQuery(String address, Consumer<ServerStatus> callback) {
-      this.address = address;
-      this.callback = callback;
-    }
-
-    void start(int timeoutMillis) {
-      Cancellable call = transport.call(address, statusRequest, this);
-      timer =
-          storage
-              .loop()
-              .schedule(
-                  timeoutMillis,
-                  () -> {
-                    call.cancel();
-                    onConnectionFailure(true);
-                  });
-    }
-
-    @Override
-    public void onResponse(PeerResponse response) {
-      timer.cancel();
-      callback.accept(response.getStatus().toBuilder().setAddress(address).build());
-    }
-
-    @Override
-    public void onConnectionFailure(boolean mayBeDelivered) {
-      onResponse(PeerResponse.getDefaultInstance());
-    }
+  private void queryPeer(String address, int timeoutMillis, Consumer<ServerStatus> callback) {
+    PeerRequest request =
+        PeerRequest.newBuilder()
+            .setProcessId(router.getView().getProcessId(address))
+            .setGetStatus(Empty.getDefaultInstance())
+            .build();
+    new PeerQuery(
+            response ->
+                callback.accept(response.getStatus().toBuilder().setAddress(address).build()))
+        .sendRequest(storage.loop(), transport, address, request, timeoutMillis);
   }
 }

@@ -15,7 +15,7 @@ import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.proto.Format;
-import dev.wayline.core.proto.Heartbeat;
+import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.routing.LoopSelector;
 import dev.wayline.core.routing.Router;
 import java.util.ArrayList;
@@ -32,6 +32,7 @@ public final class WaylineNode implements Node {
   private static final long HAND_OVER_MILLIS = 600;
 
   private final NodeConfig config;
+  private final int maxFeatureLevel;
   private final List<LoopResources> resources;
   private final Loop mainLoop;
   private final List<Storage> storages = new ArrayList<>();
@@ -44,7 +45,13 @@ public final class WaylineNode implements Node {
   private volatile boolean isLeaving;
 
   public WaylineNode(NodeConfig config, List<LoopResources> resources) {
+    this(config, resources, Membership.MAX_FEATURE_LEVEL);
+  }
+
+  /** Creates a node that acts as a release that supports up to {@code maxFeatureLevel}. */
+  public WaylineNode(NodeConfig config, List<LoopResources> resources, int maxFeatureLevel) {
     this.config = config;
+    this.maxFeatureLevel = maxFeatureLevel;
     this.resources = List.copyOf(resources);
     this.mainLoop = resources.getFirst().loop();
     Counters counters = new Counters();
@@ -72,7 +79,13 @@ public final class WaylineNode implements Node {
     mainLoop.execute(
         () -> {
           onFirstReady = onReady;
-          BucketFormat.openBucket(storages.getFirst(), this::joinCluster, onRefused);
+          LoopResources main = resources.getFirst();
+          new BucketOpener(
+                  storages.getFirst(),
+                  main.peers(),
+                  new BucketFormat(mainLoop, main.store(), onRefused),
+                  format -> joinCluster(format, onRefused))
+              .openBucket();
         });
   }
 
@@ -99,7 +112,7 @@ public final class WaylineNode implements Node {
         });
   }
 
-  private void joinCluster(Format format) {
+  private void joinCluster(Format format, Consumer<String> onRefused) {
     if (isLeaving) {
       return;
     }
@@ -122,12 +135,25 @@ public final class WaylineNode implements Node {
         new Membership(
             storages.getFirst(),
             format,
+            maxFeatureLevel,
             resources.getFirst().peers(),
-            view -> {
-              publishView(view);
-              scheduleConfirmation(scanner);
-            },
-            () -> scheduleConfirmation(scanner));
+            new Membership.Listener() {
+              @Override
+              public void onViewChange(View view) {
+                publishView(view);
+                scheduleConfirmation(scanner);
+              }
+
+              @Override
+              public void onPeerViewChange() {
+                scheduleConfirmation(scanner);
+              }
+
+              @Override
+              public void onRefused(String reason) {
+                handOver(() -> onRefused.accept(reason));
+              }
+            });
     membership.start();
     new Sweeper(storages.getFirst(), routers.getFirst()).scheduleSweep();
   }
@@ -152,15 +178,15 @@ public final class WaylineNode implements Node {
         .setHandlers(
             new LoopService.Handlers(
                 format.getBucketId(),
+                storage,
                 new Frontend(storage, router, router.getDirectory()),
                 router,
-                new StatusReporter(
-                    storage, format, router, routers, resources.get(loopIndex).peers()),
+                new StatusReporter(storage, router, routers, resources.get(loopIndex).peers()),
                 (heartbeat, callback) ->
                     mainLoop.execute(
                         () -> {
-                          Heartbeat response =
-                              requireNonNull(membership).exchangeHeartbeat(heartbeat);
+                          PeerResponse response =
+                              requireNonNull(membership).answerHeartbeat(heartbeat);
                           storage.loop().execute(() -> callback.accept(response));
                         })));
   }

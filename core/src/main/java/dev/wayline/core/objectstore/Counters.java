@@ -23,6 +23,8 @@ public final class Counters {
     STORE_READ_BYTES,
     STORE_WRITTEN_BYTES,
     STORE_HEDGES,
+    /** Successful calls that can start or extend a lease or a delivery. */
+    LEASE_CALLS,
     COMMITS,
     FLUSHES,
     CAS_CONFLICTS,

@@ -31,6 +31,7 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
   public enum Kind {
     FORMAT('F'),
     MEMBERS('M'),
+    CLOCKS('T'),
     ROOT('R'),
     SEGMENT('S'),
     ITEM('I'),

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectNames {
   public static final String FORMAT = "format";
   public static final String MEMBERS = "members";
+  public static final String CLOCKS = "clocks";
   public static final int PREFIX_COUNT = 16;
 
   private static final String ROOT_REGEX =
@@ -37,6 +38,10 @@ public final class ObjectNames {
    * @param key the digest of the key that a chunk belongs to; null for an item or a segment
    */
   public record DataName(RootId root, long fence, long nonce, @Nullable Digest key) {}
+
+  public static String getProcessName(long processId) {
+    return "processes/" + HexFormat.of().toHexDigits(processId);
+  }
 
   public static String getRootName(RootId root) {
     return getPrefix(root.getStableHash()) + formatRoot(root, '/');

@@ -13,7 +13,9 @@ public interface Loop {
   /** Runs {@code task} on this loop, no earlier than {@code delayMillis} from now. */
   Cancellable schedule(long delayMillis, Runnable task);
 
-  /** Returns monotonic time. Every loop of a server has the same origin. */
+  /**
+   * Returns monotonic time, which is never negative. Every loop of a server has the same origin.
+   */
   long getMonotonicMillis();
 
   /** Returns Unix time, which may be wrong and may jump. */

@@ -5,8 +5,8 @@ import java.util.function.Consumer;
 /** The logic of one server. Its methods may be called from any thread; callbacks run on loop 0. */
 public interface Node {
   /**
-   * Checks or creates the bucket's format object and joins the cluster. It retries for as long as
-   * the store is unreachable. Until then the services answer UNAVAILABLE.
+   * Reads the bucket's format object and joins the cluster. It retries for as long as the store is
+   * unreachable. Until then the services answer UNAVAILABLE.
    *
    * @param onRefused receives the reason why this server must not use the bucket
    */

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param address the {@code host:port} at which other servers reach this one
  * @param seedAddresses servers to contact in addition to those that the bucket names
- * @param shardCount the number of shared key roots in a new {@code packed} bucket
+ * @param shardCount the number of shared key roots of a {@code packed} bucket
  * @param hasMd5Tags whether the store's tag of an object is the hexadecimal MD5 of its body
  * @param cacheBytes the memory for cached roots and payloads, over all loops
  * @param cleanupIntervalMillis the time between searches for orphans; also their minimum age

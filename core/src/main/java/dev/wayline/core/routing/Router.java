@@ -132,7 +132,7 @@ public final class Router implements CommandSender {
     } else if (owner != null && owner.address().equals(address)) {
       moveToLoop(routers.selectLoop(call.getRootId()), call);
     } else if (owner != null && call.getHopCount() < MAX_HOP_COUNT) {
-      new Forwarding(call, owner.nextHop()).start();
+      new Forwarding(call, owner.nextHop()).start(view.getProcessId(owner.nextHop()));
     } else {
       loop.execute(() -> call.sendFailure(FailureCode.UNAVAILABLE, "has no reachable owner"));
     }
@@ -184,14 +184,13 @@ public final class Router implements CommandSender {
       this.peerAddress = peerAddress;
     }
 
-    void start() {
+    void start(long processId) {
       storage.counters().incrementCounter(Counter.FORWARDS);
       forwardings.add(this);
+      Forward forward =
+          call.toForward(millis -> storage.processClocks().getMinRemoteMillis(processId, millis));
       PeerRequest request =
-          PeerRequest.newBuilder()
-              .setBucketId(format.getBucketId())
-              .setForward(call.toForward())
-              .build();
+          PeerRequest.newBuilder().setProcessId(processId).setForward(forward).build();
       peerCall = transport.call(peerAddress, request, this);
       call.startDeadlineTimer();
       call.markInFlight();

@@ -12,6 +12,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Forward;
 import dev.wayline.core.proto.Reply;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class Call {
   private final RootId rootId;
   private final long arrivalMillis;
   private final Consumer<Reply> callback;
+  private long forwardDeadlineMillis = Long.MAX_VALUE;
   private int hopCount;
   private boolean isFromPeer;
   private boolean isAmbiguous;
@@ -51,16 +53,19 @@ public final class Call {
   public static Call fromForward(Loop loop, Forward forward, Consumer<Reply> callback) {
     long arrivalMillis = loop.getMonotonicMillis() - forward.getElapsedMs();
     Call call = new Call(loop, forward.getCommand(), arrivalMillis, callback);
+    call.forwardDeadlineMillis = forward.getDeadlineMs();
     call.hopCount = forward.getHopCount();
     call.isFromPeer = true;
     call.isAmbiguous = forward.getAmbiguous();
     return call;
   }
 
-  public Forward toForward() {
+  /** {@code toReceiverMillis} returns a lower bound of the receiver's clock at a local time. */
+  public Forward toForward(LongUnaryOperator toReceiverMillis) {
     return Forward.newBuilder()
         .setCommand(isWaitCancelled ? command.toBuilder().clearWaitMs().build() : command)
         .setElapsedMs(getMillisUntil(loop.getMonotonicMillis()))
+        .setDeadlineMs(toReceiverMillis.applyAsLong(getDeadlineMillis() - HOP_MARGIN_MILLIS))
         .setHopCount(hopCount + 1)
         .setAmbiguous(isAmbiguous)
         .build();
@@ -69,6 +74,7 @@ public final class Call {
   /** Returns a call that continues this one on another loop of the same server. */
   public Call copyTo(Loop otherLoop, Consumer<Reply> otherCallback) {
     Call copy = new Call(otherLoop, command, arrivalMillis, otherCallback);
+    copy.forwardDeadlineMillis = forwardDeadlineMillis;
     copy.hopCount = hopCount;
     copy.isFromPeer = isFromPeer;
     copy.isAmbiguous = isAmbiguous;
@@ -239,7 +245,7 @@ public final class Call {
   }
 
   private long getDeadlineMillis() {
-    return arrivalMillis + command.getTimeoutMs() - hopCount * HOP_MARGIN_MILLIS;
+    return Math.min(arrivalMillis + command.getTimeoutMs(), forwardDeadlineMillis);
   }
 
   private void notifyWaitEnd() {

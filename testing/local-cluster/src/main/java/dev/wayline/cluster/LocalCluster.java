@@ -41,6 +41,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<ChildProcess> servers = new CopyOnWriteArrayList<>();
   private final Set<ChildProcess> isolatedServers = new HashSet<>();
   private final List<InstrumentationFile> instrumentation = new CopyOnWriteArrayList<>();
+  private volatile boolean isBucketInitialized;
   private volatile Faults faultsBeforeKill;
 
   private LocalCluster(ClusterOptions options) {
@@ -67,6 +68,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       cluster.startStore();
       cluster.startServers();
+      cluster.isBucketInitialized = options.serverCount > 0;
       return cluster;
     } catch (RuntimeException e) {
       cluster.close();
@@ -155,6 +157,8 @@ public final class LocalCluster implements AutoCloseable {
     server.startProcess(
         arguments,
         Map.of(
+            ChildMain.INITIALIZE_VARIABLE,
+            String.valueOf(!isBucketInitialized),
             "CLASSPATH",
             options.distribution.classPath(),
             "AWS_ACCESS_KEY_ID",

@@ -70,7 +70,8 @@ final class BucketInvariants implements Persistence {
     String name = ((NamedBody) deleted).name();
     scheduler.traceEvent("store", "deletes", name);
     scheduler.incrementCounter("object deleted");
-    verify(immutableObjects.remove(name) != null, "Root %s was deleted", name);
+    immutableObjects.remove(name);
+    verify(ObjectNames.parseRootName(name) == null, "Root %s was deleted", name);
     referencesByRoot.forEach(
         (root, references) ->
             verify(

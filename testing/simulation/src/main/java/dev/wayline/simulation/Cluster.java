@@ -1,6 +1,14 @@
 package dev.wayline.simulation;
 
+import dev.wayline.core.node.BucketFormat;
+import dev.wayline.core.node.WaylineNode;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Node;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.proto.Format;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.SimulatedStore;
 import dev.wayline.simulator.model.StoreReply;
 import dev.wayline.simulator.model.StoreRequest;
@@ -8,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
@@ -24,6 +33,7 @@ final class Cluster {
   private final SimulatedStore store;
   private final Map<String, ServerProcess> processesByAddress = new HashMap<>();
   private BiPredicate<ServerProcess, StoreRequest> storeRequestFilter = (_, _) -> true;
+  private BiFunction<NodeConfig, List<Node.LoopResources>, Node> nodeFactory = WaylineNode::new;
   private double wrongListingFraction;
   private double corruptReadFraction;
 
@@ -36,6 +46,17 @@ final class Cluster {
     this.store =
         new SimulatedStore(
             scenario.storeProfile(), scenario.tagKind(), scheduler.getRandom(), "", 1, bucket);
+    initializeBucket();
+  }
+
+  /** Stores what {@code wayline init} does. */
+  private void initializeBucket() {
+    Format format =
+        BucketFormat.buildFormat(
+            scheduler.getRandom().nextLong(), scenario.layout(), scenario.shardCount());
+    byte[] body = Envelope.encodeObject(Envelope.Kind.FORMAT, format).toByteArray();
+    store.restoreObject(
+        new ObjectSummary(ObjectNames.FORMAT, body.length, "0", 0), Body.of(body), 0);
   }
 
   /** Starts a process at {@code address}, unless one is running. */
@@ -102,6 +123,15 @@ final class Cluster {
 
   void setCorruptReadFraction(double corruptReadFraction) {
     this.corruptReadFraction = corruptReadFraction;
+  }
+
+  /** Lets a directed test choose the release that later processes run. */
+  void setNodeFactory(BiFunction<NodeConfig, List<Node.LoopResources>, Node> nodeFactory) {
+    this.nodeFactory = nodeFactory;
+  }
+
+  Node createNode(NodeConfig config, List<Node.LoopResources> resources) {
+    return nodeFactory.apply(config, resources);
   }
 
   Scenario getScenario() {

@@ -4,7 +4,6 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.base.VerifyException;
 import com.google.protobuf.Message;
-import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
@@ -51,7 +50,7 @@ final class ServerProcess {
       loops.add(loop);
       resources.add(cluster.createResources(loop));
     }
-    this.node = new WaylineNode(config, resources);
+    this.node = cluster.createNode(config, resources);
   }
 
   void start() {

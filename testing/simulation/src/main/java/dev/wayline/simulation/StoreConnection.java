@@ -75,7 +75,7 @@ final class StoreConnection implements ObjectStore {
           case IfMatch(String tag) -> new StoreRequest.IfMatch(tag);
         };
     verify(
-        !(precondition instanceof Unconditional) || ObjectNames.parseDataName(name) != null,
+        !(precondition instanceof Unconditional) || ObjectNames.parseRootName(name) == null,
         "Root %s was written without a precondition",
         name);
     submitRequest(

@@ -9,6 +9,7 @@ import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Profile;
 import dev.wayline.simulator.model.StoreRequest;
@@ -143,7 +144,9 @@ final class TaskCrashTest {
     }
 
     private boolean filterRequest(ServerProcess writer, StoreRequest request) {
-      if (!request.isWrite() || writeCount++ != crashIndex) {
+      if (!request.isWrite()
+          || request.names().contains(ObjectNames.CLOCKS)
+          || writeCount++ != crashIndex) {
         return true;
       }
       writer.kill();

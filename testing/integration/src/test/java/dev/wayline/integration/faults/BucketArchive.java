@@ -14,6 +14,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -23,12 +24,16 @@ final class BucketArchive {
   private BucketArchive() {}
 
   static void saveBucket(StoreControl store, Path archive) throws IOException {
+    // Restored servers would contact the members' ports, which another process may have by then.
+    saveObjects(store, name -> !name.equals(ObjectNames.MEMBERS), archive);
+  }
+
+  static void saveObjects(StoreControl store, Predicate<String> nameFilter, Path archive)
+      throws IOException {
     Files.createDirectories(archive.getParent());
     try (var output = new ZipOutputStream(Files.newOutputStream(archive))) {
       for (ObjectSummary object : store.listObjects("")) {
-        // Restored servers would contact the members' ports, which another process may have by
-        // then.
-        if (!object.name().equals(ObjectNames.MEMBERS)) {
+        if (nameFilter.test(object.name())) {
           output.putNextEntry(new ZipEntry(object.name()));
           output.write(store.readObject(object.name()));
         }

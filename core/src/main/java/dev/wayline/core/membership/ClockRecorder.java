@@ -1,0 +1,82 @@
+package dev.wayline.core.membership;
+
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Priority;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.Unconditional;
+import dev.wayline.core.proto.ClockReadings;
+
+/**
+ * Keeps the clock readings in the bucket, for the servers that start after every server has
+ * stopped. A reading stays true for ever, so a stale or overwritten version only delays expiries.
+ */
+final class ClockRecorder {
+  private static final long INTERVAL_MILLIS = 2000;
+
+  /** A read may be stale, and the next one may reach another replica. */
+  private static final int READ_COUNT = 3;
+
+  private final Storage storage;
+  private int readCount;
+  private long nextWriteMillis = Long.MIN_VALUE;
+
+  ClockRecorder(Storage storage) {
+    this.storage = storage;
+  }
+
+  boolean isLoaded() {
+    return readCount >= READ_COUNT;
+  }
+
+  void loadReadings() {
+    storage
+        .store()
+        .getObject(
+            ObjectNames.CLOCKS,
+            Priority.URGENT,
+            (result, _) -> {
+              if (result instanceof Found found) {
+                importReadings(found);
+              }
+              readCount += result instanceof Failed ? 0 : 1;
+              return isLoaded();
+            });
+  }
+
+  void saveReadingsIfDue() {
+    if (storage.loop().getMonotonicMillis() >= nextWriteMillis) {
+      saveReadings();
+    }
+  }
+
+  void saveReadings() {
+    if (!isLoaded()) {
+      return;
+    }
+    nextWriteMillis = storage.loop().getMonotonicMillis() + INTERVAL_MILLIS;
+    ClockReadings readings = storage.processClocks().exportReadings(storage.loop());
+    storage
+        .store()
+        .putObject(
+            ObjectNames.CLOCKS,
+            Envelope.encodeObject(Envelope.Kind.CLOCKS, readings),
+            new Unconditional(),
+            Priority.NORMAL,
+            (result, _) -> !(result instanceof Failed))
+        .setTimeout(INTERVAL_MILLIS, () -> {});
+  }
+
+  private void importReadings(Found found) {
+    try {
+      ClockReadings readings =
+          Envelope.decodeObject(found.body(), Envelope.Kind.CLOCKS, ClockReadings.parser());
+      storage.processClocks().importReadings(storage.loop(), readings);
+    } catch (CorruptObjectException e) {
+      storage.store().reportCorruption(ObjectNames.CLOCKS, e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.wayline.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.wayline.core.node.BucketFormat;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.proto.Format;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that describe a bucket's format. One that is given must match an existing bucket. */
+final class FormatOptions {
+  private static final int MAX_SHARD_COUNT = 4096;
+
+  @Option(
+      names = "--layout",
+      paramLabel = "objects|packed",
+      description = "The layout that the bucket must have. Default for a new bucket: objects.")
+  private @Nullable Layout layout;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "COUNT",
+      description =
+          "The shard count that a packed bucket must have. Default for a new bucket: "
+              + NodeConfig.DEFAULT_SHARD_COUNT
+              + ".")
+  private @Nullable Integer shardCount;
+
+  /** Throws {@link IllegalArgumentException} if a flag is invalid. */
+  void validateFlags() {
+    checkArgument(
+        shardCount == null || (shardCount > 0 && shardCount <= MAX_SHARD_COUNT),
+        "--shards must be 1 to %s, not %s.",
+        MAX_SHARD_COUNT,
+        shardCount);
+  }
+
+  /** Returns the bucket's format. It blocks for as long as the store is unreachable. */
+  Format readFormat(Loop loop, ObjectStore store) throws UnusableBucketException {
+    return awaitFormat(loop, store, BucketFormat::readFormat);
+  }
+
+  /** Like {@link #readFormat}, but creates the format if there is none. */
+  Format createFormat(Loop loop, ObjectStore store) throws UnusableBucketException {
+    return awaitFormat(
+        loop,
+        store,
+        (bucket, onFormat) ->
+            bucket.createFormat(
+                requireNonNullElse(layout, Layout.OBJECTS),
+                requireNonNullElse(shardCount, NodeConfig.DEFAULT_SHARD_COUNT),
+                onFormat));
+  }
+
+  private Format awaitFormat(
+      Loop loop, ObjectStore store, BiConsumer<BucketFormat, Consumer<Format>> operation)
+      throws UnusableBucketException {
+    CompletableFuture<Format> result = new CompletableFuture<>();
+    CompletableFuture<String> refusal = new CompletableFuture<>();
+    loop.execute(
+        () -> operation.accept(new BucketFormat(loop, store, refusal::complete), result::complete));
+    if (!(CompletableFuture.anyOf(result, refusal).join() instanceof Format format)) {
+      throw new UnusableBucketException(refusal.join());
+    }
+    if (layout != null && !format.getLayout().equals(layout.toString())) {
+      throw new UnusableBucketException(
+          "The bucket has the layout \"%s\", but --layout is \"%s\"; a bucket's layout cannot change"
+              .formatted(format.getLayout(), layout));
+    }
+    if (shardCount != null && format.getShardCount() != 0 && format.getShardCount() != shardCount) {
+      throw new UnusableBucketException(
+          "The bucket has %d shards, but --shards is %d; a bucket's shard count cannot change"
+              .formatted(format.getShardCount(), shardCount));
+    }
+    return format;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.wayline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.cluster.LocalCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** {@code wayline init}, and servers on buckets that it has not prepared for them. */
+@Execution(ExecutionMode.CONCURRENT)
+final class InitTest {
+  @AutoClose private final LocalCluster store = LocalCluster.newBuilder().setServerCount(0).start();
+  @AutoClose private Shell shell;
+
+  @BeforeEach
+  void createShell(@TempDir Path directory) {
+    shell = new Shell(directory, Shell.DISTRIBUTION);
+    shell.setVariable("WAYLINE_STORE", store.getStoreAccess().url());
+    shell.setVariable("WAYLINE_STORE_ENDPOINT", store.getStoreAccess().endpoints().getFirst());
+    shell.setVariable("WAYLINE_THREADS", 1);
+    shell.setVariable("WAYLINE_JAVA_OPTS", "-Xmx256m -XX:TieredStopAtLevel=1");
+    shell.setVariable("AWS_ACCESS_KEY_ID", "test");
+    shell.setVariable("AWS_SECRET_ACCESS_KEY", "test");
+    shell.setVariable("AWS_EC2_METADATA_DISABLED", true);
+  }
+
+  @Test
+  void serverExitsAndWritesNothingWithoutAFormat() throws Exception {
+    Shell.Result result = shell.startScript("exec wayline server").awaitResult();
+
+    assertThat(result.status()).isEqualTo(1);
+    assertThat(result.errors().lines().toList().getLast())
+        .contains("wayline init", store.getStoreAccess().url());
+    assertThat(store.getStore().listObjects("")).isEmpty();
+  }
+
+  @Test
+  void formatIsCreatedOnceAndOnlyCheckedAfterwards() throws Exception {
+    String output = shell.runScript("wayline init --layout packed --shards 5");
+    byte[] format = store.getStore().readObject("format");
+
+    assertThat(output).endsWith("layout packed, 5 shards");
+    assertThat(shell.runScript("wayline init")).isEqualTo(output);
+    for (String command : new String[] {"wayline init", "wayline server"}) {
+      shell.assertFailure(command + " --layout objects", 1, "has the layout \"packed\"");
+      shell.assertFailure(command + " --shards 6", 1, "has 5 shards");
+    }
+    shell.assertFailure("wayline init --shards 0", 2, "--shards must be 1 to");
+    assertThat(store.getStore().readObject("format")).isEqualTo(format);
+  }
+}
