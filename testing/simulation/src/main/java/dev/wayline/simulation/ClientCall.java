@@ -155,7 +155,9 @@ final class ClientCall {
 
   private void sendAttempt(Request request, Consumer<Response> handler) {
     HistoryRecorder.Attempt attempt = beginAttempt(request);
-    ServerProcess server = cluster.drawProcess();
+    // Like a client library, it tries another server at once when the connection is refused.
+    ServerProcess firstChoice = cluster.drawProcess();
+    ServerProcess server = firstChoice.isAlive() ? firstChoice : cluster.drawProcess();
     long sendMicros = scheduler.getMicros();
     clients.addOpenAttempts(1);
     scheduler.traceEvent(requestId, "sends to", server.getAddress(), request);
