@@ -44,5 +44,22 @@ average near 90 on 32 cores, in seconds after the signal to the CLI:
 `CliJobsTest` checks the same without a clock: a grandchild holds a file lock, and the next holder must get it
 without waiting.
 
-The guarantee ends where the watchdog cannot run: in a paused virtual machine, or when it is killed together with
-the CLI. Only the fencing token helps there.
+## When the watchdog is killed too
+
+Killing every process that matches `wayline` hits the CLI and the watchdog, whose arguments name the job's directory, and
+not the command. The command then ran on beside the next holder. A third process would only move the problem, so the
+kernel has to do it.
+
+| Option | Why not |
+|---|---|
+| `PR_SET_PDEATHSIG` | Reaches only the direct child, which is usually a shell |
+| A PID namespace | Needs privileges or user namespaces, and changes the process IDs that the command sees |
+| The hang-up of a controlling terminal | SIGHUP can be ignored, and programs behave differently with a terminal |
+| A pipe with `O_ASYNC`, `F_SETOWN` of the group and `F_SETSIG` of SIGKILL | Chosen |
+
+The CLI holds both ends of the pipe, so the command inherits nothing and cannot disarm it. When the CLI ends, the kernel
+closes one end, which is an I/O event for the other. The command starts only after that is set up. A pipe covers one
+group, so the CLI looks for new groups of the session every 200 ms, with `getsid` for each entry of `/proc`. The same scan
+replaces the bash scan at the end of each task.
+
+The guarantee ends where neither process can run and the CLI still exists, as in a paused virtual machine. Only the fencing token helps there.

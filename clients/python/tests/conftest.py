@@ -1,5 +1,6 @@
 import contextlib
 import os
+import time
 
 import pytest
 from dev_cluster import start_dev_cluster
@@ -12,6 +13,21 @@ import wayline
 def clear_environment(monkeypatch):
     for name in [name for name in os.environ if name.startswith("WAYLINE_")]:
         monkeypatch.delenv(name)
+
+
+@pytest.fixture
+def suspend_machine(monkeypatch):
+    """Returns a function that advances CLOCK_BOOTTIME, and not `time.monotonic`."""
+
+    def advance_boot_time(seconds):
+        read_clock = time.clock_gettime
+        monkeypatch.setattr(
+            time,
+            "clock_gettime",
+            lambda clock_id: read_clock(clock_id) + seconds * (clock_id == time.CLOCK_BOOTTIME),
+        )
+
+    return advance_boot_time
 
 
 @pytest.fixture

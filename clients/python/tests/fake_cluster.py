@@ -26,9 +26,12 @@ DISCONNECT = Reply(status=0, closes_connection=True)
 FREEZE = Reply(status=0, delay=3600, closes_connection=True)
 
 
-def create_failure(code, retry_after_ms=0):
+CLUSTER_TIME_MS = 5_000_000
+
+
+def create_failure(code, retry_after_ms=0, **fields):
     outcome = "unknown" if code == "OUTCOME_UNKNOWN" else "not_applied"
-    body = {"code": code, "message": "scripted", "outcome": outcome}
+    body = {"code": code, "message": "scripted", "outcome": outcome, **fields}
     return Reply({**body, "retry_after_ms": retry_after_ms}, status=409)
 
 
@@ -48,7 +51,7 @@ class FakeCluster:
         self.requests = collections.defaultdict(list)
         self.closed = threading.Event()
         self.max_read_bytes = math.inf
-        self._scripts = {}
+        self._scripts = {"time": [{"time_ms": str(CLUSTER_TIME_MS)}]}
         self._lock = threading.Lock()
         self._servers = [_Server(("127.0.0.1", 0), _Handler) for _ in range(server_count)]
         self.endpoints = [f"127.0.0.1:{server.server_address[1]}" for server in self._servers]

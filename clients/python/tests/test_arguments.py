@@ -33,7 +33,7 @@ def test_invalid_ttl_is_refused(fake_client, ttl):
 def test_oversized_request_is_refused_without_being_sent(fake, fake_client):
     with pytest.raises(wayline.InvalidRequestError, match="TOO_LARGE"):
         fake_client.get_queue("jobs").enqueue(bytes(25 << 20))
-    assert not fake.requests
+    assert not fake.requests["enqueue"]
 
 
 def test_coroutine_handler_is_refused(fake_client):

@@ -131,7 +131,7 @@ def test_each_write_has_a_higher_sequence_and_a_retry_keeps_it(fake, fake_client
             lease.write_state(b"first")
         lease.write_state(b"second", expected_version=0)
         lease.delete_state()
-    assert fake.get_values("state", "sequence") == ["1", "1", "2", "3"]
+    assert fake.get_values("state", "sequence") == ["2", "2", "3", "4"]
     assert fake.get_values("state", "expected_version") == [None, None, "0", None]
 
 

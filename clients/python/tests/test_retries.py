@@ -34,6 +34,7 @@ class VirtualClock:
 def clock(monkeypatch):
     clock = VirtualClock()
     monkeypatch.setattr(_caller, "time", clock)
+    monkeypatch.setattr(_caller, "read_clock", clock.monotonic)
     return clock
 
 

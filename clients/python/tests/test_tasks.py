@@ -1,6 +1,11 @@
+import asyncio
 import contextlib
+import functools
 import os
+import signal
+import sys
 import threading
+from concurrent.futures import Future
 
 import pytest
 from fake_cluster import DISCONNECT, create_failure
@@ -25,11 +30,11 @@ def queue(fake, fake_client):
 
 
 def test_hint_gets_a_new_request_id_and_its_retry_keeps_the_partition(fake, queue):
-    fake.set_replies("dequeue", {"hint_partition": 0}, DISCONNECT, {"messages": [DELIVERY]})
+    fake.set_replies("dequeue", {"hint_partition": 3}, DISCONNECT, {"messages": [DELIVERY]})
     assert [message.message_id for message in queue.dequeue()] == ["m1"]
     first_id, hinted_id, retry_id = fake.get_values("dequeue", "request_id")
     assert first_id != hinted_id == retry_id
-    assert fake.get_values("dequeue", "partition") == [None, 0, 0]
+    assert fake.get_values("dequeue", "partition") == [0, 3, 3]
 
 
 def test_endless_hints_do_not_extend_the_wait(fake, queue):
@@ -48,7 +53,7 @@ def test_lost_task_is_neither_completed_nor_nacked(fake, queue):
     fake.set_replies("extend", {"results": [{"error": create_failure("FENCED").body}]})
     with pytest.raises(wayline.LeaseLostError), queue.receive_task(visibility=900) as task:
         task.wait_for_loss(30)
-    assert set(fake.requests) == {"dequeue", "extend"}
+    assert set(fake.requests) == {"time", "dequeue", "extend"}
 
 
 def test_failed_completion_is_not_replaced_by_an_empty_one(fake, queue):
@@ -112,10 +117,109 @@ def test_child_that_a_handler_forks_neither_completes_nor_takes_tasks(fake, queu
 
 
 def test_worker_retries_outages_and_corruption_but_not_a_refused_token(fake, queue, monkeypatch):
-    monkeypatch.setattr(wayline._queue, "_WORKER_POLL_DURATION", 0.01)
+    monkeypatch.setattr(wayline._worker, "_POLL_DURATION", 0.01)
     outage = create_failure("UNAVAILABLE", retry_after_ms=3_600_000)
     fake.set_replies(
         "dequeue", outage, create_failure("DATA_CORRUPTED"), create_failure("UNAUTHENTICATED")
     )
     with pytest.raises(wayline.AccessDeniedError):
         queue.run_worker(pytest.fail)
+
+
+async def handle_asynchronously(task):
+    pytest.fail("nothing awaits this coroutine")
+
+
+async def generate_asynchronously(task):
+    yield task
+
+
+class AsynchronousHandler:
+    __call__ = staticmethod(handle_asynchronously)
+
+
+@pytest.mark.parametrize(
+    "start_work",
+    [
+        handle_asynchronously,
+        generate_asynchronously,
+        AsynchronousHandler(),
+        lambda task: (part for part in task.body),
+        lambda task: map(print, task.body),
+        lambda task: Future(),
+        lambda task: [Future()],
+        lambda task: threading.Thread(target=print),
+        lambda task: functools.partial(print, task),
+        lambda task: handle_asynchronously,
+    ],
+)
+def test_handler_that_returns_unfinished_work_completes_nothing(fake, queue, start_work):
+    stop = threading.Event()
+    with pytest.raises(TypeError, match="does not mean that the work is done"):
+        queue.run_worker(lambda task: stop.set() or start_work(task), stop=stop)
+    assert not fake.requests["complete"]
+    assert fake.get_values("nack", "delay_ms") == [0]
+
+
+def return_failed_future():
+    future = Future()
+    future.set_exception(OSError("disk is full"))
+    return future
+
+
+def raise_cancellation():
+    raise asyncio.CancelledError
+
+
+@pytest.mark.parametrize("fail", [return_failed_future, raise_cancellation, sys.exit])
+def test_failure_of_any_type_returns_the_task_and_keeps_the_worker(fake, queue, fail):
+    stop = threading.Event()
+    queue.run_worker(lambda task: stop.set() if fake.requests["nack"] else fail(), stop=stop)
+    assert fake.get_values("nack", "delay_ms")[0] >= 4000
+    assert len(fake.requests["complete"]) == 1
+
+
+def unregister_and_exit(*arguments):
+    signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+    sys.exit()
+
+
+@pytest.mark.parametrize("handle_signal", [lambda number, frame: sys.exit(), unregister_and_exit])
+def test_exit_from_a_signal_handler_ends_the_worker(fake, queue, handle_signal):
+    previous_handler = signal.signal(signal.SIGUSR1, handle_signal)
+    try:
+        with pytest.raises(SystemExit):
+            queue.run_worker(lambda task: signal.raise_signal(signal.SIGUSR1))
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    assert fake.get_values("nack", "delay_ms") == [0]
+
+
+def test_worker_takes_next_tasks_and_hints_with_completions_until_it_stops(fake, queue):
+    stop = threading.Event()
+    message = {**DELIVERY, "receipt": "r2", "key": ""}
+    fake.set_replies("complete", {"next": {"messages": [message]}}, {})
+    fake.set_replies("ack", {"results": [{"ok": True}], "next": {"hint_partition": 5}})
+
+    def handle_task(task):
+        if fake.requests["ack"]:
+            stop.set()
+        return wayline.Completion(b"abc", follow_ups=FOLLOW_UPS) if task.key else None
+
+    queue.run_worker(handle_task, visibility=600, stop=stop)
+    first_next, last_next = fake.get_values("complete", "next")
+    assert (first_next["visibility_ms"], last_next) == (600_000, None)
+    assert fake.get_values("complete", "state") == ["YWJj", "YWJj"]
+    assert fake.get_values("ack", "receipts") == [["r2"]]
+    assert fake.get_values("dequeue", "partition") == [0, 5]
+
+
+def test_deliveries_expire_while_the_machine_is_suspended(fake, queue, suspend_machine):
+    (message,), task = queue.dequeue(), queue.receive_task()
+    is_lost = threading.Event()
+    task.add_loss_callback(is_lost.set)
+    suspend_machine(500)
+    assert not message.is_valid
+    assert is_lost.wait(60)
+    with pytest.raises(wayline.LeaseLostError):
+        task.complete()

@@ -15,6 +15,7 @@ from ._errors import (
 )
 from ._lease import Lease, LeaseHandle
 from ._models import (
+    Completion,
     FollowUp,
     LeaseInfo,
     Message,
@@ -31,6 +32,7 @@ from ._task import Task
 __all__ = [
     "AccessDeniedError",
     "Client",
+    "Completion",
     "DataCorruptedError",
     "FollowUp",
     "InvalidRequestError",

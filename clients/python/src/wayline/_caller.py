@@ -5,7 +5,6 @@ import json
 import math
 import os
 import random
-import secrets
 import threading
 import time
 import urllib.parse
@@ -14,8 +13,10 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
+from ._clock import read_clock
 from ._errors import InvalidRequestError, OutcomeUnknownError, UnavailableError, WaylineError
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
+from ._request_ids import ClusterClock, generate_request_id
 from ._transport import CHUNK_BYTES, AttemptError, Endpoint, Response
 
 # Nothing is sent later than this after the start of an attempt whose outcome is unknown.
@@ -83,7 +84,7 @@ class RetryBudget:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._token_count = self.CAPACITY
-        self._refilled_at = time.monotonic()
+        self._refilled_at = read_clock()
 
     def record_call(self) -> None:
         with self._lock:
@@ -91,7 +92,7 @@ class RetryBudget:
 
     def take_token(self) -> bool:
         with self._lock:
-            now = time.monotonic()
+            now = read_clock()
             refill = (now - self._refilled_at) * self.TOKENS_PER_SECOND
             self._token_count = min(self._token_count + refill, self.CAPACITY)
             self._refilled_at = now
@@ -108,6 +109,7 @@ class Caller:
         self._endpoints = endpoints
         self._timeout = timeout
         self._is_closed = False
+        self._cluster_clock = ClusterClock()
         self.reset_process_state()
         _all_callers.add(self)
 
@@ -134,20 +136,27 @@ class Caller:
         is_mutation = request.method != "GET"
         fields = dict(request.fields)
         if is_mutation:
-            fields["request_id"] = request.request_id or secrets.token_hex(16)
-            fields["first_attempt"] = not request.request_id
+            fields["request_id"] = request.request_id
+            fields["first_attempt"] = False
         wait = fields.get("wait_ms", 0) / 1000
-        deadline = min(request.deadline, time.monotonic() + wait + self._timeout)
+        deadline = min(request.deadline, read_clock() + wait + self._timeout)
         attempt_timeout = request.attempt_timeout
         unknown_since = math.inf
         self._budget.record_call()
 
         for attempt_count in itertools.count(1):
             endpoint = self._choose_endpoint()
-            sent_at = time.monotonic()
+            sent_at = read_clock()
             try:
                 if self._is_closed:
                     raise ValueError("the client is closed")
+                if is_mutation and not fields["request_id"]:
+                    timeout = max(min(attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
+                    fields["request_id"] = generate_request_id(
+                        self._read_cluster_time(endpoint, timeout), fields.get("partition_count")
+                    )
+                    fields["first_attempt"] = True
+                    sent_at = read_clock()
                 target, headers, chunks = _encode_request(request, fields)
                 chunks = _stop_at_deadline(chunks, unknown_since + MAX_RETRY_DURATION)
                 timeout = max(min(wait + attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
@@ -157,6 +166,8 @@ class Caller:
                     return read_response(reply), sent_at
             except AttemptError as failure:
                 error, retry_after = failure.error, failure.retry_after
+                if cluster_time_ms := failure.cluster_time_ms:
+                    self._cluster_clock.record_sample(cluster_time_ms, sent_at)
                 if isinstance(failure.__cause__, TimeoutError):
                     attempt_timeout = min(2 * attempt_timeout, MAX_ATTEMPT_TIMEOUT)
             except Exception as local_error:
@@ -164,19 +175,23 @@ class Caller:
                     raise _create_unknown_error(request, fields, local_error) from local_error
                 raise
 
-            if is_mutation:
+            if fields.get("request_id"):
                 fields["first_attempt"] = False
                 if error.code == "OUTCOME_UNKNOWN":
                     unknown_since = min(unknown_since, sent_at)
                     deadline = min(deadline, unknown_since + MAX_RETRY_DURATION)
+                    if cluster_time_ms:
+                        break  # The ID is older than the servers' records, which is permanent.
+                elif cluster_time_ms and unknown_since == math.inf and not request.request_id:
+                    fields["request_id"] = None  # No attempt was applied, so a new ID is safe.
             if not self._is_retryable(error, attempt_count):
                 break
-            endpoint.failed_at = time.monotonic()
+            endpoint.failed_at = read_clock()
             if not self._back_off(request, attempt_count, retry_after, deadline):
                 break
 
         # A refusal that comes too late may be from a server that has expired the record.
-        is_timely = time.monotonic() < unknown_since + MAX_RETRY_DURATION
+        is_timely = read_clock() < unknown_since + MAX_RETRY_DURATION
         is_settled = unknown_since == math.inf or (error.code in _SETTLING_CODES and is_timely)
         if not is_settled or (request.request_id and error.code in _RETRYABLE_CODES):
             raise _create_unknown_error(request, fields, error) from error
@@ -184,9 +199,21 @@ class Caller:
             raise UnavailableError(error.message, "UNAVAILABLE")  # A read has no outcome.
         raise error
 
+    def _read_cluster_time(self, endpoint: Endpoint, timeout: float) -> int:
+        """Returns the cluster time in milliseconds. Asks `endpoint` without a recent sample."""
+        if (time_ms := self._cluster_clock.estimate_time_ms()) is None:
+            sent_at = read_clock()
+            with endpoint.send_request("GET", "/v1/time", {}, [], timeout) as reply:
+                time_ms = int(reply.read_json().get("time_ms", 0))
+            if not time_ms:
+                message = f"{endpoint.address}: the response to GET /v1/time has no time_ms"
+                raise AttemptError(UnavailableError(message, "UNAVAILABLE"))
+            self._cluster_clock.record_sample(time_ms, sent_at)
+        return time_ms
+
     def _choose_endpoint(self) -> Endpoint:
         """Returns the first endpoint without a recent failure, else the least recently failed."""
-        cutoff = time.monotonic() - _FAILED_ENDPOINT_COOLDOWN
+        cutoff = read_clock() - _FAILED_ENDPOINT_COOLDOWN
         return min(self._endpoints, key=lambda endpoint: max(endpoint.failed_at, cutoff))
 
     def _is_retryable(self, error: WaylineError, attempt_count: int) -> bool:
@@ -201,10 +228,10 @@ class Caller:
         max_backoff = min(_MAX_BACKOFF, request.attempt_timeout)
         backoff = min(_FIRST_BACKOFF * 2 ** min(attempt_count - 1, 16), max_backoff)
         delay = retry_after + jitter.uniform(0, max(backoff, retry_after))
-        while time.monotonic() + delay < deadline:
+        while read_clock() + delay < deadline:
             time.sleep(delay)
             if request.is_renewal or self._budget.take_token():
-                return time.monotonic() < deadline  # The process may have been paused.
+                return read_clock() < deadline  # The process may have been paused.
             delay = jitter.uniform(0, _MAX_BACKOFF)
         return False
 
@@ -238,7 +265,7 @@ def _create_headers(content_type: str, size: int) -> dict[str, str]:
 def _stop_at_deadline(chunks: Iterable[_T], deadline: float) -> Iterator[_T]:
     """Keeps a slow upload from arriving after the record of its earlier attempt has expired."""
     for chunk in chunks:
-        if time.monotonic() > deadline:
+        if read_clock() > deadline:
             raise TimeoutError("the retry would end too close to the deduplication window's end")
         yield chunk
 

@@ -4,12 +4,12 @@ import os
 import secrets
 import socket
 import ssl
-import time
 from collections.abc import Iterable
 from typing import Any
 
 from . import _state
 from ._caller import Caller, Request
+from ._clock import read_clock
 from ._errors import LeaseHeldError, LeaseLostError
 from ._lease import Lease
 from ._models import (
@@ -65,6 +65,7 @@ class Client:
             [Endpoint(address, context, bearer_token) for address in addresses], timeout
         )
         self._owner = owner
+        self._partition_counts: dict[str, int] = {}
 
     def lease(self, key: str, *, ttl: float = DEFAULT_TTL, wait: float | None = None) -> Lease:
         """Acquires `key` and returns a lease that renews itself. Use it in a `with` block.
@@ -90,7 +91,7 @@ class Client:
                 renewer = Renewer(self._caller, f"key {key!r}", renewal, ttl, expires_at)
                 return Lease(self._caller, key, grant, renewer)
             except (LeaseHeldError, LeaseLostError):
-                if time.monotonic() >= deadline:
+                if read_clock() >= deadline:
                     raise
 
     def get_lease(self, key: str) -> LeaseInfo:
@@ -113,7 +114,7 @@ class Client:
 
     def get_queue(self, name: str) -> Queue:
         """Returns a handle for the queue `name`, without a request."""
-        return Queue(self._caller, name, self._get_owner)
+        return Queue(self._caller, name, self._get_owner, self._partition_counts)
 
     def list_queues(self, prefix: str = "") -> dict[str, QueueSettings]:
         """Returns the settings of each queue whose name starts with `prefix`."""

@@ -15,6 +15,9 @@ from ._models import State, StateInfo
 from ._protocol import Json, compute_wait_deadline
 from ._renewer import Renewer, logger
 
+# Left to a first write without a sequence, by a program that was given the token.
+_UNORDERED_SEQUENCE = 1
+
 
 class LeaseHandle:
     """What a `Lease` and a `Task` share: a lease that renews itself, and the state of its key."""
@@ -28,7 +31,7 @@ class LeaseHandle:
         self._caller = caller
         self._renewer = renewer
         self._write_lock = threading.Lock()
-        self._sequence = 0
+        self._sequence = _UNORDERED_SEQUENCE
         weakref.finalize(self, renewer.stop)
         try:
             renewer.start()
@@ -69,14 +72,14 @@ class LeaseHandle:
     def read_state(self) -> State | None:
         """Returns the key's state, or None. A small state that is unchanged needs no request."""
         self.check_valid()
-        if self._sequence == 0 and isinstance(self.initial_state, State | None):
+        if self._sequence == _UNORDERED_SEQUENCE and isinstance(self.initial_state, State | None):
             return self.initial_state
         return _state.read_state(self._caller, self.key)
 
     def download_state(self, path: str | os.PathLike[str]) -> StateInfo | None:
         """Like `Client.download_state`, for this key."""
         self.check_valid()
-        if self._sequence == 0 and isinstance(self.initial_state, State | None):
+        if self._sequence == _UNORDERED_SEQUENCE and isinstance(self.initial_state, State | None):
             if self.initial_state is not None:
                 with _state.replace_file(path) as file:
                     file.write(self.initial_state.data)

@@ -1,9 +1,12 @@
 """Arguments and results. Durations are in seconds."""
 
 import binascii
+import os
 import time
+from collections.abc import Iterable
 from dataclasses import KW_ONLY, dataclass, field
 
+from ._clock import read_clock
 from ._errors import WaylineError
 from ._protocol import Json, compute_expiry, encode_bytes, encode_duration
 
@@ -57,21 +60,35 @@ class FollowUp:
     delay: float = 0
 
 
+@dataclass(frozen=True)
+class Completion:
+    """What a worker's handler returns to commit it. The fields are those of `Task.complete`."""
+
+    state: bytes | os.PathLike[str] | None = None
+    _: KW_ONLY
+    follow_ups: Iterable[FollowUp] = ()
+
+
 @dataclass(slots=True)
 class Message:
-    """One delivery of a message. `Queue.extend` moves `expires_at`, a `time.monotonic` value."""
+    """One delivery of a message."""
 
     message_id: str
     body: bytes = field(repr=False)
     receipt: str
     attempt: int
-    expires_at: float
+    _deadline: float = field(repr=False)
     key: str | None
     token: int | None
 
     @property
     def is_valid(self) -> bool:
-        return time.monotonic() < self.expires_at
+        return read_clock() < self._deadline
+
+    @property
+    def expires_at(self) -> float:
+        """A `time.monotonic` value. `Queue.extend` moves it, and so does a machine's suspension."""
+        return time.monotonic() + self._deadline - read_clock()
 
 
 @dataclass(frozen=True)
@@ -126,7 +143,7 @@ def parse_message(fields: Json, sent_at: float) -> Message:
         body=binascii.a2b_base64(fields.get("body", "")),
         receipt=fields["receipt"],
         attempt=fields["attempt"],
-        expires_at=compute_expiry(sent_at, fields),
+        _deadline=compute_expiry(sent_at, fields),
         key=fields.get("key") or None,
         token=int(fields.get("token", 0)) or None,
     )

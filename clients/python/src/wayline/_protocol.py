@@ -2,9 +2,9 @@
 
 import binascii
 import math
-import time
 from typing import Any
 
+from ._clock import read_clock
 from ._errors import create_error
 
 Json = dict[str, Any]
@@ -42,12 +42,12 @@ def compute_wait_deadline(wait: float | None) -> float:
     """Returns the monotonic time at which a wait of `wait` seconds ends. None never ends."""
     if wait is None:
         return math.inf
-    return time.monotonic() + encode_duration("wait", wait) / 1000
+    return read_clock() + encode_duration("wait", wait) / 1000
 
 
 def compute_wait_ms(deadline: float) -> int:
     """Returns `wait_ms` for the next poll of a wait that ends at `deadline`."""
-    return math.ceil(1000 * min(max(deadline - time.monotonic(), 0), _MAX_POLL_DURATION))
+    return math.ceil(1000 * min(max(deadline - read_clock(), 0), _MAX_POLL_DURATION))
 
 
 def compute_expiry(sent_at: float, grant: Json) -> float:

@@ -1,20 +1,13 @@
 """Messages, tasks and the administration of one queue."""
 
-import contextlib
-import inspect
 import math
-import os
 import threading
-import time
 import urllib.parse
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 
-from ._caller import Caller, Request, jitter
+from ._caller import Caller, Request
+from ._consumer import Consumer
 from ._errors import (
-    DataCorruptedError,
-    LeaseLostError,
-    OutcomeUnknownError,
-    UnavailableError,
     create_error,
 )
 from ._models import (
@@ -32,30 +25,34 @@ from ._protocol import (
     DEFAULT_TTL,
     Json,
     compute_expiry,
-    compute_wait_deadline,
-    compute_wait_ms,
     encode_duration,
     encode_ttl,
 )
-from ._renewer import logger
+from ._request_ids import parse_partition_count
 from ._task import Task
+from ._worker import Worker
 
-# Other consumers can empty each hinted partition first, so a call that is overdue must give up.
-_MAX_OVERDUE_HINT_COUNT = 4
-# An idle worker notices its stop event after at most this many seconds.
-_WORKER_POLL_DURATION = 5.0
+_MAX_REMEMBERED_QUEUE_COUNT = 4096
 
 
 class Queue:
     """A named queue, which is created by its first use. Get one from `Client.get_queue`."""
 
-    def __init__(self, caller: Caller, name: str, get_owner: Callable[[], str]) -> None:
+    def __init__(
+        self,
+        caller: Caller,
+        name: str,
+        get_owner: Callable[[], str],
+        partition_counts: dict[str, int],
+    ) -> None:
         if not name:
             raise ValueError("the queue name must not be empty")
         self.name = name
         self._caller = caller
         self._get_owner = get_owner
         self._path = f"/v1/queues/{urllib.parse.quote(name, safe='')}"
+        self._partition_counts = partition_counts
+        self._consumer = Consumer(caller, self._path, get_owner)
 
     def enqueue(
         self,
@@ -76,11 +73,21 @@ class Queue:
 
         Calls with one `request_id` take effect once within the deduplication window of 5 minutes.
         """
-        fields = {"messages": [encode_message(message) for message in messages]}
+        fields: Json = {"messages": [encode_message(message) for message in messages]}
         if not fields["messages"]:
             return []
+        # The count routes the request, so every attempt with one ID must have the same.
+        fields["partition_count"] = (
+            parse_partition_count(request_id)
+            if request_id
+            else self._partition_counts.get(self.name, 1)
+        )
         request = Request("POST", f"{self._path}/enqueue", fields, request_id=request_id)
-        return list(self._caller.call_json(request)["message_ids"])
+        response = self._caller.call_json(request)
+        if len(self._partition_counts) >= _MAX_REMEMBERED_QUEUE_COUNT:
+            self._partition_counts.clear()
+        self._partition_counts[self.name] = response.get("partition_count") or 1
+        return list(response["message_ids"])
 
     def dequeue(
         self, max_messages: int = 1, *, visibility: float = DEFAULT_TTL, wait: float | None = 0
@@ -91,10 +98,9 @@ class Queue:
         """
         if max_messages < 1:
             raise ValueError(f"max_messages must be at least 1, not {max_messages}")
-        for deliveries, sent_at in self._poll_deliveries(max_messages, visibility, wait):
+        for deliveries, sent_at in self._consumer.poll_deliveries(max_messages, visibility, wait):
             messages = [parse_message(delivery, sent_at) for delivery in deliveries]
-            now = time.monotonic()
-            if valid_messages := [message for message in messages if now < message.expires_at]:
+            if valid_messages := [message for message in messages if message.is_valid]:
                 return valid_messages
         return []
 
@@ -117,10 +123,7 @@ class Queue:
         self, *, visibility: float = DEFAULT_TTL, wait: float | None = 0
     ) -> Task | None:
         """Returns one delivery that extends itself, or None after `wait` seconds."""
-        for deliveries, sent_at in self._poll_deliveries(1, visibility, wait):
-            with contextlib.suppress(LeaseLostError):  # It ended in transit, and is redelivered.
-                return Task(self._caller, self._path, deliveries[0], sent_at, visibility)
-        return None
+        return self._consumer.receive_task(visibility, wait)
 
     def run_worker(
         self,
@@ -131,37 +134,13 @@ class Queue:
     ) -> None:
         """Calls `handler` for one task at a time until `stop` is set, also after outages.
 
-        A task is completed when `handler` returns, unless `handler` has ended it. If `handler`
-        raises, the exception is logged and the task returns to the queue with a backoff.
+        A task is completed when `handler` returns, with the `Completion` that it returns, if any,
+        unless `handler` has ended the task. If `handler` raises, the exception is logged and the
+        task returns to the queue with a backoff. If it returns unfinished work, such as a
+        coroutine, the task returns to the queue and this method raises `TypeError`.
         """
-        if inspect.iscoroutinefunction(handler) or inspect.isgeneratorfunction(handler):
-            raise TypeError(
-                "handler must not be a coroutine or generator function: it would not run"
-            )
-        stop = stop or threading.Event()
-        process_id = os.getpid()  # A child that `handler` forks must not become a second worker.
-        while not stop.is_set() and os.getpid() == process_id:
-            try:
-                task = self.receive_task(visibility=visibility, wait=_WORKER_POLL_DURATION)
-            except (DataCorruptedError, OutcomeUnknownError, UnavailableError) as error:
-                # A damaged object holds only some of the messages; the others are delivered.
-                logger.warning("dequeue from queue %r failed: %s", self.name, error)
-                stop.wait(jitter.uniform(0, _WORKER_POLL_DURATION))
-                continue
-            if task is None:
-                continue
-            try:
-                with task:
-                    handler(task)
-            except Exception:
-                if os.getpid() != process_id:
-                    raise
-                logger.exception(
-                    "attempt %d of message %s in queue %r failed",
-                    task.attempt,
-                    task.message_id,
-                    self.name,
-                )
+        consumer = Consumer(self._caller, self._path, self._get_owner)
+        Worker(self.name, consumer, handler, visibility, stop or threading.Event()).run()
 
     def get_status(self) -> QueueStatus:
         return parse_queue_status(self._caller.call_json(Request("GET", self._path)))
@@ -173,7 +152,7 @@ class Queue:
         max_attempts: int = 0,
         max_messages_per_item: int = 0,
     ) -> QueueSettings:
-        """Creates the queue or replaces its settings. `partitions` is fixed once it exists."""
+        """Creates the queue or replaces its settings. `partitions` is a minimum."""
         settings = {
             "partitions": partitions or 0,
             "max_attempts": max_attempts,
@@ -197,30 +176,6 @@ class Queue:
     def _count_messages(self, request: Request) -> int:
         return int(self._caller.call_json(request).get("message_count", 0))
 
-    def _poll_deliveries(
-        self, max_messages: int, visibility: float, wait: float | None
-    ) -> Iterator[tuple[list[Json], float]]:
-        """Yields each non-empty dequeue result with its send time, until `wait` ends."""
-        deadline = compute_wait_deadline(wait)
-        fields: Json = {
-            "max_messages": max_messages,
-            "visibility_ms": encode_ttl("visibility", visibility),
-            "owner": self._get_owner(),
-        }
-        overdue_hint_count = 0
-        while overdue_hint_count <= _MAX_OVERDUE_HINT_COUNT:
-            # Without a partition the server hashes the request ID, which a retry repeats.
-            fields["wait_ms"] = compute_wait_ms(deadline)
-            request = Request("POST", f"{self._path}/dequeue", fields)
-            response, sent_at = self._caller.call_timed(request)
-            if deliveries := response.get("messages"):
-                yield deliveries, sent_at
-            fields["partition"] = response.get("hint_partition")
-            if time.monotonic() >= deadline:
-                if fields["partition"] is None:
-                    return
-                overdue_hint_count += 1
-
     def _send_receipts(
         self, operation: str, messages: Iterable[Message], **fields: int
     ) -> list[Refusal]:
@@ -228,13 +183,13 @@ class Queue:
             return []
         if operation != "extend":
             for message in batch:
-                message.expires_at = -math.inf  # Also if the outcome turns out unknown.
+                message._deadline = -math.inf  # Also if the outcome turns out unknown.
         receipts = [message.receipt for message in batch]
         request = Request("POST", f"{self._path}/{operation}", {"receipts": receipts, **fields})
         response, sent_at = self._caller.call_timed(request)
         refusals = []
         for message, result in zip(batch, response["results"], strict=True):
-            message.expires_at = compute_expiry(sent_at, result)
+            message._deadline = compute_expiry(sent_at, result)
             if failure := result.get("error"):
                 refusals.append(Refusal(message, create_error(failure["message"], failure["code"])))
         return refusals

@@ -4,17 +4,19 @@ import contextlib
 import logging
 import os
 import threading
-import time
 from collections.abc import Iterator
 from dataclasses import replace
 
 from ._caller import FIRST_ATTEMPT_TIMEOUT, Caller, Request, jitter
+from ._clock import read_clock
 from ._errors import LeaseLostError, OutcomeUnknownError, WaylineError
 from ._protocol import compute_expiry, get_single_result
 
 logger = logging.getLogger("wayline")
 
 _MIN_ATTEMPT_TIMEOUT = 0.25
+# A lock's timeout does not count a suspension, so a waiting thread reads the clock this often.
+_MAX_WAIT_DURATION = 1.0
 
 
 class Renewer:
@@ -43,9 +45,9 @@ class Renewer:
 
     def start(self) -> None:
         """Starts renewing. Raises `LeaseLostError` if the grant ended before it arrived."""
-        if self.expires_at - time.monotonic() < self._ttl / 3:
+        if self.expires_at - read_clock() < self._ttl / 3:
             try:
-                self.expires_at = self._send_renewal(time.monotonic() + self._ttl)
+                self.expires_at = self._send_renewal(read_clock() + self._ttl)
             except WaylineError as error:
                 self.stop(f"its grant arrived late and its renewal failed with {error}")
         self.check_valid()
@@ -68,7 +70,7 @@ class Renewer:
         if self.is_inherited():
             return 0
         with self._condition:
-            remaining = self.expires_at - time.monotonic()
+            remaining = self.expires_at - read_clock()
             if remaining <= 0:
                 self.stop("no renewal was confirmed before it expired")
             return 0 if self._is_stopped else remaining
@@ -91,9 +93,9 @@ class Renewer:
             return True
         with self._condition:
             while remaining := self.get_remaining():
-                if (timeout := deadline - time.monotonic()) <= 0:
+                if (timeout := deadline - read_clock()) <= 0:
                     return False
-                self._condition.wait(min(remaining, timeout))
+                self._condition.wait(min(remaining, timeout, _MAX_WAIT_DURATION))
             return True
 
     @contextlib.contextmanager
@@ -140,7 +142,7 @@ class Renewer:
                     self.stop(error.message)
             except (WaylineError, ValueError) as error:
                 logger.warning("renewal of the lease on %s failed: %s", self._name, error)
-            earliest = time.monotonic() + self._ttl * jitter.uniform(0.05, 0.1)
+            earliest = read_clock() + self._ttl * jitter.uniform(0.05, 0.1)
             renew_at = max(self.expires_at - self._ttl * 2 / 3, earliest)
 
     def _send_renewal(self, deadline: float) -> float:

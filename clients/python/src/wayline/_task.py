@@ -7,7 +7,7 @@ from . import _state
 from ._caller import Caller, Request, jitter
 from ._errors import WaylineError
 from ._lease import LeaseHandle
-from ._models import FollowUp, encode_message, parse_message
+from ._models import Completion, FollowUp, encode_message, parse_message
 from ._protocol import (
     MAX_INLINE_STATE_BYTES,
     Json,
@@ -53,22 +53,8 @@ class Task(LeaseHandle):
         Returns the version of the key's state, which stays as it is if `state` is None. After an
         `OutcomeUnknownError` the task is delivered again if, and only if, it did not complete.
         """
-        # If this call fails, an empty completion at the block's end would drop its follow-ups.
-        self._needs_completion = False
-        fields: Json = {
-            "receipt": self._receipt,
-            "follow_ups": [encode_message(follow_up) for follow_up in follow_ups],
-        }
-        if self.key:
-            if state is not None:
-                fields |= self._prepare_checkpoint(state)
-            request = Request("POST", f"{self._queue_path}/complete", fields)
-        elif state is None and not fields["follow_ups"]:
-            request = self._create_request("ack")
-        else:
-            raise ValueError(f"state and follow_ups need a key; message {self.message_id} has none")
-        with self._renewer.guard_call(ends_lease=True):
-            return int(get_single_result(self._caller.call_json(request)).get("version", 0))
+        response, _ = self._send_completion(Completion(state, follow_ups=follow_ups))
+        return int(response.get("version", 0))
 
     def nack(self, delay: float | None = None) -> None:
         """Returns the task to its queue, unless it has ended already.
@@ -98,10 +84,38 @@ class Task(LeaseHandle):
         finally:
             # KeyboardInterrupt and SystemExit are not the task's failure, so they add no delay.
             is_shutdown = error is not None and not isinstance(error, Exception)
-            try:
-                self.nack(0 if is_shutdown else None)
-            except WaylineError as nack_error:
-                logger.warning("nack of message %s failed: %s", self.message_id, nack_error)
+            self._return_to_queue(0 if is_shutdown else None)
+
+    def _send_completion(
+        self, completion: Completion, next_fields: Json | None = None
+    ) -> tuple[Json, float]:
+        """Returns the response and its send time. `next_fields` ask for the next delivery."""
+        # If this call fails, an empty completion at the block's end would drop its follow-ups.
+        self._needs_completion = False
+        fields: Json = {
+            "receipt": self._receipt,
+            "follow_ups": [encode_message(follow_up) for follow_up in completion.follow_ups],
+        }
+        if self.key:
+            if completion.state is not None:
+                fields |= self._prepare_checkpoint(completion.state)
+            request = Request("POST", f"{self._queue_path}/complete", fields)
+        elif completion.state is None and not fields["follow_ups"]:
+            request = self._create_request("ack")
+        else:
+            raise ValueError(f"state and follow_ups need a key; message {self.message_id} has none")
+        request.fields["next"] = next_fields
+        with self._renewer.guard_call(ends_lease=True):
+            response, sent_at = self._caller.call_timed(request)
+            get_single_result(response)
+        return response, sent_at
+
+    def _return_to_queue(self, delay: float | None) -> None:
+        """Like `nack`, but logs a failure, which would hide the exception that is in flight."""
+        try:
+            self.nack(delay)
+        except WaylineError as error:
+            logger.warning("nack of message %s failed: %s", self.message_id, error)
 
     def _create_request(self, operation: str, **fields: int) -> Request:
         path = f"{self._queue_path}/{operation}"

@@ -42,10 +42,14 @@ os.register_at_fork(after_in_child=_close_inherited_sockets)
 class AttemptError(Exception):
     """The failure of one attempt, which says nothing about earlier attempts."""
 
-    def __init__(self, error: WaylineError, retry_after: float = 0) -> None:
+    def __init__(
+        self, error: WaylineError, retry_after: float = 0, cluster_time_ms: int = 0
+    ) -> None:
         super().__init__(error)
         self.error = error
         self.retry_after = retry_after
+        # Not 0 if the server refused the time in the request ID.
+        self.cluster_time_ms = cluster_time_ms
 
 
 @contextlib.contextmanager
@@ -87,7 +91,8 @@ class Response:
         if "code" in body and "outcome" in body:
             code = "OUTCOME_UNKNOWN" if body["outcome"] == "unknown" else body["code"]
             error = create_error(body.get("message", ""), code)
-            return AttemptError(error, body.get("retry_after_ms", 0) / 1000)
+            retry_after = body.get("retry_after_ms", 0) / 1000
+            return AttemptError(error, retry_after, int(body.get("cluster_time_ms", 0)))
         # A proxy can answer 5xx after it has forwarded the request.
         status = self._response.status
         default_code = "OUTCOME_UNKNOWN" if status >= 500 else "INVALID_ARGUMENT"

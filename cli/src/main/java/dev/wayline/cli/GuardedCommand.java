@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.client.BootClock;
 import dev.wayline.client.WaylineException;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -21,17 +22,22 @@ import java.util.function.Supplier;
  *
  * <p>This process can be killed or frozen, so a watchdog process holds the lease's deadline. The
  * deadline is absolute, because a duration would be too long after a pause before its transmission.
- * See journal/process-group-kill.md.
+ * If both are killed, the {@link SessionKiller} remains. See journal/process-group-kill.md.
  */
 final class GuardedCommand implements AutoCloseable {
   private static final Path UPTIME_FILE = Path.of("/proc/uptime");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int POLLS_PER_GROUP_SCAN = 4;
+
+  /** Its arguments are the directory, this process's ID and the command. */
   private static final String START_SCRIPT =
-      "echo $$ >\"$1/session\" && test -e \"$1/permit\" && shift && exec \"$@\"";
+      """
+      until test -e "$1/guarded"; do kill -0 "$2" && sleep 0.01 || exit; done
+      echo $$ >"$1/session" && test -e "$1/permit" && shift 2 && exec "$@"
+      """;
 
   private final Supplier<Duration> remainingTime;
   private final long marginCentis;
-  private final String script;
   private final Path directory;
   private final Process watchdog;
   private final PrintStream deadlines;
@@ -45,10 +51,9 @@ final class GuardedCommand implements AutoCloseable {
   GuardedCommand(Supplier<Duration> remainingTime, Duration ttl) throws IOException {
     this.remainingTime = remainingTime;
     marginCentis = toCentis(ttl) / 10;
-    script = Resources.toString(Resources.getResource(getClass(), "watchdog.sh"), UTF_8);
     directory = Files.createTempDirectory("wayline-");
     Files.createFile(directory.resolve("permit"));
-    watchdog = startScript(script, "watch_deadlines", directory.toString());
+    watchdog = startWatchdog(directory);
     deadlines = new PrintStream(watchdog.getOutputStream(), /* autoFlush= */ true, UTF_8);
   }
 
@@ -74,21 +79,27 @@ final class GuardedCommand implements AutoCloseable {
     List<String> command =
         new ArrayList<>(
             List.of("setsid", "sh", "-c", START_SCRIPT, "wayline", directory.toString()));
+    command.add(Long.toString(ProcessHandle.current().pid()));
     command.addAll(builder.command());
     // Not earlier, because the download of a large checkpoint can take longer than the TTL.
     extendDeadline();
     checkLease();
     Process process = builder.command(command).start();
-    try {
-      superviseProcess(process, Long.MAX_VALUE);
-    } catch (InterruptedException e) {
-      signalSession(process, "TERM");
-      superviseProcess(process, gracePeriod.toNanos());
-      throw e;
+    try (SessionKiller session = new SessionKiller(process.pid())) {
+      try {
+        session.guardLeader();
+        Files.createFile(directory.resolve("guarded"));
+        superviseProcess(process, session, Long.MAX_VALUE);
+      } catch (InterruptedException e) {
+        session.guardNewGroups();
+        session.signalGroups(SessionKiller.SIGTERM);
+        superviseProcess(process, session, gracePeriod.toNanos());
+        throw e;
+      } finally {
+        // The leader is killed by its ID, in case it has not yet created the session.
+        process.destroyForcibly();
+      }
     } finally {
-      // The leader is killed by its ID, in case it has not yet created the session.
-      process.destroyForcibly();
-      signalSession(process, "KILL");
       // The kernel may now reuse the session's ID, so the watchdog must not signal it later.
       Files.deleteIfExists(directory.resolve("session"));
     }
@@ -102,13 +113,17 @@ final class GuardedCommand implements AutoCloseable {
     watchdog.onExit().join();
   }
 
-  private void superviseProcess(Process process, long timeoutNanos)
+  private void superviseProcess(Process process, SessionKiller session, long timeoutNanos)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    int pollCount = 0;
     while (isGuarded()
         && System.nanoTime() - startNanos < timeoutNanos
         && !process.waitFor(POLL_INTERVAL)) {
       extendDeadline();
+      if (pollCount++ % POLLS_PER_GROUP_SCAN == 0) {
+        session.guardNewGroups();
+      }
     }
   }
 
@@ -133,8 +148,7 @@ final class GuardedCommand implements AutoCloseable {
 
   private void extendDeadline() throws IOException {
     // The clock is read first, so that a pause between the two reads makes the deadline earlier.
-    String uptime = Files.readString(UPTIME_FILE);
-    long nowCentis = Long.parseLong(uptime.substring(0, uptime.indexOf(' ')).replace(".", ""));
+    long nowCentis = BootClock.readUptimeMillis() / 10;
     long newDeadlineCentis = nowCentis + toCentis(remainingTime.get()) - marginCentis;
     if (newDeadlineCentis > deadlineCentis) {
       deadlineCentis = newDeadlineCentis;
@@ -142,14 +156,12 @@ final class GuardedCommand implements AutoCloseable {
     }
   }
 
-  private void signalSession(Process leader, String signal) throws IOException {
-    startScript(script, "signal_session", signal, Long.toString(leader.pid())).onExit().join();
-  }
-
-  private static Process startScript(String script, String... arguments) throws IOException {
+  private static Process startWatchdog(Path directory) throws IOException {
+    String script =
+        Resources.toString(Resources.getResource(GuardedCommand.class, "watchdog.sh"), UTF_8);
     // In its own session, it does not get the signals that are sent to this process's group.
-    ProcessBuilder builder = new ProcessBuilder("setsid", "bash", "-c", script, "watchdog");
-    builder.command().addAll(List.of(arguments));
+    ProcessBuilder builder =
+        new ProcessBuilder("setsid", "bash", "-c", script, "watchdog", directory.toString());
     // Variables such as BASH_ENV and TMOUT would change what the shell does.
     builder.environment().keySet().removeIf(name -> !name.equals("PATH"));
     return builder.redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD).start();

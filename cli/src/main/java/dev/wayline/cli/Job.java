@@ -30,7 +30,7 @@ final class Job implements AutoCloseable {
         names = "--grace-period",
         paramLabel = "DURATION",
         description =
-            "The time from SIGTERM to SIGKILL when this process is stopped. Default: 10s.")
+            "The time from SIGTERM to SIGKILL when this process is stopped. On SIGTERM, `work` first lets its commands run for as long. Default: 10s.")
     Duration gracePeriod = Duration.ofSeconds(10);
   }
 

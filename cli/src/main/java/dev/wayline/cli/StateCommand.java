@@ -1,6 +1,7 @@
 package dev.wayline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -36,7 +37,8 @@ final class StateCommand extends ClientCommand {
     @Option(
         names = "--expected-version",
         paramLabel = "N",
-        description = "Apply only if the state has this version; 0 means no state.")
+        description =
+            "Apply only if the state has this version; 0 means no state. Default: the version that this command reads first.")
     Optional<Long> value = Optional.empty();
   }
 
@@ -86,19 +88,27 @@ final class StateCommand extends ClientCommand {
       @Mixin ExpectedVersion expectedVersion,
       @Option(names = "--release", description = "Release the lease in the same commit.")
           boolean release,
+      @Option(names = "--allow-empty", description = "Accept an empty value from standard input.")
+          boolean allowsEmpty,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
     checkArgument(value == null || file == null, "give either VALUE or --file");
+    Path input =
+        value != null
+            ? Files.writeString(Input.createTemporaryFile(), value)
+            : requireNonNullElse(file, Input.STANDARD_INPUT);
+    Path source = Input.spoolState(input);
+    checkArgument(
+        allowsEmpty || !input.equals(Input.STANDARD_INPUT) || Files.size(source) > 0,
+        "standard input is empty; add --allow-empty to store an empty value");
     PutStateRequest.Builder request =
         PutStateRequest.newBuilder()
             .setKey(lease.key)
             .setToken(lease.token)
             .setRelease(release)
             .setRequestId(requestId.value);
-    expectedVersion.value.ifPresent(request::setExpectedVersion);
-    printResult(
-        uploadState(
-            request, value != null ? Files.writeString(Input.createTemporaryFile(), value) : file));
+    resolveVersion(lease.key, expectedVersion).ifPresent(request::setExpectedVersion);
+    printResult(uploadState(request, source));
   }
 
   @Command(
@@ -121,7 +131,7 @@ final class StateCommand extends ClientCommand {
                 .setToken(lease.token)
                 .setStage(true)
                 .setRequestId(requestId.value),
-            file);
+            Input.spoolState(requireNonNullElse(file, Input.STANDARD_INPUT)));
     printResult(result, () -> result.getStagedState() + "\n");
   }
 
@@ -136,13 +146,24 @@ final class StateCommand extends ClientCommand {
             .setKey(lease.key)
             .setToken(lease.token)
             .setRequestId(requestId.value);
-    expectedVersion.value.ifPresent(request::setExpectedVersion);
+    resolveVersion(lease.key, expectedVersion).ifPresent(request::setExpectedVersion);
     printResult(sendRequest(Request.newBuilder().setDeleteState(request)).getDeleteState());
   }
 
-  private PutStateResponse uploadState(PutStateRequest.Builder request, @Nullable Path file)
+  /**
+   * Returns the precondition that keeps a late write from replacing a later one. A key that never
+   * had state gets none, which admits only the lease's first write; 0 would also match a deletion.
+   */
+  private Optional<Long> resolveVersion(String key, ExpectedVersion option)
       throws IOException, InterruptedException {
-    Path source = Input.spoolState(file == null ? Input.STANDARD_INPUT : file);
+    return option.value.isPresent()
+        ? option.value
+        : Optional.of(getClient().getLease(key).getOrThrow().getStateVersion())
+            .filter(version -> version != 0);
+  }
+
+  private PutStateResponse uploadState(PutStateRequest.Builder request, Path source)
+      throws IOException, InterruptedException {
     // The client would compute the digest itself, and that read would be shown as progress.
     request.setSha256(MoreFiles.asByteSource(source).hash(Hashing.sha256()).toString());
     try (Progress progress = new Progress(getErrors())) {

@@ -7,12 +7,16 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.client.Completion;
 import dev.wayline.client.ReceivedMessage;
 import dev.wayline.client.WaylineException;
 import dev.wayline.client.WorkQueue;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -74,6 +78,8 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   List<String> command;
 
   private final AtomicLong dequeueCount = new AtomicLong();
+  private final Set<Thread> pollingThreads = new HashSet<>();
+  private volatile boolean isDraining;
   private volatile int lastFailureStatus;
 
   @Override
@@ -81,6 +87,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
     checkArgument(concurrency > 0, "--concurrency is %s; it must be positive", concurrency);
     checkArgument(maxMessages > 0, "--max-messages is %s; it must be positive", maxMessages);
     GuardedCommand.checkPlatform();
+    Signals.delayTermination(options.gracePeriod, this::startDrain);
     return Signals.runInterruptibly(this::runConsumers);
   }
 
@@ -92,7 +99,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
           var _ =
               consumers.submit(
                   () -> {
-                    consumeMessages();
+                    new ConsumerLoop(getClient().getQueue(queueName)).consumeMessages();
                     return true;
                   });
         }
@@ -105,24 +112,29 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
         executor.shutdownNow();
       }
     }
-    return lastFailureStatus;
+    return isDraining ? Signals.SIGTERM_STATUS : lastFailureStatus;
   }
 
-  private void consumeMessages() throws IOException, InterruptedException {
-    WorkQueue queue = getClient().getQueue(queueName);
-    while (dequeueCount.getAndIncrement() < maxMessages) {
-      List<ReceivedMessage> messages = dequeueMessage(queue);
-      if (messages.isEmpty()) {
-        return;
-      }
-      try (ReceivedMessage message = messages.getFirst()) {
-        int status = runJob(message);
-        if (status != 0) {
-          lastFailureStatus = status;
-          // If this fails too, the message returns when its delivery lease ends.
-          message.nack(computeRetryDelay(message.getDelivery().getAttempt()));
+  private synchronized void startDrain() {
+    isDraining = true;
+    pollingThreads.forEach(Thread::interrupt);
+  }
+
+  /** Returns empty after {@code --wait}, and as soon as the drain starts. */
+  private Optional<ReceivedMessage> pollMessage(WorkQueue queue) {
+    synchronized (this) {
+      pollingThreads.add(Thread.currentThread());
+    }
+    try {
+      return isDraining ? Optional.empty() : dequeueMessage(queue).stream().findFirst();
+    } catch (InterruptedException _) {
+      return Optional.empty();
+    } finally {
+      synchronized (this) {
+        pollingThreads.remove(Thread.currentThread());
+        if (isDraining) {
+          Thread.interrupted();
         }
-        reportDelivery(message.getDelivery(), status);
       }
     }
   }
@@ -147,25 +159,6 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns 0 only if the message was completed. */
-  private int runJob(ReceivedMessage message) throws InterruptedException {
-    Delivery delivery = message.getDelivery();
-    try (Job job = new Job(message, options, command, connection.toEnvironment())) {
-      job.provideMessage(queueName, delivery);
-      if (message.isTask()) {
-        job.provideKey(
-            getClient(), delivery.getKey(), delivery.getToken(), message.getCheckpoint());
-      }
-      int status = job.runCommand();
-      if (status == 0) {
-        message.complete(job.readCompletion(message.isTask())).getOrThrow();
-      }
-      return status;
-    } catch (WaylineException | IllegalArgumentException | IOException e) {
-      return ExitStatus.reportException(e, getErrors());
-    }
-  }
-
   private Duration computeRetryDelay(int attempt) {
     long millis = retryDelay.toMillis() << Math.clamp(attempt - 1L, 0, MAX_RETRY_DELAY_DOUBLINGS);
     return Duration.ofMillis(Math.min(millis, Limits.MAX_DELAY_MILLIS));
@@ -184,6 +177,73 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
           .printf(
               "wayline: attempt %d of message %s failed with exit status %d%n",
               delivery.getAttempt(), delivery.getMessageId(), status);
+    }
+  }
+
+  /** Runs the command for one message at a time. */
+  private final class ConsumerLoop {
+    private final WorkQueue queue;
+    private Optional<ReceivedMessage> next = Optional.empty();
+
+    /** Whether the next delivery has been counted toward {@code --max-messages}. */
+    private boolean hasReservation;
+
+    ConsumerLoop(WorkQueue queue) {
+      this.queue = queue;
+    }
+
+    void consumeMessages() throws IOException, InterruptedException {
+      while (reserveDelivery()) {
+        Optional<ReceivedMessage> received = next.or(() -> pollMessage(queue));
+        if (received.isEmpty()) {
+          return;
+        }
+        next = Optional.empty();
+        hasReservation = false;
+        try (ReceivedMessage message = received.get()) {
+          int status = runJob(message);
+          if (status != 0) {
+            lastFailureStatus = status;
+            // If this fails too, the message returns when its delivery lease ends.
+            message.nack(computeRetryDelay(message.getDelivery().getAttempt()));
+          }
+          reportDelivery(message.getDelivery(), status);
+        }
+      }
+    }
+
+    private boolean reserveDelivery() {
+      hasReservation =
+          hasReservation || (!isDraining && dequeueCount.getAndIncrement() < maxMessages);
+      return hasReservation;
+    }
+
+    /** Returns 0 only if the message was completed. */
+    private int runJob(ReceivedMessage message) throws InterruptedException {
+      Delivery delivery = message.getDelivery();
+      try (Job job = new Job(message, options, command, connection.toEnvironment())) {
+        job.provideMessage(queueName, delivery);
+        if (message.isTask()) {
+          job.provideKey(
+              getClient(), delivery.getKey(), delivery.getToken(), message.getCheckpoint());
+        }
+        int status = job.runCommand();
+        if (status == 0) {
+          completeMessage(message, job.readCompletion(message.isTask()));
+        }
+        return status;
+      } catch (WaylineException | IllegalArgumentException | IOException e) {
+        return ExitStatus.reportException(e, getErrors());
+      }
+    }
+
+    private void completeMessage(ReceivedMessage message, Completion completion)
+        throws IOException, InterruptedException {
+      if (reserveDelivery()) {
+        next = queue.completeAndDequeue(message, completion, options.ttl).getOrThrow();
+      } else {
+        message.complete(completion).getOrThrow();
+      }
     }
   }
 }

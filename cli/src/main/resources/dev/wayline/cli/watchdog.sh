@@ -1,10 +1,10 @@
 # shellcheck shell=bash
-# The subprocesses of GuardedCommand.java. The arguments are a function and its arguments.
+# The watchdog of GuardedCommand.java. Its argument is the command's directory.
 
-# Signals each process group of a session. Programs such as `timeout` create groups of their own.
-signal_session() {
-  local signal=$1 session=$2 signalled=() scanned_count=0 file stat
-  kill -s "$signal" -- "-$session"
+# Kills each process group of a session. Programs such as `timeout` create groups of their own.
+kill_session() {
+  local session=$1 signalled=() scanned_count=0 file stat
+  kill -s KILL -- "-$session"
   signalled[session]=1
   # Another scan finds a group that was created during the previous one.
   while ((${#signalled[@]} > scanned_count)); do
@@ -14,12 +14,10 @@ signal_session() {
       # shellcheck disable=SC2086 # The fields after the name are state, parent, group and session.
       set -- ${stat##*)}
       if [[ $4 == "$session" && -z ${signalled[$3]} ]]; then
-        kill -s "$signal" -- "-$3"
+        kill -s KILL -- "-$3"
         signalled[$3]=1
       fi
     done
-    # Processes that survive the signal could create groups without end.
-    [[ $signal == KILL ]] || break
   done
 }
 
@@ -37,10 +35,10 @@ watch_deadlines() {
 
   # The command writes `session` and then checks `permit`, so it either is killed or never starts.
   rm -f "$directory/permit"
-  read -r session <"$directory/session" && signal_session KILL "$session"
+  read -r session <"$directory/session" && kill_session "$session"
 
   while read -r _; do :; done
   rm -rf "$directory"
 }
 
-"$@"
+watch_deadlines "$1"

@@ -80,6 +80,9 @@ class ExitStatusTest {
     return new StartupTraining() {
       @Override
       Response createResponse(Request request) {
+        if (request.hasGetClusterTime()) {
+          return super.createResponse(request);
+        }
         FailureCode code = codes.size() > 1 ? codes.remove() : codes.element();
         receivedRequestId.set(request.getEnqueue().getRequestId());
         return Response.newBuilder()

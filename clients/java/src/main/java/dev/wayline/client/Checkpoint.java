@@ -24,12 +24,15 @@ public final class Checkpoint {
   /** A larger value is streamed, so that it does not delay the other calls on the connection. */
   private static final int MAX_UNSTREAMED_BYTES = 1 << 20;
 
+  /** Left to a first write without a sequence, by a program that was given the token. */
+  private static final int UNORDERED_SEQUENCE = 1;
+
   final String key;
   final long token;
   private final WaylineClient client;
   private final Renewer renewer;
   private final @Nullable State grantedState;
-  private final AtomicLong sequence = new AtomicLong();
+  private final AtomicLong sequence = new AtomicLong(UNORDERED_SEQUENCE);
 
   Checkpoint(
       WaylineClient client, Renewer renewer, String key, long token, @Nullable State grantedState) {
@@ -50,10 +53,10 @@ public final class Checkpoint {
    * small value comes from the grant and costs no call.
    */
   public Outcome<Optional<State>> getState() throws InterruptedException {
-    if (sequence.get() == 0 && grantedState == null) {
+    if (sequence.get() == UNORDERED_SEQUENCE && grantedState == null) {
       return new Outcome.Applied<>(Optional.empty());
     }
-    if (sequence.get() == 0
+    if (sequence.get() == UNORDERED_SEQUENCE
         && grantedState != null
         && grantedState.hasData()
         && StateTransfers.computeSha256(grantedState.getData()).equals(grantedState.getSha256())) {

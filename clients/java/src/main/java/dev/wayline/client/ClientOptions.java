@@ -34,6 +34,7 @@ public final class ClientOptions {
   final Duration callTimeout;
   final EventLoops eventLoops;
   final AttemptObserver observer;
+  final BootClock clock;
 
   private ClientOptions(Builder builder) {
     endpoints = builder.endpoints;
@@ -44,6 +45,7 @@ public final class ClientOptions {
     callTimeout = builder.callTimeout;
     eventLoops = builder.eventLoops == null ? EventLoops.getDefault() : builder.eventLoops;
     observer = builder.observer;
+    clock = builder.clock;
   }
 
   /** Starts from comma-separated {@code host:port} endpoints. */
@@ -85,6 +87,7 @@ public final class ClientOptions {
     private Duration callTimeout = Duration.ofSeconds(30);
     private @Nullable EventLoops eventLoops;
     private AttemptObserver observer = new AttemptObserver() {};
+    private BootClock clock = BootClock.SYSTEM;
 
     private Builder(List<String> endpoints) {
       if (endpoints.isEmpty()) {
@@ -154,6 +157,11 @@ public final class ClientOptions {
 
     public Builder setAttemptObserver(AttemptObserver observer) {
       this.observer = observer;
+      return this;
+    }
+
+    Builder setClock(BootClock clock) {
+      this.clock = clock;
       return this;
     }
 

@@ -33,6 +33,8 @@ final class Dispatcher {
   final ClientOptions options;
   final EventLoop loop;
   final RetryBudget budget = new RetryBudget(System.nanoTime());
+  final PartitionCounts partitionCounts = new PartitionCounts();
+  final RequestIdSource requestIds;
 
   /** The preferred endpoint, then the others in an order that spreads the clients' failovers. */
   private final List<Endpoint> endpoints;
@@ -53,6 +55,7 @@ final class Dispatcher {
   Dispatcher(ClientOptions options) {
     this.options = options;
     loop = options.eventLoops.selectLoop();
+    requestIds = new RequestIdSource(this, options.clock);
     List<String> addresses = new ArrayList<>(options.endpoints);
     Collections.shuffle(addresses);
     if (options.preferredEndpoint != null) {
@@ -84,14 +87,16 @@ final class Dispatcher {
     }
     long nowNanos = System.nanoTime();
     Connection connection = selectConnection(call, nowNanos);
-    if (connection != null) {
+    if (connection != null && (!call.needsRequestId() || requestIds.prepareSample())) {
       connection.sendAttempt(call, ++lastCallId);
       peakOpenCallCount = Math.max(peakOpenCallCount, connection.getOpenCallCount());
     } else if (call.isExpired(nowNanos)) {
       call.abandonCall(
-          endpoints.stream()
-              .map(Endpoint::describeError)
-              .collect(Collectors.joining("; ", "no server is reachable (", ")")));
+          connection != null
+              ? "no server has reported the cluster time"
+              : endpoints.stream()
+                  .map(Endpoint::describeError)
+                  .collect(Collectors.joining("; ", "no server is reachable (", ")")));
     } else {
       waitingForConnection.add(call);
     }

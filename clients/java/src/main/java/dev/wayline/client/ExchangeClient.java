@@ -14,17 +14,19 @@ import java.util.function.Consumer;
  *
  * <p>It sends concurrent calls in batches on one connection, and keeps an idle standby connection
  * while it has three or more calls open. It fills in {@code call_id}, and {@code request_id} with
- * {@code first_attempt} when the ID is empty. A caller that supplies an ID also decides {@code
- * first_attempt}. Retryable failures are retried, on other endpoints if necessary, until the call's
- * timeout.
+ * {@code first_attempt} and an enqueue's {@code partition_count} when the ID is empty. A caller
+ * that supplies an ID also decides {@code first_attempt}. Retryable failures are retried, on other
+ * endpoints if necessary, until the call's timeout.
  *
  * <p>Callbacks run on the client's event loop, never inside {@code send}, and must not block.
  */
 public final class ExchangeClient implements AutoCloseable {
+  final BootClock clock;
   private final Dispatcher dispatcher;
 
   /** Creates a client. It connects on the first call. */
   public ExchangeClient(ClientOptions options) {
+    clock = options.clock;
     dispatcher = new Dispatcher(options);
   }
 
@@ -81,7 +83,10 @@ public final class ExchangeClient implements AutoCloseable {
     return dispatcher.loop;
   }
 
-  /** Returns a globally unique string for a {@code request_id} or a {@code waiter_id}. */
+  /**
+   * Returns a globally unique string, such as a {@code waiter_id}. An empty {@code request_id} is
+   * safer than this one, which only the deduplication window protects.
+   */
   public String createUniqueId() {
     return dispatcher.createUniqueId();
   }

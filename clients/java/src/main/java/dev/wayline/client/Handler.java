@@ -4,7 +4,9 @@ package dev.wayline.client;
 @FunctionalInterface
 public interface Handler {
   /**
-   * Processes one delivery. The thread is interrupted if the message's lease is lost.
+   * Processes one delivery. The thread is interrupted if the message's lease is lost. Nothing is
+   * committed if the message is no longer valid when this returns, or if the thread's interrupt
+   * status is set.
    *
    * @return what to commit; empty for a message without a key
    * @throws Exception to have the message delivered again after a backoff

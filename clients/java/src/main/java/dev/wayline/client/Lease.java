@@ -34,7 +34,7 @@ public final class Lease extends Grant {
             client.getExchangeClient(),
             Request.newBuilder().setRenew(renewal).build(),
             ttlMillis,
-            reply.getValidUntilNanos(granted.getValidForMs()));
+            reply.getValidUntilBootNanos(granted.getValidForMs()));
     return new Lease(client, renewer, key, granted);
   }
 

@@ -20,7 +20,7 @@ import java.time.Duration;
  * Closing it without acknowledging or completing it returns it to the queue.
  */
 public final class ReceivedMessage extends Grant {
-  private final String queue;
+  final String queue;
   private final Delivery delivery;
   private final Checkpoint checkpoint;
 
@@ -49,7 +49,7 @@ public final class ReceivedMessage extends Grant {
             client.getExchangeClient(),
             Request.newBuilder().setExtend(renewal).build(),
             visibilityMillis,
-            reply.getValidUntilNanos(delivery.getValidForMs()));
+            reply.getValidUntilBootNanos(delivery.getValidForMs()));
     return new ReceivedMessage(client, renewer, queue, delivery);
   }
 
@@ -81,9 +81,7 @@ public final class ReceivedMessage extends Grant {
 
   /** Removes the message from the queue. */
   public Outcome<ReceiptResult> ack() throws InterruptedException {
-    AckRequest.Builder request =
-        AckRequest.newBuilder().setQueue(queue).addReceipts(delivery.getReceipt());
-    return endWith(Request.newBuilder().setAck(request).build())
+    return endWith(createAckRequest().build())
         .flatMap(response -> toOutcome(response.getAck().getResults(0)));
   }
 
@@ -99,8 +97,17 @@ public final class ReceivedMessage extends Grant {
    */
   public Outcome<CompleteResponse> complete(Completion completion)
       throws IOException, InterruptedException {
+    Outcome<Request.Builder> request = prepareCompletion(completion);
+    return request instanceof Outcome.Applied
+        ? endWith(request.getOrThrow().build()).flatMap(ReceivedMessage::toCompletionOutcome)
+        : request.map(unused -> CompleteResponse.getDefaultInstance());
+  }
+
+  /** Returns the complete or ack request for {@code completion}, after staging a large state. */
+  Outcome<Request.Builder> prepareCompletion(Completion completion)
+      throws IOException, InterruptedException {
     if (!isTask() && completion.state == null && completion.followUps.isEmpty()) {
-      return ack().map(result -> CompleteResponse.getDefaultInstance());
+      return new Outcome.Applied<>(createAckRequest());
     }
     CompleteRequest.Builder request =
         CompleteRequest.newBuilder()
@@ -116,12 +123,19 @@ public final class ReceivedMessage extends Grant {
             getCheckpoint()
                 .writeState(PutStateRequest.newBuilder().setStage(true), completion.state);
         if (!(staged instanceof Outcome.Applied)) {
-          return staged.map(response -> CompleteResponse.getDefaultInstance());
+          return staged.map(unused -> Request.newBuilder());
         }
         request.setStagedState(staged.getOrThrow().getStagedState());
       }
     }
-    return endWith(Request.newBuilder().setComplete(request).build()).map(Response::getComplete);
+    return new Outcome.Applied<>(Request.newBuilder().setComplete(request));
+  }
+
+  static Outcome<CompleteResponse> toCompletionOutcome(Response response) {
+    return response.hasAck()
+        ? toOutcome(response.getAck().getResults(0))
+            .map(unused -> CompleteResponse.getDefaultInstance())
+        : new Outcome.Applied<>(response.getComplete());
   }
 
   @Override
@@ -133,6 +147,11 @@ public final class ReceivedMessage extends Grant {
     return result.getOk()
         ? new Outcome.Applied<>(result)
         : new Outcome.Refused<>(result.getError());
+  }
+
+  private Request.Builder createAckRequest() {
+    return Request.newBuilder()
+        .setAck(AckRequest.newBuilder().setQueue(queue).addReceipts(delivery.getReceipt()));
   }
 
   private Request createNackRequest(int delayMillis) {

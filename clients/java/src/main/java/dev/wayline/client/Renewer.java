@@ -12,7 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Renews one lease or delivery lease, and judges its validity by the local clock. Thread-safe. */
+/**
+ * Renews one lease or delivery lease, and judges its validity by the {@link BootClock}.
+ * Thread-safe.
+ */
 final class Renewer {
   private enum Phase {
     HELD,
@@ -20,6 +23,9 @@ final class Renewer {
     ENDING,
     STOPPED
   }
+
+  /** A timer does not count a suspension, so the clock is read at least this often. */
+  private static final long MAX_TIMER_NANOS = MILLISECONDS.toNanos(1_000);
 
   /** Completes when the lease is lost while it is held. */
   final CompletableFuture<@Nullable Void> loss = new CompletableFuture<>();
@@ -47,7 +53,7 @@ final class Renewer {
   static Renewer start(
       ExchangeClient exchange, Request renewal, int ttlMillis, long validUntilNanos) {
     Renewer renewer = new Renewer(exchange, renewal, ttlMillis, validUntilNanos);
-    if (validUntilNanos - System.nanoTime() >= renewer.periodNanos) {
+    if (validUntilNanos - exchange.clock.readNanos() >= renewer.periodNanos) {
       renewer.confirmGrant();
     } else {
       // A slow reply, or the drift margin of a long wait, has used the grant up.
@@ -62,7 +68,7 @@ final class Renewer {
   }
 
   synchronized Duration getRemainingTime() {
-    long remainingNanos = validUntilNanos - System.nanoTime();
+    long remainingNanos = validUntilNanos - exchange.clock.readNanos();
     return phase == Phase.HELD && remainingNanos > 0
         ? Duration.ofNanos(remainingNanos)
         : Duration.ZERO;
@@ -102,7 +108,7 @@ final class Renewer {
   }
 
   private synchronized void runTimer() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = exchange.clock.readNanos();
     if (phase == Phase.STOPPED || nowNanos - validUntilNanos >= 0) {
       reportLoss();
       return;
@@ -116,12 +122,15 @@ final class Renewer {
       renewAtNanos = nowNanos + periodNanos;
     }
     long delayNanos = Math.min(renewAtNanos - nowNanos, validUntilNanos - nowNanos);
-    timer = exchange.getEventLoop().schedule(this::runTimer, delayNanos, NANOSECONDS);
+    timer =
+        exchange
+            .getEventLoop()
+            .schedule(this::runTimer, Math.min(delayNanos, MAX_TIMER_NANOS), NANOSECONDS);
   }
 
   /** The holder may have seen the expiry, so a late reply must not make the lease valid again. */
   private synchronized void applyRenewalUnlessExpired(Reply reply) {
-    if (System.nanoTime() - validUntilNanos < 0) {
+    if (exchange.clock.readNanos() - validUntilNanos < 0) {
       applyRenewal(reply);
     }
   }
@@ -137,8 +146,8 @@ final class Renewer {
     }
     if (code == FailureCode.FENCED) {
       reportLoss();
-    } else if (reply.getValidUntilNanos(validForMillis) - validUntilNanos > 0) {
-      validUntilNanos = reply.getValidUntilNanos(validForMillis);
+    } else if (reply.getValidUntilBootNanos(validForMillis) - validUntilNanos > 0) {
+      validUntilNanos = reply.getValidUntilBootNanos(validForMillis);
     }
   }
 }

@@ -39,12 +39,17 @@ final class RetryingCall implements Call {
   private final Dispatcher dispatcher;
   private final Request request;
   private final @Nullable RetryFields fields;
-  private final String requestId;
   private final int waitMillis;
   private final Consumer<Reply> callback;
   private final long startNanos = System.nanoTime();
+  private final long startBootNanos;
   private final long deadlineNanos;
 
+  private AttemptObserver observer;
+  private String requestId;
+  private boolean isFirstTransmission;
+  private int partitionCount;
+  private long sentBootNanos;
   private @Nullable Attempt attempt;
   private long attemptDeadlineNanos;
   private int attemptCount;
@@ -65,17 +70,33 @@ final class RetryingCall implements Call {
     this.request = request;
     this.transfer = transfer;
     this.callback = callback;
+    observer = dispatcher.options.observer;
     fields = RetryFields.readFrom(request);
     if (fields == null) {
       requestId = "";
       waitMillis = 0;
     } else {
-      requestId = fields.requestId().isEmpty() ? dispatcher.createUniqueId() : fields.requestId();
+      requestId = fields.requestId();
+      isFirstTransmission = fields.firstAttempt();
       waitMillis = Math.max(0, Math.min(fields.waitMillis(), Limits.MAX_WAIT_MILLIS));
       // Only the caller knows whether an ID of its own was transmitted before.
       maybeApplied = !fields.requestId().isEmpty() && !fields.firstAttempt();
     }
+    if (request.hasEnqueue() && !requestId.isEmpty()) {
+      partitionCount = PartitionCounts.parseCount(request.getEnqueue());
+    }
+    startBootNanos = dispatcher.options.clock.readNanos();
+    sentBootNanos = startBootNanos;
     deadlineNanos = startNanos + MILLISECONDS.toNanos(waitMillis) + timeout.toNanos();
+  }
+
+  /** Creates a call that the client makes by itself, which the observer does not see. */
+  static RetryingCall createInternal(
+      Dispatcher dispatcher, Request request, Consumer<Reply> callback) {
+    RetryingCall call =
+        new RetryingCall(dispatcher, request, dispatcher.options.callTimeout, null, callback);
+    call.observer = new AttemptObserver() {};
+    return call;
   }
 
   @Override
@@ -91,21 +112,42 @@ final class RetryingCall implements Call {
         });
   }
 
+  boolean needsRequestId() {
+    return fields != null && requestId.isEmpty();
+  }
+
+  private void generateRequestId() {
+    requestId = dispatcher.requestIds.generateId();
+    isFirstTransmission = true;
+    if (request.hasEnqueue()) {
+      partitionCount = dispatcher.partitionCounts.selectCount(request.getEnqueue());
+      requestId = PartitionCounts.appendCount(requestId, partitionCount);
+    }
+  }
+
   /** Returns the request to transmit on {@code connection}. */
   Request beginAttempt(Connection connection, long callId) {
     long nowNanos = System.nanoTime();
+    sentBootNanos = dispatcher.options.clock.readNanos();
+    if (needsRequestId()) {
+      generateRequestId();
+    }
     Request.Builder builder = request.toBuilder().setCallId(callId);
     int remainingWaitMillis = waitMillis;
     if (attemptCount == 0) {
       dispatcher.budget.recordFirstAttempt(connection.getOpenCallCount() + 1, nowNanos);
-      if (fields != null) {
-        new RetryFields(requestId, /* firstAttempt= */ !maybeApplied, fields.waitMillis())
-            .writeTo(builder);
-      }
-    } else if (fields != null) {
+    } else if (waitMillis > 0) {
       int elapsedMillis = (int) NANOSECONDS.toMillis(nowNanos - startNanos);
-      remainingWaitMillis = waitMillis == 0 ? 0 : Math.max(1, waitMillis - elapsedMillis);
-      new RetryFields(requestId, false, remainingWaitMillis).writeTo(builder);
+      remainingWaitMillis = Math.max(1, waitMillis - elapsedMillis);
+    }
+    if (fields != null) {
+      // The first attempt has the caller's wait_ms, so that the server refuses an invalid one.
+      int sentWaitMillis = attemptCount == 0 ? fields.waitMillis() : remainingWaitMillis;
+      new RetryFields(requestId, isFirstTransmission, sentWaitMillis).writeTo(builder);
+      isFirstTransmission = false;
+    }
+    if (partitionCount != 0) {
+      builder.setEnqueue(builder.getEnqueue().toBuilder().setPartitionCount(partitionCount));
     }
     long timeoutMillis = remainingWaitMillis + (long) Limits.ATTEMPT_TIMEOUT_MILLIS;
     if (request.getTimeoutMs() > 0) {
@@ -121,7 +163,7 @@ final class RetryingCall implements Call {
     attemptDeadlineNanos = nowNanos + MILLISECONDS.toNanos(timeoutMillis) + RESPONSE_GRACE_NANOS;
     Attempt sent = new Attempt(connection.getAddress(), builder.build(), nowNanos);
     attempt = sent;
-    runCallback(() -> dispatcher.options.observer.onSent(sent));
+    runCallback(() -> observer.onSent(sent));
     return sent.request();
   }
 
@@ -134,17 +176,29 @@ final class RetryingCall implements Call {
   void endAttempt(Response response, boolean isFailover) {
     connection = null;
     Attempt ended = Objects.requireNonNull(attempt);
-    runCallback(() -> dispatcher.options.observer.onReceived(ended, response));
+    runCallback(() -> observer.onReceived(ended, response));
     Failure failure = response.getFailure();
     if (!response.hasFailure()
-        || (settlesEarlierAttempts(failure.getCode())
-            && !isPastSettlementLimit(System.nanoTime()))) {
+        || (settlesEarlierAttempts(failure.getCode()) && !isPastSettlementLimit())) {
       deliverReply(response);
       return;
     }
     lastFailure = response;
     maybeApplied |= fields != null && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
-    if (cancelled || dispatcher.isClosed() || !Failures.isRetryable(failure.getCode())) {
+    if (failure.hasClusterTimeMs()) {
+      dispatcher.requestIds.recordSample(failure.getClusterTimeMs(), sentBootNanos);
+      if (!maybeApplied && fields != null) {
+        // No attempt was applied, so a generated ID can be replaced.
+        requestId = fields.requestId();
+      }
+    }
+    // A root's horizon never falls, so no retry can settle an ID that is below it.
+    boolean isBelowHorizon =
+        failure.hasClusterTimeMs() && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+    if (cancelled
+        || isBelowHorizon
+        || dispatcher.isClosed()
+        || !Failures.isRetryable(failure.getCode())) {
       failCall(response);
       return;
     }
@@ -190,18 +244,17 @@ final class RetryingCall implements Call {
 
   /** Returns true for a retry whose timer ran late, for example after the process was suspended. */
   boolean isExpiredRetry() {
-    return attemptCount > 0 && isExpired(System.nanoTime());
+    return attemptCount > 0 && (isExpired(System.nanoTime()) || isPastSettlementLimit());
   }
 
   /** A transfer takes as long as its size requires, and has a timeout for each message instead. */
   boolean isAttemptExpired(long nowNanos) {
-    return transfer == null
-        ? nowNanos - attemptDeadlineNanos >= 0
-        : isPastSettlementLimit(nowNanos);
+    return transfer == null ? nowNanos - attemptDeadlineNanos >= 0 : isPastSettlementLimit();
   }
 
-  private boolean isPastSettlementLimit(long nowNanos) {
-    return maybeApplied && nowNanos - startNanos >= SETTLEMENT_LIMIT_NANOS;
+  private boolean isPastSettlementLimit() {
+    return maybeApplied
+        && dispatcher.options.clock.readNanos() - startBootNanos >= SETTLEMENT_LIMIT_NANOS;
   }
 
   void recordPingTimeout() {
@@ -254,8 +307,15 @@ final class RetryingCall implements Call {
   }
 
   private void deliverReply(Response response) {
+    if (response.hasEnqueue()) {
+      dispatcher.partitionCounts.recordCount(
+          request.getEnqueue().getQueue(), response.getEnqueue().getPartitionCount());
+    }
     long sentNanos = attempt == null ? startNanos : attempt.sentNanos();
-    runCallback(() -> callback.accept(new Reply(response, requestId, sentNanos, attemptCount)));
+    runCallback(
+        () ->
+            callback.accept(
+                new Reply(response, requestId, sentNanos, sentBootNanos, attemptCount)));
   }
 
   /** Keeps an exception in the caller's code from failing the other calls on the connection. */

@@ -5,10 +5,12 @@ import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettings;
@@ -16,25 +18,21 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Optional;
 
 /** A named queue. It is created by its first enqueue, or by {@link #configure}. Thread-safe. */
 public final class WorkQueue {
-  /** A lone consumer must leave a partition that is never empty, or the others would starve. */
-  private static final int MAX_DEQUEUES_PER_PARTITION = 32;
-
   /** Lets a dequeue without a wait reach a partition that has messages. */
-  private static final int MAX_HINTS_AFTER_WAIT = 2;
+  private static final int MAX_HINTS_AFTER_WAIT = 8;
 
   final WaylineClient client;
   private final String name;
 
-  /** The server reduces it modulo the partition count. Guarded by {@code this}. */
-  private int partition = ThreadLocalRandom.current().nextInt(1 << 20);
-
-  private int dequeueCount;
+  /** Where this handle dequeues until a server names another partition. */
+  private volatile int partition;
 
   WorkQueue(WaylineClient client, String name) {
     this.client = client;
@@ -90,30 +88,56 @@ public final class WorkQueue {
     long startNanos = System.nanoTime();
     int lateHintCount = 0;
     while (true) {
-      request
-          .setPartition(selectPartition())
-          .setWaitMs(Durations.computeWaitMillis(wait, startNanos));
+      request.setPartition(partition).setWaitMs(Durations.computeWaitMillis(wait, startNanos));
       WaylineClient.Granted<ReceivedMessage> granted =
           client.requestGrants(
               Request.newBuilder().setDequeue(request).build(),
-              reply ->
-                  reply.response().getDequeue().getMessagesList().stream()
-                      .map(
-                          delivery ->
-                              ReceivedMessage.fromDelivery(
-                                  client, name, visibilityMillis, reply, delivery))
-                      .toList());
+              reply -> receiveDeliveries(reply, reply.response().getDequeue(), visibilityMillis));
       Response response = granted.reply().response();
       boolean hasHint = response.getDequeue().hasHintPartition();
-      if (hasHint) {
-        setPartition(response.getDequeue().getHintPartition());
-      }
       boolean mayContinue =
           Durations.computeWaitMillis(wait, startNanos) > 0
               || (hasHint && lateHintCount++ < MAX_HINTS_AFTER_WAIT);
       if (response.hasFailure() || !granted.grants().isEmpty() || !mayContinue) {
         return granted.reply().toOutcome().map(ignored -> granted.grants());
       }
+    }
+  }
+
+  /**
+   * Like {@link ReceivedMessage#complete}, and takes the next message of this queue in the same
+   * call if one is ready. The outcome is that of the completion.
+   */
+  public Outcome<Optional<ReceivedMessage>> completeAndDequeue(
+      ReceivedMessage message, Completion completion, Duration visibility)
+      throws IOException, InterruptedException {
+    if (!message.queue.equals(name)) {
+      throw new IllegalArgumentException(
+          "message is from queue \"%s\", not \"%s\"".formatted(message.queue, name));
+    }
+    int visibilityMillis = Durations.toTtlMillis("visibility", visibility);
+    Outcome<Request.Builder> prepared = message.prepareCompletion(completion);
+    if (!(prepared instanceof Outcome.Applied)) {
+      return prepared.map(unused -> Optional.empty());
+    }
+    Request.Builder request = prepared.getOrThrow();
+    NextMessages.Builder next =
+        request.hasAck()
+            ? request.getAckBuilder().getNextBuilder()
+            : request.getCompleteBuilder().getNextBuilder();
+    next.setMaxMessages(1).setVisibilityMs(visibilityMillis).setOwner(client.owner);
+    message.renewer.beginEnding();
+    try {
+      WaylineClient.Granted<ReceivedMessage> granted =
+          client.requestGrants(
+              request.build(),
+              reply -> receiveDeliveries(reply, getNext(reply.response()), visibilityMillis));
+      return message
+          .recordEnd(granted.reply().toOutcome())
+          .flatMap(ReceivedMessage::toCompletionOutcome)
+          .map(unused -> granted.grants().stream().findFirst());
+    } finally {
+      message.renewer.stop();
     }
   }
 
@@ -194,16 +218,19 @@ public final class WorkQueue {
     return results;
   }
 
-  private synchronized int selectPartition() {
-    if (dequeueCount == MAX_DEQUEUES_PER_PARTITION) {
-      setPartition((partition + 1) & Integer.MAX_VALUE);
-    }
-    dequeueCount++;
-    return partition;
+  private static DequeueResponse getNext(Response response) {
+    return response.hasAck() ? response.getAck().getNext() : response.getComplete().getNext();
   }
 
-  private synchronized void setPartition(int partition) {
-    this.partition = partition;
-    dequeueCount = 0;
+  private List<ReceivedMessage> receiveDeliveries(
+      Reply reply, DequeueResponse response, int visibilityMillis) {
+    if (response.hasHintPartition()) {
+      partition = response.getHintPartition();
+    }
+    return response.getMessagesList().stream()
+        .map(
+            delivery ->
+                ReceivedMessage.fromDelivery(client, name, visibilityMillis, reply, delivery))
+        .toList();
   }
 }

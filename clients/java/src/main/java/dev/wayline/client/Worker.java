@@ -2,12 +2,14 @@ package dev.wayline.client;
 
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -88,28 +90,52 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  private void processMessage(ReceivedMessage message) throws InterruptedException {
-    String subject =
-        "attempt %d of message %s in queue \"%s\""
-            .formatted(
-                message.getDelivery().getAttempt(),
-                message.getDelivery().getMessageId(),
-                queue.getName());
+  /** Returns the next message, if it came with the completion of {@code message}. */
+  private Optional<ReceivedMessage> processMessage(WorkQueue source, ReceivedMessage message)
+      throws InterruptedException {
     // FutureTask confines the interrupt to this handler call.
-    FutureTask<Completion> task = new FutureTask<>(() -> handler.handleMessage(message));
+    FutureTask<Completion> task = new FutureTask<>(() -> runHandler(message));
     message.addLossListener(() -> task.cancel(/* mayInterruptIfRunning= */ true));
     task.run();
     Thread.interrupted();
     try {
-      message.complete(task.get()).getOrThrow();
+      Completion completion = task.get();
+      // The handler has ended the message itself, or may have returned early because of its loss,
+      // which the servers learn of later.
+      if (!message.isValid()) {
+        return Optional.empty();
+      }
+      if (!stopping) {
+        return source.completeAndDequeue(message, completion, visibility).getOrThrow();
+      }
+      message.complete(completion).getOrThrow();
     } catch (CancellationException e) {
-      LOGGER.log(Level.WARNING, subject + " was cancelled because its lease was lost");
+      LOGGER.log(
+          Level.WARNING, describeAttempt(message) + " was cancelled because its lease was lost");
     } catch (ExecutionException | IOException | RuntimeException e) {
       LOGGER.log(
-          Level.WARNING, subject + " failed", e instanceof ExecutionException ? e.getCause() : e);
+          Level.WARNING,
+          describeAttempt(message) + " failed",
+          e instanceof ExecutionException ? e.getCause() : e);
       // Safe after an unknown completion too: only the first of the two takes effect.
       message.nack(computeBackoff(message.getDelivery().getAttempt()));
     }
+    return Optional.empty();
+  }
+
+  private Completion runHandler(ReceivedMessage message) throws Exception {
+    Completion completion = handler.handleMessage(message);
+    if (Thread.interrupted()) {
+      throw new InterruptedException("the handler returned with its interrupt status set");
+    }
+    return completion;
+  }
+
+  private String describeAttempt(ReceivedMessage message) {
+    Delivery delivery = message.getDelivery();
+    return "attempt %d of message %s with key \"%s\" in queue \"%s\""
+        .formatted(
+            delivery.getAttempt(), delivery.getMessageId(), delivery.getKey(), queue.getName());
   }
 
   private Duration computeBackoff(int attempt) {
@@ -118,7 +144,7 @@ public final class Worker implements AutoCloseable {
   }
 
   private final class WorkerThread extends Thread {
-    /** A handle for each thread spreads the threads over the partitions. */
+    /** Each thread follows its own hints, which spreads the threads over the partitions. */
     private final WorkQueue threadQueue = queue.client.getQueue(queue.getName());
 
     private final Object pollLock = new Object();
@@ -132,9 +158,10 @@ public final class Worker implements AutoCloseable {
     public void run() {
       try {
         while (!stopping) {
-          for (ReceivedMessage message : pollMessages()) {
-            try (message) {
-              processMessage(message);
+          Optional<ReceivedMessage> next = pollMessages().stream().findFirst();
+          while (next.isPresent()) {
+            try (ReceivedMessage message = next.get()) {
+              next = processMessage(threadQueue, message);
             }
           }
         }

@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +31,8 @@ abstract class ClientTestBase {
 
   FakeServer server;
   FakeServer standby;
+  final AtomicLong wallOffsetMillis = new AtomicLong();
+  private final AtomicLong suspendedMillis = new AtomicLong();
   private final List<WaylineClient> clients = new ArrayList<>();
 
   @BeforeEach
@@ -45,7 +49,15 @@ abstract class ClientTestBase {
   }
 
   final ClientOptions.Builder createOptions() {
-    return ClientOptions.newBuilder(server.getEndpoint());
+    LongSupplier uptimeMillis = () -> System.nanoTime() / 1_000_000 + suspendedMillis.get();
+    return ClientOptions.newBuilder(server.getEndpoint())
+        .setClock(
+            new BootClock(() -> uptimeMillis.getAsLong() + wallOffsetMillis.get(), uptimeMillis));
+  }
+
+  /** Advances the wall clock and the uptime, and not {@link System#nanoTime}. */
+  final void suspendMachine(Duration duration) {
+    suspendedMillis.addAndGet(duration.toMillis());
   }
 
   final WaylineClient createClient() {

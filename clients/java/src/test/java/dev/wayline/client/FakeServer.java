@@ -56,7 +56,11 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     }
   }
 
+  static final long CLUSTER_TIME_MILLIS = 5_000_000;
+
+  /** Leaves out the calls that a client makes by itself. */
   final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+
   final Queue<Long> cancelledCallIds = new ConcurrentLinkedQueue<>();
   final Set<StreamObserver<ResponseBatch>> streams = ConcurrentHashMap.newKeySet();
   final AtomicInteger pingCount = new AtomicInteger();
@@ -87,10 +91,17 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
             .build()
             .start();
     this.port = server.getPort();
+    setHandler(Request.OperationCase.GET_CLUSTER_TIME, request -> createTime(CLUSTER_TIME_MILLIS));
   }
 
   static Response.Builder createFailure(FailureCode code) {
     return Responses.createFailure(code, "scripted " + code).toBuilder();
+  }
+
+  static Response.Builder createTime(long timeMillis) {
+    Response.Builder response = Response.newBuilder();
+    response.getGetClusterTimeBuilder().setTimeMs(timeMillis);
+    return response;
   }
 
   int getPort() {
@@ -179,7 +190,9 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     Uninterruptibles.sleepUninterruptibly(delayPerBatch);
     cancelledCallIds.addAll(batch.getCancelledCallIdsList());
     for (Request request : batch.getRequestsList()) {
-      requests.add(request);
+      if (!request.hasGetClusterTime()) {
+        requests.add(request);
+      }
       OpenCall call = new OpenCall(request, stream);
       Function<Request, Response.Builder> handler = handlers.get(request.getOperationCase());
       if (handler == null) {

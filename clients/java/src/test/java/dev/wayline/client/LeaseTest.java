@@ -146,10 +146,10 @@ final class LeaseTest extends ClientTestBase {
 
     List<PutStateRequest> puts =
         server.getRequests(PUT_STATE).stream().map(Request::getPutState).toList();
-    assertThat(puts).extracting(PutStateRequest::getSequence).containsExactly(1L, 3L);
+    assertThat(puts).extracting(PutStateRequest::getSequence).containsExactly(2L, 4L);
     assertThat(puts).extracting(PutStateRequest::getRelease).containsExactly(false, true);
     assertThat(puts).extracting(PutStateRequest::hasExpectedVersion).containsExactly(true, false);
-    assertThat(server.getRequests(DELETE_STATE).get(0).getDeleteState().getSequence()).isEqualTo(2);
+    assertThat(server.getRequests(DELETE_STATE).get(0).getDeleteState().getSequence()).isEqualTo(3);
     assertThat(server.getRequests(RELEASE)).isEmpty();
   }
 
@@ -168,6 +168,22 @@ final class LeaseTest extends ClientTestBase {
   void ttlOutsideLimitsIsRejected() {
     assertThatThrownBy(() -> createClient().tryAcquireLease("key", Duration.ZERO))
         .hasMessage("ttl is 0 ms; it must be between 100 and 86400000 ms");
+  }
+
+  @Test
+  void leaseExpiresDuringSuspensionButNotAtWallClockStep() throws Exception {
+    Duration ttl = Duration.ofHours(1);
+    server.setHandler(ACQUIRE, request -> createGrant((int) ttl.toMillis()));
+    Lease lease = createClient().tryAcquireLease("key", ttl).getOrThrow();
+    CountDownLatch loss = new CountDownLatch(1);
+    lease.addLossListener(loss::countDown);
+
+    wallOffsetMillis.set(ttl.toMillis());
+    assertThat(lease.isValid()).isTrue();
+
+    suspendMachine(ttl);
+    assertThat(lease.isValid()).isFalse();
+    loss.await();
   }
 
   private Lease acquireLease(Duration ttl) throws InterruptedException {

@@ -183,7 +183,8 @@ final class RetryTest extends ClientTestBase {
             });
     replies.await();
 
-    assertThat(server.batchCount).hasValue(1);
+    // The first batch reads the cluster time.
+    assertThat(server.batchCount).hasValue(2);
     assertThat(server.requests)
         .extracting(request -> request.getAcquire().getRequestId())
         .hasSize(500)

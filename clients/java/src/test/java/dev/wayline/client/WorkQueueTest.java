@@ -45,6 +45,9 @@ final class WorkQueueTest extends ClientTestBase {
         .extracting(request -> request.getDequeue().getRequestId())
         .hasSize(3)
         .doesNotHaveDuplicates();
+    assertThat(server.getRequests(DEQUEUE))
+        .extracting(request -> request.getDequeue().getPartition())
+        .containsExactly(0, hint, hint);
     assertThat(server.getRequests(NACK)).hasSize(2);
   }
 
@@ -71,20 +74,6 @@ final class WorkQueueTest extends ClientTestBase {
     assertThat(requests.get(0).getDequeue().hasPartition()).isTrue();
     assertThat(requests.get(1).getDequeue())
         .isEqualTo(requests.get(0).getDequeue().toBuilder().clearFirstAttempt().build());
-  }
-
-  @Test
-  void consumerLeavesPartitionThatIsNeverEmpty() throws Exception {
-    server.setHandler(DEQUEUE, request -> createDelivery("", 1, 60_000));
-    WorkQueue queue = createClient().getQueue("queue");
-
-    for (int index = 0; index < 128; index++) {
-      dequeueOne(queue).close();
-    }
-
-    assertThat(server.getRequests(DEQUEUE))
-        .extracting(request -> request.getDequeue().getPartition() % 4)
-        .contains(0, 1, 2, 3);
   }
 
   @Test

@@ -12,7 +12,9 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CompleteResponse;
+import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Request;
@@ -123,6 +125,7 @@ final class WorkerTest extends ClientTestBase {
     assertThat(server.requests)
         .extracting(Request::getOperationCase)
         .containsExactly(DEQUEUE, COMPLETE);
+    assertThat(server.getRequests(COMPLETE).get(0).getComplete().hasNext()).isFalse();
   }
 
   @Test
@@ -151,6 +154,64 @@ final class WorkerTest extends ClientTestBase {
     server.takeCall();
 
     assertThat(server.getRequests(NACK).get(0).getNack().getDelayMs()).isBetween(100, 200);
+  }
+
+  @Test
+  void completionTakesNextMessageOrHint() throws Exception {
+    CompleteResponse.Builder completed =
+        CompleteResponse.newBuilder().setNext(createDelivery("", 1, 60_000).getDequeue());
+    ReceiptsResponse.Builder acknowledged =
+        createReceiptsResponse(0).setNext(DequeueResponse.newBuilder().setHintPartition(5));
+    server.setHandler(COMPLETE, request -> Response.newBuilder().setComplete(completed));
+    server.setHandler(ACK, request -> Response.newBuilder().setAck(acknowledged));
+    startWorker(message -> new Completion());
+
+    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
+
+    assertThat(server.takeCall().request().getDequeue().getPartition()).isEqualTo(5);
+    assertThat(server.requests)
+        .extracting(Request::getOperationCase)
+        .containsExactly(DEQUEUE, COMPLETE, ACK, DEQUEUE);
+    assertThat(server.getRequests(COMPLETE).get(0).getComplete().getNext())
+        .isEqualTo(server.getRequests(ACK).get(0).getAck().getNext())
+        .returns(60_000, NextMessages::getVisibilityMs);
+  }
+
+  @Test
+  void returnAfterLocalExpiryIsNotCompleted() throws Exception {
+    assertNotCompleted(
+        message -> {
+          suspendMachine(MINUTE);
+          return new Completion();
+        });
+  }
+
+  @Test
+  void returnWithInterruptStatusIsNotCompleted() throws Exception {
+    assertNotCompleted(
+        message -> {
+          Thread.currentThread().interrupt();
+          return new Completion();
+        });
+  }
+
+  @Test
+  void returnAfterHandlersFailedNackIsNotCompleted() throws Exception {
+    server.setHandler(NACK, request -> createFailure(FailureCode.PERMISSION_DENIED));
+    assertNotCompleted(
+        message -> {
+          message.nack(Duration.ZERO);
+          return new Completion();
+        });
+  }
+
+  private void assertNotCompleted(Handler handler) throws InterruptedException {
+    startWorker(handler);
+    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
+
+    assertThat(server.takeCall().request().hasDequeue()).isTrue();
+    assertThat(server.getRequests(COMPLETE)).isEmpty();
+    assertThat(server.getRequests(NACK)).isNotEmpty();
   }
 
   private void startWorker(Handler handler) {

@@ -1,6 +1,5 @@
 package dev.wayline.core.frontend;
 
-import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.RequestIds;
@@ -195,8 +194,12 @@ final class Attempt implements Cancellable {
 
   /** Covers the operation and the new value's digest: what every attempt has in common. */
   private static int computeFingerprint(Command.Builder command) {
-    ByteString operation =
-        command.clone().clearQueue().clearNewState().clearWaiterId().build().toByteString();
-    return Digests.computeCrc32c(operation, command.getNewState().getValue().getSha256());
+    Command.Builder operation = command.clone().clearQueue().clearNewState().clearWaiterId();
+    if (operation.hasWriteState()) {
+      // A caller that reads the version before each attempt, as the CLI does, sees its own write.
+      operation.getWriteStateBuilder().clearExpectedVersion();
+    }
+    return Digests.computeCrc32c(
+        operation.build().toByteString(), command.getNewState().getValue().getSha256());
   }
 }

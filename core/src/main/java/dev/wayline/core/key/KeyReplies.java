@@ -68,6 +68,7 @@ final class KeyReplies {
         .setRemainingMs((int) Math.max(0, entry.getDeadlineMs() - clockMillis))
         .setWaiterCount(waiterCount)
         .setRevoked(key.getLease().getRevoked())
+        .setStateVersion(key.getVersion())
         .build();
   }
 

@@ -158,6 +158,7 @@ class CliCommandsTest extends CliFixture {
           lease get a --endpoints localhost         | 2 | host:port
           lease get a --tls-cert client.pem         | 2 | --tls-key
           state put a --token 1 --file missing      | 1 | No such file
+          state put a --token 1                     | 2 | --allow-empty
           queue enqueue q body --key ""             | 2 | --key is empty
           queue enqueue q --file /dev/zero          | 2 | limit of 1048576 bytes
           work q --concurrency 0 -- true            | 2 | --concurrency
@@ -198,5 +199,27 @@ class CliCommandsTest extends CliFixture {
                 echo "${COMPREPLY[@]}"
                 """))
         .isEqualTo("redrive");
+  }
+
+  @Test
+  void repeatsAStateWriteWithItsRequestId() throws Exception {
+    shell.runScript(
+        """
+        token=$(wayline lease acquire repeated --ttl 10m --json | jq -r .token)
+        wayline state put repeated --token $token --allow-empty
+        wayline state put repeated value --token $token --request-id once >result
+        wayline state delete repeated --token $token
+        wayline state put repeated value --token $token --request-id once | cmp - result
+        wayline lease get repeated --json | jq -e '.state_version == "3"'
+        """);
+  }
+
+  @Test
+  void recordsTheClassCacheWithoutTheConnectionSettings() throws Exception {
+    shell.runScript(
+        """
+        WAYLINE_CACHE_DIR=cache WAYLINE_TLS_CA=missing.pem wayline lease --help
+        test -f cache/*.aot
+        """);
   }
 }

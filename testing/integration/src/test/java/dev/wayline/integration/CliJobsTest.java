@@ -2,9 +2,11 @@ package dev.wayline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code wayline lease run} and {@code wayline work}. */
 class CliJobsTest extends CliFixture {
@@ -116,5 +118,60 @@ class CliJobsTest extends CliFixture {
     assertThat(worker.awaitResult().status()).isEqualTo(130);
     worker.awaitOutput("terminated");
     assertThat(shell.runScript("wayline queue dequeue stopped --wait 1m")).contains("attempt: 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lease run", "work"})
+  void killsEveryGroupWhenTheWatchdogIsKilledToo(String command) throws Exception {
+    shell.setVariable("NAME", command.replace(' ', '-') + "-unwatched");
+    shell.runScript("wayline queue enqueue $NAME body --key $NAME");
+    // timeout inherits the file lock, and moves to a process group of its own.
+    Shell.Script holder =
+        shell.startScript(
+            "exec wayline "
+                + command
+                + " $NAME --ttl 5s -- flock lock timeout 100 sh -c 'sleep 3; echo locked; sleep 100'");
+    holder.awaitOutput("locked");
+    ProcessHandle watchdog =
+        holder
+            .process()
+            .children()
+            .filter(child -> child.info().command().orElse("").endsWith("/bash"))
+            .collect(MoreCollectors.onlyElement());
+
+    shell.runScript(
+        "kill -s STOP %1$d; kill -s KILL %2$d %1$d"
+            .formatted(watchdog.pid(), holder.process().pid()));
+
+    shell.runScript("wayline lease run $NAME -- flock --nonblock lock true");
+  }
+
+  @Test
+  void drainsOnSigtermWithoutTakingAnotherMessage() throws Exception {
+    Shell.Script worker =
+        shell.startScript(
+            """
+            jq -nc '{key: "drained", body_text: ("a", "b")}' | wayline queue enqueue-batch drained
+            exec wayline work drained --concurrency 2 --grace-period 1h -- \\
+              sh -c 'kill $PPID; sleep 3; echo done >$WAYLINE_NEW_STATE_FILE'
+            """);
+
+    assertThat(worker.awaitResult().status()).isEqualTo(143);
+    assertThat(shell.runScript("wayline state get drained")).isEqualTo("done");
+    assertThat(shell.runScript("wayline queue dequeue drained --wait 1m")).contains("attempt: 1");
+  }
+
+  @Test
+  void doesNotCompleteATaskThatOutlastsTheDrain() throws Exception {
+    shell.assertFailure(
+        """
+        wayline queue enqueue undrained body --key undrained
+        exec wayline work undrained --ttl 1h --grace-period 2s -- \\
+          sh -c 'trap "echo terminated >&2; exit 0" TERM; kill $PPID; sleep 600 & wait'
+        """,
+        143,
+        "terminated");
+
+    assertThat(shell.runScript("wayline queue dequeue undrained --wait 1m")).contains("attempt: 2");
   }
 }

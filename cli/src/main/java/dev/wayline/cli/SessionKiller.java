@@ -1,0 +1,150 @@
+package dev.wayline.cli;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.util.Objects.requireNonNull;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Has the Linux kernel kill a session's process groups when this object is closed or this process
+ * ends, however it ends.
+ *
+ * <p>For each group this process holds both ends of a pipe, set to send SIGKILL to the group on an
+ * I/O event. Whichever end is closed first is such an event for the other. See
+ * journal/process-group-kill.md.
+ */
+final class SessionKiller implements AutoCloseable {
+  static final int SIGTERM = 15;
+
+  private static final int SIGKILL = 9;
+  private static final int F_SETFL = 4;
+  private static final int F_SETOWN = 8;
+  private static final int F_SETSIG = 10;
+  private static final int O_ASYNC = 0x2000;
+  private static final int O_CLOEXEC = 0x80000;
+
+  private static final MethodHandle CLOSE =
+      linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+  private static final MethodHandle GETSID =
+      linkFunction("getsid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+  private static final MethodHandle GETPGID =
+      linkFunction("getpgid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+  private static final MethodHandle KILL =
+      linkFunction("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+  private static final MethodHandle PIPE2 =
+      linkFunction("pipe2", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+  private static final MethodHandle FCNTL =
+      linkFunction(
+          "fcntl",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+          Linker.Option.firstVariadicArg(2));
+
+  private final int sessionId;
+  private final Map<Integer, int[]> pipesByGroupId = new HashMap<>();
+
+  /** The process {@code leaderId} need not have created its session yet. */
+  SessionKiller(long leaderId) {
+    sessionId = Math.toIntExact(leaderId);
+  }
+
+  void guardLeader() throws IOException {
+    guardGroup(sessionId);
+  }
+
+  /** Guards the groups that programs such as {@code timeout} create. Returns true if one is new. */
+  boolean guardNewGroups() throws IOException {
+    String[] names = new File("/proc").list();
+    if (names == null) {
+      throw new IOException("/proc could not be listed");
+    }
+    Set<Integer> emptyGroupIds = new HashSet<>(pipesByGroupId.keySet());
+    emptyGroupIds.remove(sessionId);
+    boolean hasNewGroup = false;
+    for (String name : names) {
+      int processId = Character.isDigit(name.charAt(0)) ? Integer.parseInt(name) : 0;
+      if (processId > 0 && callFunction(GETSID, processId) == sessionId) {
+        int groupId = callFunction(GETPGID, processId);
+        emptyGroupIds.remove(groupId);
+        if (groupId > 0 && !pipesByGroupId.containsKey(groupId)) {
+          guardGroup(groupId);
+          hasNewGroup = true;
+        }
+      }
+    }
+    for (int groupId : emptyGroupIds) {
+      // The listing misses a group whose only process forked and exited meanwhile.
+      if (callFunction(KILL, -groupId, 0) < 0) {
+        closePipe(groupId);
+      }
+    }
+    return hasNewGroup;
+  }
+
+  void signalGroups(int signal) {
+    pipesByGroupId.keySet().forEach(groupId -> callFunction(KILL, -groupId, signal));
+  }
+
+  /** Kills the session. */
+  @Override
+  public void close() throws IOException {
+    try {
+      do {
+        signalGroups(SIGKILL);
+      } while (guardNewGroups());
+    } finally {
+      Set.copyOf(pipesByGroupId.keySet()).forEach(this::closePipe);
+    }
+  }
+
+  private void guardGroup(int groupId) throws IOException {
+    int[] pipe;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment descriptors = arena.allocate(JAVA_INT, 2);
+      if (callFunction(PIPE2, descriptors, O_CLOEXEC) < 0) {
+        throw new IOException("pipe2 failed; too many files are open");
+      }
+      pipe = descriptors.toArray(JAVA_INT);
+    }
+    pipesByGroupId.put(groupId, pipe);
+    for (int descriptor : pipe) {
+      // F_SETOWN fails only if the group has ended.
+      if (callFunction(FCNTL, descriptor, F_SETOWN, -groupId) == 0
+          && (callFunction(FCNTL, descriptor, F_SETSIG, SIGKILL) < 0
+              || callFunction(FCNTL, descriptor, F_SETFL, O_ASYNC) < 0)) {
+        throw new IOException("fcntl failed to set SIGKILL for process group " + groupId);
+      }
+    }
+  }
+
+  private void closePipe(int groupId) {
+    for (int descriptor : requireNonNull(pipesByGroupId.remove(groupId))) {
+      callFunction(CLOSE, descriptor);
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle linkFunction(
+      String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+  }
+
+  private static int callFunction(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new LinkageError("a call of the C library failed", e);
+    }
+  }
+}

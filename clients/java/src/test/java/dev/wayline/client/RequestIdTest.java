@@ -1,0 +1,119 @@
+package dev.wayline.client;
+
+import static dev.wayline.api.v1.Request.OperationCase.ENQUEUE;
+import static dev.wayline.api.v1.Request.OperationCase.GET_CLUSTER_TIME;
+import static dev.wayline.client.FakeServer.CLUSTER_TIME_MILLIS;
+import static dev.wayline.client.FakeServer.createFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.RequestIds;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class RequestIdTest extends ClientTestBase {
+  private final Queue<Response.Builder> failures = new ConcurrentLinkedQueue<>();
+  private WorkQueue queue;
+
+  @BeforeEach
+  void scriptEnqueue() {
+    EnqueueResponse enqueued = EnqueueResponse.newBuilder().setPartitionCount(8).build();
+    server.setHandler(
+        ENQUEUE,
+        request ->
+            Objects.requireNonNullElse(
+                failures.poll(), Response.newBuilder().setEnqueue(enqueued)));
+    queue = createClient().getQueue("queue");
+  }
+
+  @Test
+  void timeIsExtrapolatedAndRefreshedAheadOfItsExpiry() throws Exception {
+    queue.enqueue(List.of()).getOrThrow();
+    server.setHandler(GET_CLUSTER_TIME, request -> FakeServer.createTime(1_000));
+    suspendMachine(Duration.ofSeconds(46));
+    queue.enqueue(List.of()).getOrThrow();
+    queue.enqueue(List.of()).getOrThrow();
+    queue.enqueue(List.of()).getOrThrow();
+
+    assertThat(getIdTimeMillis(1)).isGreaterThan(CLUSTER_TIME_MILLIS + 45_000);
+    assertThat(getIdTimeMillis(3)).isBetween(1_000L, 61_000L);
+  }
+
+  @Test
+  void mutationIsNotSentWithExpiredSample() throws Exception {
+    queue.enqueue(List.of()).getOrThrow();
+    server.setHandler(GET_CLUSTER_TIME, request -> createFailure(FailureCode.PERMISSION_DENIED));
+    suspendMachine(Duration.ofSeconds(61));
+
+    assertThat(queue.enqueue(List.of()).isRefusedWith(FailureCode.PERMISSION_DENIED)).isTrue();
+    assertThat(getAttempts()).hasSize(1);
+  }
+
+  @Test
+  void idFromTheFutureIsReplaced() throws Exception {
+    addTimeRefusal(FailureCode.UNAVAILABLE, 1_000);
+
+    queue.enqueue(List.of()).getOrThrow();
+
+    assertThat(getIdTimeMillis(1)).isBetween(1_000L, 61_000L);
+    assertThat(getAttempts()).allMatch(EnqueueRequest::getFirstAttempt);
+  }
+
+  @Test
+  void idThatMayHaveBeenAppliedIsNeverReplaced() throws Exception {
+    failures.add(createFailure(FailureCode.OUTCOME_UNKNOWN));
+    addTimeRefusal(FailureCode.UNAVAILABLE, 1_000);
+
+    queue.enqueue(List.of()).getOrThrow();
+
+    assertThat(getAttempts())
+        .extracting(EnqueueRequest::getRequestId)
+        .hasSize(3)
+        .containsOnly(getAttempts().get(0).getRequestId());
+  }
+
+  @Test
+  void idBelowTheHorizonIsUnknownAndCorrectsTheClock() throws Exception {
+    addTimeRefusal(FailureCode.OUTCOME_UNKNOWN, 2 * CLUSTER_TIME_MILLIS);
+
+    assertThat(queue.enqueue(List.of())).isInstanceOf(Outcome.Unknown.class);
+    queue.enqueue(List.of()).getOrThrow();
+
+    assertThat(getIdTimeMillis(1)).isGreaterThanOrEqualTo(2 * CLUSTER_TIME_MILLIS);
+  }
+
+  @Test
+  void partitionCountIsPinnedToTheRequestId() throws Exception {
+    queue.enqueue(List.of()).getOrThrow();
+    queue.enqueue(List.of()).getOrThrow();
+    queue.enqueue(List.of(), getAttempts().get(0).getRequestId()).getOrThrow();
+    queue.enqueue(List.of(), "chosen-p3").getOrThrow();
+
+    assertThat(getAttempts())
+        .extracting(EnqueueRequest::getPartitionCount)
+        .containsExactly(1, 8, 1, 0);
+  }
+
+  private void addTimeRefusal(FailureCode code, long clusterTimeMillis) {
+    Response.Builder refusal = createFailure(code);
+    refusal.getFailureBuilder().setClusterTimeMs(clusterTimeMillis);
+    failures.add(refusal);
+  }
+
+  private List<EnqueueRequest> getAttempts() {
+    return server.getRequests(ENQUEUE).stream().map(Request::getEnqueue).toList();
+  }
+
+  private long getIdTimeMillis(int attemptIndex) {
+    return RequestIds.parseTimeMillis(getAttempts().get(attemptIndex).getRequestId());
+  }
+}

@@ -1,0 +1,78 @@
+"""Finds the partition of a queue that has messages, and takes deliveries from it."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+
+from ._caller import Caller, Request
+from ._clock import read_clock
+from ._errors import LeaseLostError
+from ._models import Completion
+from ._protocol import Json, compute_wait_deadline, compute_wait_ms, encode_ttl
+from ._task import Task
+
+# Other consumers can empty each hinted partition first, so a call that is overdue must give up.
+_MAX_OVERDUE_HINT_COUNT = 8
+
+
+class Consumer:
+    """Starts at partition 0, and stays at a partition until a server names another."""
+
+    def __init__(self, caller: Caller, queue_path: str, get_owner: Callable[[], str]) -> None:
+        self._caller = caller
+        self._queue_path = queue_path
+        self._get_owner = get_owner
+        self._partition = 0
+
+    def poll_deliveries(
+        self, max_messages: int, visibility: float, wait: float | None
+    ) -> Iterator[tuple[list[Json], float]]:
+        """Yields each non-empty dequeue result with its send time, until `wait` ends."""
+        deadline = compute_wait_deadline(wait)
+        fields = self._create_fields(max_messages, visibility)
+        overdue_hint_count = 0
+        while overdue_hint_count <= _MAX_OVERDUE_HINT_COUNT:
+            fields |= {"partition": self._partition, "wait_ms": compute_wait_ms(deadline)}
+            request = Request("POST", f"{self._queue_path}/dequeue", fields)
+            response, sent_at = self._caller.call_timed(request)
+            has_hint = self._follow_hint(response)
+            if deliveries := response.get("messages"):
+                yield deliveries, sent_at
+            if read_clock() >= deadline:
+                if not has_hint:
+                    return
+                overdue_hint_count += 1
+
+    def receive_task(self, visibility: float, wait: float | None) -> Task | None:
+        for deliveries, sent_at in self.poll_deliveries(1, visibility, wait):
+            if task := self._create_task(deliveries, sent_at, visibility):
+                return task
+        return None
+
+    def complete_and_receive(
+        self, task: Task, completion: Completion, visibility: float
+    ) -> Task | None:
+        """Completes `task`, and returns the next one if the same call delivered it."""
+        response, sent_at = task._send_completion(completion, self._create_fields(1, visibility))
+        dequeued = response.get("next") or {}
+        self._follow_hint(dequeued)
+        return self._create_task(dequeued.get("messages", []), sent_at, visibility)
+
+    def _create_fields(self, max_messages: int, visibility: float) -> Json:
+        return {
+            "max_messages": max_messages,
+            "visibility_ms": encode_ttl("visibility", visibility),
+            "owner": self._get_owner(),
+        }
+
+    def _follow_hint(self, response: Json) -> bool:
+        if (hint := response.get("hint_partition")) is not None:
+            self._partition = hint
+        return hint is not None
+
+    def _create_task(
+        self, deliveries: list[Json], sent_at: float, visibility: float
+    ) -> Task | None:
+        for delivery in deliveries:
+            with contextlib.suppress(LeaseLostError):  # It ended in transit, and is redelivered.
+                return Task(self._caller, self._queue_path, delivery, sent_at, visibility)
+        return None

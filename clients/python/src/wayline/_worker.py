@@ -1,0 +1,142 @@
+"""The loop of `Queue.run_worker`, and what a handler's return or exception means."""
+
+import functools
+import inspect
+import io
+import itertools
+import os
+import signal
+import subprocess
+import threading
+import traceback
+from collections.abc import AsyncIterator, Callable, Iterator
+from concurrent.futures import Future
+from dataclasses import dataclass
+from multiprocessing.pool import AsyncResult
+from multiprocessing.process import BaseProcess
+
+from ._caller import jitter
+from ._consumer import Consumer
+from ._errors import DataCorruptedError, OutcomeUnknownError, UnavailableError
+from ._models import Completion
+from ._renewer import logger
+from ._task import Task
+
+# An idle worker notices its stop event after at most this many seconds.
+_POLL_DURATION = 5.0
+
+
+class _DeferredWorkError(TypeError):
+    """Ends the worker, because the handler would fail every task in the same way."""
+
+    def __init__(self, cause: str) -> None:
+        super().__init__(
+            f"handler {cause}, so its return does not mean that the work is done; wait for the"
+            " work in the handler, for example with asyncio.run()"
+        )
+
+
+@dataclass
+class Worker:
+    queue_name: str
+    consumer: Consumer
+    handler: Callable[[Task], object]
+    visibility: float
+    stop: threading.Event
+
+    def run(self) -> None:
+        if (
+            inspect.iscoroutinefunction(self.handler)
+            or inspect.isgeneratorfunction(self.handler)
+            or inspect.isasyncgenfunction(self.handler)
+        ):
+            raise _DeferredWorkError("is a coroutine or generator function")
+        process_id = os.getpid()  # A child that the handler forks must not become a second worker.
+        task = None
+        while (task or not self.stop.is_set()) and os.getpid() == process_id:
+            if task is None:
+                task = self._poll_task()
+                continue
+            try:
+                task = self._process_task(task)
+            except BaseException as error:
+                if os.getpid() != process_id or _ends_worker(error):
+                    raise
+                assert task is not None
+                logger.exception(
+                    "attempt %d of message %s with key %r in queue %r failed",
+                    task.attempt,
+                    task.message_id,
+                    task.key,
+                    self.queue_name,
+                )
+                task = None
+
+    def _poll_task(self) -> Task | None:
+        try:
+            return self.consumer.receive_task(self.visibility, _POLL_DURATION)
+        except (DataCorruptedError, OutcomeUnknownError, UnavailableError) as error:
+            # A damaged object holds only some of the messages; the others are delivered.
+            logger.warning("dequeue from queue %r failed: %s", self.queue_name, error)
+            self.stop.wait(jitter.uniform(0, _POLL_DURATION))
+            return None
+
+    def _process_task(self, task: Task) -> Task | None:
+        """Returns the next task, if it came with the completion of `task`."""
+        with task:
+            try:
+                result = self.handler(task)
+                if _is_deferred_work(result):
+                    if inspect.iscoroutine(result):
+                        result.close()
+                    raise _DeferredWorkError(f"returned {result!r}")
+            except BaseException as error:
+                task._return_to_queue(0 if _ends_worker(error) else None)
+                raise
+            completion = result if isinstance(result, Completion) else Completion()
+            if not task._needs_completion or task._renewer.is_inherited():
+                return None
+            if self.stop.is_set():
+                task._send_completion(completion)
+                return None
+            return self.consumer.complete_and_receive(task, completion, self.visibility)
+
+
+def _is_deferred_work(result: object) -> bool:
+    """Returns whether `result` is work that has not ended. Raises the error of a failed future."""
+    match result:
+        case None | Completion() | io.IOBase():
+            return False
+        case Future() if result.done():
+            return _is_deferred_work(result.result())
+        case AsyncResult() if result.ready():
+            return _is_deferred_work(result.get())
+        case threading.Thread() | BaseProcess():
+            return result.ident is None or result.is_alive()
+        case subprocess.Popen():
+            return result.returncode is None
+        case Future() | AsyncResult() | Iterator() | AsyncIterator() | functools.partial():
+            return True
+        case list() | tuple():
+            return any(map(_is_deferred_work, result))
+    return inspect.isawaitable(result) or inspect.isroutine(result)
+
+
+def _ends_worker(error: BaseException) -> bool:
+    """`SystemExit` is a task's failure, as from argparse, unless a signal handler raised it."""
+    if not isinstance(error, SystemExit):
+        return isinstance(error, KeyboardInterrupt | _DeferredWorkError)
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    # The interpreter passes the interrupted frame to a signal handler. The handler may have
+    # deleted that argument, or have unregistered itself, so either sign is sufficient.
+    handler_codes = {
+        getattr(signal.getsignal(number), "__code__", None) for number in signal.Signals
+    }
+    return any(
+        frame.f_code in handler_codes
+        or any(
+            value is caller or (type(value) is tuple and any(item is caller for item in value))
+            for value in frame.f_locals.values()
+        )
+        for caller, frame in itertools.pairwise(frames)
+    )

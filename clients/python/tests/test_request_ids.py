@@ -1,0 +1,64 @@
+import pytest
+from fake_cluster import CLUSTER_TIME_MS, DISCONNECT, create_failure
+
+import wayline
+
+ENQUEUED = {"message_ids": ["m1"], "partition_count": 8}
+TOO_NEW = create_failure("UNAVAILABLE", cluster_time_ms="1000")
+
+
+@pytest.fixture
+def queue(fake, fake_client):
+    fake.set_replies("enqueue", ENQUEUED)
+    return fake_client.get_queue("jobs")
+
+
+def get_id_times(fake):
+    return [int(request_id[4:20], 16) for request_id in fake.get_values("enqueue", "request_id")]
+
+
+def test_time_is_extrapolated_for_at_most_a_minute(fake, queue, suspend_machine):
+    for _ in range(3):
+        queue.enqueue(b"")
+        suspend_machine(31)
+    first, extrapolated, resampled = get_id_times(fake)
+    assert CLUSTER_TIME_MS <= first <= extrapolated - 31_000
+    assert resampled < extrapolated
+    assert len(fake.requests["time"]) == 2
+
+
+def test_mutation_is_not_sent_without_the_time(fake, queue):
+    fake.set_replies("time", DISCONNECT, create_failure("UNAVAILABLE", retry_after_ms=3_600_000))
+    with pytest.raises(wayline.UnavailableError):
+        queue.enqueue(b"")
+    assert not fake.requests["enqueue"]
+
+
+def test_id_from_the_future_is_replaced(fake, queue):
+    fake.set_replies("enqueue", TOO_NEW, ENQUEUED)
+    queue.enqueue(b"")
+    assert 1000 <= get_id_times(fake)[1] < CLUSTER_TIME_MS
+    assert fake.get_values("enqueue", "first_attempt") == [True, True]
+
+
+def test_id_that_may_have_been_applied_is_never_replaced(fake, queue):
+    fake.set_replies("enqueue", DISCONNECT, TOO_NEW, ENQUEUED)
+    queue.enqueue(b"")
+    assert len(set(fake.get_values("enqueue", "request_id"))) == 1
+
+
+def test_id_below_the_horizon_is_unknown_and_corrects_the_clock(fake, queue):
+    too_old = create_failure("OUTCOME_UNKNOWN", cluster_time_ms=str(2 * CLUSTER_TIME_MS))
+    fake.set_replies("enqueue", too_old, ENQUEUED)
+    with pytest.raises(wayline.OutcomeUnknownError):
+        queue.enqueue(b"")
+    queue.enqueue(b"")
+    assert get_id_times(fake)[1] >= 2 * CLUSTER_TIME_MS
+
+
+def test_partition_count_is_pinned_to_the_request_id(fake, fake_client, queue):
+    queue.enqueue(b"")
+    fake_client.get_queue("jobs").enqueue(b"")
+    queue.enqueue(b"", request_id=fake.get_values("enqueue", "request_id")[0])
+    queue.enqueue(b"", request_id="chosen-p3")
+    assert fake.get_values("enqueue", "partition_count") == [1, 8, 1, None]
