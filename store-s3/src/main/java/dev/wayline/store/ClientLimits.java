@@ -22,6 +22,4 @@ record ClientLimits(Duration baseTimeout, Duration idleTimeout, int maxConnectio
 
   /** Each name of a bulk delete or a listing extends the timeout. */
   static final long TIMEOUT_NANOS_PER_NAME = 20_000_000;
-
-  static final int MAX_RESPONSE_BYTES = 256 << 20;
 }

@@ -1,6 +1,5 @@
 package dev.wayline.store;
 
-import static dev.wayline.store.ClientLimits.MAX_RESPONSE_BYTES;
 import static dev.wayline.store.ClientLimits.TIMEOUT_NANOS_PER_BYTE;
 import static dev.wayline.store.ClientLimits.TIMEOUT_NANOS_PER_NAME;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -121,12 +120,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void startResponse(HttpResponse head) {
     long length = HttpUtil.getContentLength(head, 0L);
-    if (length > MAX_RESPONSE_BYTES) {
-      closeWithFailure("the response has " + length + " bytes; the limit is " + MAX_RESPONSE_BYTES);
+    int maxBytes = requireNonNull(exchange).request().getMaxResponseBytes();
+    if (length > maxBytes) {
+      closeWithFailure("the response has " + length + " bytes; the limit is " + maxBytes);
       return;
     }
     response = head;
-    responseBody = Unpooled.buffer((int) length, MAX_RESPONSE_BYTES);
+    responseBody = Unpooled.buffer((int) length, maxBytes);
     timeoutNanos += length * TIMEOUT_NANOS_PER_BYTE;
   }
 

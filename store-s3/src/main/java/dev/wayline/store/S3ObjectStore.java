@@ -60,7 +60,14 @@ final class S3ObjectStore implements ObjectStore {
     List<Header> headers = range == null ? List.of() : List.of(createRangeHeader(range));
     sendRequest(
         name,
-        new S3Request("GET", encodeKey(name), "", headers, ByteString.EMPTY, 0),
+        new S3Request(
+            "GET",
+            encodeKey(name),
+            "",
+            headers,
+            ByteString.EMPTY,
+            0,
+            range == null ? 0 : range.length()),
         response -> callback.accept(decodeGetResponse(response, range)),
         callback::accept);
   }
@@ -151,8 +158,8 @@ final class S3ObjectStore implements ObjectStore {
 
   private static DeleteResult mergeDeleteResults(List<DeleteResult> results) {
     for (DeleteResult result : results) {
-      if (result instanceof Failed(boolean mayBeApplied, String reason)) {
-        return new Failed(mayBeApplied || results.size() > 1, reason);
+      if (result instanceof Failed(boolean mayBeApplied, String reason, Failed.Cause cause)) {
+        return new Failed(mayBeApplied || results.size() > 1, reason, cause);
       }
     }
     return new Deleted();

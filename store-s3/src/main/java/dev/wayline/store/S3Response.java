@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore.Failed;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,6 +14,8 @@ import java.util.regex.Pattern;
 record S3Response(int status, HttpHeaders headers, ByteString body) {
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>([\\w.]{1,64})</Code>");
   private static final int ERROR_CODE_SEARCH_BYTES = 2048;
+  private static final Set<String> PERMANENT_ERROR_CODES =
+      Set.of("EntityTooLarge", "KeyTooLongError", "MaxMessageLengthExceeded");
 
   /** Returns the ETag without quotation marks, or an empty string. */
   String getTag() {
@@ -33,7 +36,24 @@ record S3Response(int status, HttpHeaders headers, ByteString body) {
     if (bucketRegion != null && status >= 300 && status <= 400) {
       reason += " (the bucket is in region " + bucketRegion + ")";
     }
-    return new Failed(status != 400 && status != 403 && status != 409, reason);
+    String requestId = headers.get("x-amz-request-id");
+    if (requestId != null) {
+      reason +=
+          " (request ID " + requestId + ", host ID " + headers.get("x-amz-id-2", "none") + ")";
+    }
+    return new Failed(status != 400 && status != 403 && status != 409, reason, getFailureCause());
+  }
+
+  /** A 403 and most 400s are transient, because credentials and clocks get corrected. */
+  private Failed.Cause getFailureCause() {
+    return switch (status) {
+      case 429, 503 -> Failed.Cause.THROTTLED;
+      case 405, 411, 413, 414, 501 -> Failed.Cause.PERMANENT;
+      default ->
+          PERMANENT_ERROR_CODES.contains(getErrorCode())
+              ? Failed.Cause.PERMANENT
+              : Failed.Cause.TRANSIENT;
+    };
   }
 
   /** Returns the code of an S3 error document, or an empty string. */

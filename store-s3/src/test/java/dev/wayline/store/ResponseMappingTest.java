@@ -39,19 +39,30 @@ final class ResponseMappingTest {
 
   @ParameterizedTest
   @CsvSource({
-    "400, BadDigest, false",
-    "403, AccessDenied, false",
-    "409, ConditionalRequestConflict, false",
-    "200, InternalError, true",
-    "307, TemporaryRedirect, true",
-    "404, NoSuchBucket, true",
-    "429, TooManyRequests, true",
-    "500, InternalError, true",
-    "503, SlowDown, true"
+    "400, BadDigest, false, TRANSIENT",
+    "400, EntityTooLarge, false, PERMANENT",
+    "403, AccessDenied, false, TRANSIENT",
+    "409, ConditionalRequestConflict, false, TRANSIENT",
+    "200, InternalError, true, TRANSIENT",
+    "307, TemporaryRedirect, true, TRANSIENT",
+    "404, NoSuchBucket, true, TRANSIENT",
+    "413, TooLarge, true, PERMANENT",
+    "429, TooManyRequests, true, THROTTLED",
+    "500, InternalError, true, TRANSIENT",
+    "503, SlowDown, true, THROTTLED"
   })
-  void mapsWriteErrors(int status, String code, boolean mayBeApplied) throws Exception {
+  void mapsWriteErrors(int status, String code, boolean mayBeApplied, Failed.Cause cause)
+      throws Exception {
     assertThat(putObject(new IfMatch("old"), formatError(status, code, "ETag: \"tag\"")))
-        .isEqualTo(new Failed(mayBeApplied, "HTTP " + status + " " + code));
+        .isEqualTo(new Failed(mayBeApplied, "HTTP " + status + " " + code, cause));
+  }
+
+  @Test
+  void failureNamesTheRequestId() throws Exception {
+    assertThat(
+            getObject(
+                null, formatError(500, "InternalError", "x-amz-request-id: A1", "x-amz-id-2: B2")))
+        .isEqualTo(new Failed(true, "HTTP 500 InternalError (request ID A1, host ID B2)"));
   }
 
   @Test

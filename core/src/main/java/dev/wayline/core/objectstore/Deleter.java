@@ -1,26 +1,37 @@
 package dev.wayline.core.objectstore;
 
-import com.google.common.collect.Lists;
 import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Deleted;
 import dev.wayline.core.proto.Blob;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
- * Deletes objects that can never be referenced again, in bulk. Its delays only spare slow readers a
- * retry. What it fails to delete is found later as an orphan.
+ * Deletes objects that can never be referenced again, in bulk, one request at a time. Its delays
+ * only spare slow readers a retry. What it drops or fails to delete is found later as an orphan.
  */
 public final class Deleter {
   private static final long BATCH_MILLIS = 2000;
   private static final long BLOB_GRACE_MILLIS = 30_000;
   private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final long MAX_PENDING_BYTES = 8 << 20;
+  private static final int NAME_OVERHEAD_BYTES = 80;
+  private static final int MIN_PAGE_SIZE = 32;
 
   private final Loop loop;
   private final StoreClient store;
-  private List<String> batch = new ArrayList<>();
+  private final Queue<Deletion> pending =
+      new PriorityQueue<>(Comparator.comparingLong(Deletion::dueMillis));
+  private long pendingBytes;
+  private int pageSize = ObjectStore.MAX_DELETE_COUNT;
+  private boolean isRunning;
+
+  private record Deletion(String name, long dueMillis) {}
 
   Deleter(Loop loop, StoreClient store) {
     this.loop = loop;
@@ -28,36 +39,68 @@ public final class Deleter {
   }
 
   public void deleteObject(String name) {
-    if (batch.isEmpty()) {
-      loop.schedule(BATCH_MILLIS, this::closeBatch);
-    }
-    batch.add(name);
+    addDeletion(name, BATCH_MILLIS);
   }
 
   public void deleteBlob(RootId root, String key, Blob blob) {
-    loop.schedule(
-        BLOB_GRACE_MILLIS,
-        () -> {
-          for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
-            deleteObject(ObjectNames.getChunkName(root, key, blob, index));
-          }
-        });
+    for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
+      addDeletion(ObjectNames.getChunkName(root, key, blob, index), BLOB_GRACE_MILLIS);
+    }
   }
 
-  private void closeBatch() {
-    List<List<String>> pages = Lists.partition(batch, ObjectStore.MAX_DELETE_COUNT);
-    batch = new ArrayList<>();
-    loop.schedule(BATCH_MILLIS, () -> pages.forEach(this::deletePage));
+  private void addDeletion(String name, long delayMillis) {
+    if (pendingBytes < MAX_PENDING_BYTES) {
+      pending.add(new Deletion(name, loop.getMonotonicMillis() + delayMillis));
+      pendingBytes += name.length() + NAME_OVERHEAD_BYTES;
+    }
+    if (!isRunning) {
+      scheduleNextPage(BATCH_MILLIS);
+    }
   }
 
-  private void deletePage(List<String> names) {
+  private void scheduleNextPage(long delayMillis) {
+    isRunning = !pending.isEmpty();
+    if (isRunning) {
+      loop.schedule(delayMillis, this::startPage);
+    }
+  }
+
+  /** Each name counts as a write against the store's rate limit, so cleanup yields to calls. */
+  private void startPage() {
+    if (store.isPacingWrites()) {
+      pageSize = MIN_PAGE_SIZE;
+      if (pendingBytes < MAX_PENDING_BYTES / 2) {
+        scheduleNextPage(BATCH_MILLIS);
+        return;
+      }
+    }
+    List<String> names = new ArrayList<>();
+    while (names.size() < pageSize
+        && !pending.isEmpty()
+        && pending.element().dueMillis <= loop.getMonotonicMillis()) {
+      names.add(pending.remove().name);
+      pendingBytes -= names.getLast().length() + NAME_OVERHEAD_BYTES;
+    }
+    pageSize = Math.min(pageSize + MIN_PAGE_SIZE, ObjectStore.MAX_DELETE_COUNT);
+    if (names.isEmpty()) {
+      scheduleNextPage(BATCH_MILLIS);
+    } else {
+      deletePage(names, 1);
+    }
+  }
+
+  private void deletePage(List<String> names, int attemptCount) {
     store.deleteObjects(
         names,
-        (result, request) -> {
+        result -> {
           if (result instanceof Deleted) {
             store.counters.addToCounter(Counter.DELETED_OBJECTS, names.size());
+            scheduleNextPage(names.size() == ObjectStore.MAX_DELETE_COUNT ? 0 : BATCH_MILLIS);
+          } else if (attemptCount < MAX_ATTEMPT_COUNT) {
+            Backoff.scheduleRetry(loop, attemptCount, () -> deletePage(names, attemptCount + 1));
+          } else {
+            scheduleNextPage(BATCH_MILLIS);
           }
-          return result instanceof Deleted || request.getResultCount() >= MAX_ATTEMPT_COUNT;
         });
   }
 }

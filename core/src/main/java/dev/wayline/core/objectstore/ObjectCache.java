@@ -63,6 +63,9 @@ final class ObjectCache {
   }
 
   void putRange(long nonce, int offset, ByteString data) {
+    if (data.size() > capacityBytes) {
+      return;
+    }
     List<byte[]> pages = new ArrayList<>(Math.ceilDiv(data.size(), PAGE_BYTES));
     ByteBuffer source = data.asReadOnlyByteBuffer();
     while (source.hasRemaining()) {

@@ -27,19 +27,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One loop's access to the store. Each method starts a counted, gated {@link StoreRequest}. */
+/** One loop's access to the store. Each method starts a counted, paced {@link StoreRequest}. */
 public final class StoreClient {
   /** The longest time for which a read or write of an immutable object is repeated. */
   private static final long DATA_TIMEOUT_MILLIS = 9000;
 
   private static final Logger logger = LoggerFactory.getLogger(StoreClient.class);
+  private static final int MIN_TRANSFER_BYTES_PER_MILLI = 10_000;
+  private static final long MAX_QUEUED_WRITE_BYTES = 128 << 20;
   private static final int MAX_NOT_FOUND_COUNT = 10;
   private static final long LOG_INTERVAL_MILLIS = 10_000;
 
   final Loop loop;
-  final StoreGate gate;
   final Counters counters;
   private final ObjectStore store;
+  private final RequestScheduler reads;
+  private final RequestScheduler writes;
   private final LatencyEstimator readLatency = new LatencyEstimator();
   private final LatencyEstimator writeLatency = new LatencyEstimator();
   private long nextLogMillis = Long.MIN_VALUE;
@@ -54,12 +57,20 @@ public final class StoreClient {
     this.loop = loop;
     this.store = store;
     this.counters = counters;
-    this.gate = new StoreGate(loop);
+    this.reads = new RequestScheduler(loop);
+    this.writes = new RequestScheduler(loop);
   }
 
   /** Returns whether so many requests are queued that new work should be refused. */
   public boolean isCongested() {
-    return gate.isCongested();
+    return reads.isCongested() || writes.isCongested();
+  }
+
+  /**
+   * Returns whether the store takes fewer writes than calls need, so that each should carry more.
+   */
+  public boolean isPacingWrites() {
+    return writes.isPacing();
   }
 
   /** Reads an {@link Envelope}. The handler sees a damaged one only if it is stored that way. */
@@ -81,11 +92,17 @@ public final class StoreClient {
       Handler<PutResult> handler) {
     Consumer<Consumer<PutResult>> sender =
         callback -> {
+          if (body.size() > ObjectStore.MAX_OBJECT_BYTES) {
+            String reason = "%s has %d bytes, too many to read".formatted(name, body.size());
+            loop.execute(() -> callback.accept(new Failed(false, reason, Failed.Cause.PERMANENT)));
+            return;
+          }
           counters.incrementCounter(Counter.STORE_WRITES);
           counters.addToCounter(Counter.STORE_WRITTEN_BYTES, body.size());
           store.put(name, body, precondition, callback);
         };
-    return startRequest(new Operation<>(sender, writeLatency, body.size()), priority, handler);
+    return startRequest(
+        new Operation<>(writes, sender, writeLatency, body.size()), priority, handler);
   }
 
   public void listObjects(String prefix, @Nullable String pageToken, Handler<ListResult> handler) {
@@ -94,30 +111,51 @@ public final class StoreClient {
           counters.incrementCounter(Counter.STORE_LISTS);
           store.list(prefix, pageToken, callback);
         };
-    startRequest(new Operation<>(sender, null, 0), Priority.NORMAL, handler);
+    startRequest(new Operation<>(reads, sender, null, 0), Priority.NORMAL, handler);
   }
 
-  void deleteObjects(List<String> names, Handler<DeleteResult> handler) {
+  /** Makes one attempt. */
+  void deleteObjects(List<String> names, Consumer<DeleteResult> onResult) {
     Consumer<Consumer<DeleteResult>> sender =
         callback -> {
           counters.incrementCounter(Counter.STORE_DELETES);
           store.delete(names, callback);
         };
-    startRequest(new Operation<>(sender, null, 0), Priority.NORMAL, handler);
+    Handler<DeleteResult> handler =
+        (result, _) -> {
+          onResult.accept(result);
+          return true;
+        };
+    startRequest(new Operation<>(writes, sender, null, 0), Priority.NORMAL, handler);
   }
 
   /** Writes an immutable object. Its name is unique, so the write needs no precondition. */
   public void putData(
       String name, ByteString body, Runnable onWritten, Consumer<Failure> onFailure) {
+    if (writes.isFull() || writes.getQueuedBytes() > MAX_QUEUED_WRITE_BYTES) {
+      reportOverload(onFailure);
+      return;
+    }
     Handler<PutResult> handler =
         (result, _) -> {
           if (result instanceof Written) {
             onWritten.run();
+            return true;
           }
-          return result instanceof Written;
+          if (result instanceof Failed(_, String reason, Failed.Cause cause)
+              && cause == Failed.Cause.PERMANENT) {
+            onFailure.accept(
+                Failures.create(
+                    FailureCode.UNAVAILABLE,
+                    "The store refuses the object " + name + ": " + reason));
+            return true;
+          }
+          return false;
         };
     putObject(name, body, new Unconditional(), Priority.URGENT, handler)
-        .setTimeout(DATA_TIMEOUT_MILLIS, () -> onFailure.accept(createUnavailable("accept", name)));
+        .setTimeout(
+            getDataTimeoutMillis(body.size()),
+            () -> onFailure.accept(createUnavailable("accept", name)));
   }
 
   /**
@@ -131,6 +169,9 @@ public final class StoreClient {
       Decoder<T> decoder,
       Consumer<T> onData,
       Consumer<Failure> onFailure) {
+    if (reads.isFull()) {
+      return reportOverload(onFailure);
+    }
     DamagedReads damagedReads = new DamagedReads();
     Runnable reportUnavailable = () -> onFailure.accept(createUnavailable("return", name));
     Handler<GetResult> handler =
@@ -157,7 +198,7 @@ public final class StoreClient {
         };
     StoreRequest<GetResult> read =
         startRequest(createRead(name, range, expectedBytes), Priority.URGENT, handler);
-    read.setTimeout(DATA_TIMEOUT_MILLIS, reportUnavailable);
+    read.setTimeout(getDataTimeoutMillis(expectedBytes), reportUnavailable);
     return read;
   }
 
@@ -191,7 +232,7 @@ public final class StoreClient {
                 callback.accept(result);
               });
         };
-    return new Operation<>(sender, readLatency, expectedBytes);
+    return new Operation<>(reads, sender, readLatency, expectedBytes);
   }
 
   private <R> StoreRequest<R> startRequest(
@@ -199,6 +240,17 @@ public final class StoreClient {
     StoreRequest<R> request = new StoreRequest<>(this, operation, priority, handler);
     request.submitAttempt();
     return request;
+  }
+
+  private Cancellable reportOverload(Consumer<Failure> onFailure) {
+    Failure failure =
+        Failures.create(
+            FailureCode.OVERLOADED, "Too many requests are waiting for the store; retry");
+    return loop.schedule(0, () -> onFailure.accept(failure));
+  }
+
+  private static long getDataTimeoutMillis(int byteCount) {
+    return DATA_TIMEOUT_MILLIS + byteCount / MIN_TRANSFER_BYTES_PER_MILLI;
   }
 
   private static boolean isDamaged(GetResult result) {

@@ -34,7 +34,10 @@ public final class StoreRequest<R> implements Cancellable {
 
   /** One attempt. It is not hedged when {@code latency} is null. */
   record Operation<R>(
-      Consumer<Consumer<R>> sender, @Nullable LatencyEstimator latency, int byteCount) {}
+      RequestScheduler scheduler,
+      Consumer<Consumer<R>> sender,
+      @Nullable LatencyEstimator latency,
+      int byteCount) {}
 
   StoreRequest(StoreClient client, Operation<R> operation, Priority priority, Handler<R> handler) {
     this.client = client;
@@ -66,23 +69,28 @@ public final class StoreRequest<R> implements Cancellable {
   @Override
   public void cancel() {
     isFinished = true;
+    operation.scheduler.removeRequest(this);
     nextAttempt.cancel();
     timeout.cancel();
   }
 
   void submitAttempt() {
-    client.gate.submitRequest(priority, this::sendAttempt);
+    operation.scheduler.submitRequest(this);
   }
 
-  private boolean sendAttempt() {
-    if (isFinished) {
-      return false;
-    }
+  Priority getPriority() {
+    return priority;
+  }
+
+  int getByteCount() {
+    return operation.byteCount;
+  }
+
+  void sendAttempt() {
     inFlightCount++;
     long startMillis = client.loop.getMonotonicMillis();
     operation.sender.accept(result -> handleResult(result, startMillis));
     scheduleHedge();
-    return true;
   }
 
   private void scheduleHedge() {
@@ -95,7 +103,7 @@ public final class StoreRequest<R> implements Cancellable {
   }
 
   private void sendHedge() {
-    if (client.gate.tryAcquireHedge()) {
+    if (operation.scheduler.tryAcquireHedge()) {
       client.counters.incrementCounter(Counter.STORE_HEDGES);
       submitAttempt();
     } else {
@@ -106,9 +114,13 @@ public final class StoreRequest<R> implements Cancellable {
   private void handleResult(R result, long startMillis) {
     inFlightCount--;
     resultCount++;
-    if (result instanceof Failed failed) {
-      hasUnknownAttempt |= failed.mayBeApplied();
-      client.recordFailure(failed);
+    Failed failure = result instanceof Failed failed ? failed : null;
+    // A queued hedge must not start before the handler has seen this result.
+    operation.scheduler.removeRequest(this);
+    operation.scheduler.recordResult(this, failure, startMillis);
+    if (failure != null) {
+      hasUnknownAttempt |= failure.mayBeApplied();
+      client.recordFailure(failure);
     } else {
       if (operation.latency != null) {
         operation.latency.recordLatency(
@@ -124,6 +136,5 @@ public final class StoreRequest<R> implements Cancellable {
           result instanceof Failed ? resultCount : Math.max(0, resultCount - PROMPT_REREAD_COUNT);
       nextAttempt = Backoff.scheduleRetry(client.loop, failureCount, this::submitAttempt);
     }
-    client.gate.recordResult(!(result instanceof Failed));
   }
 }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface ObjectStore {
   int MAX_DELETE_COUNT = 1000;
 
+  /** The largest object that may be written, and that can be read without a range. */
+  int MAX_OBJECT_BYTES = 256 << 20;
+
   /** Reads {@code range} of an object, or all of it when {@code range} is null. */
   void get(String name, @Nullable Range range, Consumer<GetResult> callback);
 
@@ -72,6 +75,20 @@ public interface ObjectStore {
    *     effect: no byte was sent, or the store answered 400, 403 or 409
    * @param reason a description without credentials, for logs and error messages
    */
-  record Failed(boolean mayBeApplied, String reason)
-      implements GetResult, PutResult, DeleteResult, ListResult {}
+  record Failed(boolean mayBeApplied, String reason, Cause cause)
+      implements GetResult, PutResult, DeleteResult, ListResult {
+    /** What may make the same request succeed. */
+    public enum Cause {
+      /** A retry. */
+      TRANSIENT,
+      /** A lower request rate. */
+      THROTTLED,
+      /** Nothing, as with a body that is too large. */
+      PERMANENT
+    }
+
+    public Failed(boolean mayBeApplied, String reason) {
+      this(mayBeApplied, reason, Cause.TRANSIENT);
+    }
+  }
 }

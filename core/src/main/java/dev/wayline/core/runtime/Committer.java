@@ -18,6 +18,7 @@ import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.runtime.RootWriter.Committed;
 import dev.wayline.core.runtime.RootWriter.Lost;
 import dev.wayline.core.runtime.RootWriter.Predicted;
+import dev.wayline.core.runtime.RootWriter.Refused;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -251,6 +252,7 @@ final class Committer {
                 }
                 case Predicted(String tag) -> onPredicted(tag);
                 case Lost() -> onLost();
+                case Refused(String reason) -> onRefused(reason);
               }
               if (isRetiring) {
                 close();
@@ -308,6 +310,15 @@ final class Committer {
                   call.sendFailure(
                       FailureCode.UNAVAILABLE, "conflicts with the writes of another server"));
     }
+    reloadAfterBackoff();
+  }
+
+  private void onRefused(String reason) {
+    discardRoot();
+    List.copyOf(openCalls)
+        .forEach(
+            call ->
+                call.sendFailure(FailureCode.UNAVAILABLE, "was refused by the store: " + reason));
     reloadAfterBackoff();
   }
 

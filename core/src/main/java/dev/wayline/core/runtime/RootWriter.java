@@ -49,6 +49,9 @@ final class RootWriter implements Cancellable {
    */
   record Lost() implements Result {}
 
+  /** The store will never take these bytes. */
+  record Refused(String reason) implements Result {}
+
   RootWriter(RootId id, Storage storage, Root.Commit commit, Consumer<Result> callback) {
     this.name = ObjectNames.getRootName(id);
     this.storage = storage;
@@ -68,10 +71,12 @@ final class RootWriter implements Cancellable {
   }
 
   private boolean handleWrite(PutResult result, StoreRequest<PutResult> request) {
-    if (result instanceof Failed) {
-      return false;
-    }
-    if (result instanceof Written written) {
+    if (result instanceof Failed failed) {
+      if (failed.cause() != Failed.Cause.PERMANENT) {
+        return false;
+      }
+      callback.accept(new Refused(failed.reason()));
+    } else if (result instanceof Written written) {
       callback.accept(new Committed(written.tag()));
     } else if (!request.isAmbiguous()) {
       callback.accept(new Lost());

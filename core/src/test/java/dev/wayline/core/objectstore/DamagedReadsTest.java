@@ -26,7 +26,7 @@ final class DamagedReadsTest {
 
   private final ScriptedStore store = new ScriptedStore();
   private final Counters counters = new Counters();
-  private final StoreClient client = new StoreClient(store, store, counters);
+  private final StoreClient client = store.createClient(counters);
   private final PayloadReader reader = new PayloadReader(client, 1 << 20);
   private final List<Object> results = new ArrayList<>();
 

@@ -31,6 +31,10 @@ final class ScriptedStore implements ObjectStore, Loop {
   record Request(
       String name, Range range, ByteString body, Precondition precondition, long sentMillis) {}
 
+  StoreClient createClient(Counters counters) {
+    return new StoreClient(this, this, counters);
+  }
+
   void runForMillis(long durationMillis) {
     long endMillis = nowMillis + durationMillis;
     while (!tasks.isEmpty() && tasks.firstKey() >> 32 <= endMillis) {

@@ -171,6 +171,9 @@ final class StoreConnection implements ObjectStore {
   private static Failed toFailed(StoreReply reply) {
     boolean isRefused =
         reply == StoreReply.Failure.CONFLICT || reply == StoreReply.Failure.ACCESS_DENIED;
-    return new Failed(!isRefused, reply.toString());
+    boolean is503 =
+        reply == StoreReply.Failure.SLOW_DOWN || reply == StoreReply.Failure.UNAVAILABLE;
+    return new Failed(
+        !isRefused, reply.toString(), is503 ? Failed.Cause.THROTTLED : Failed.Cause.TRANSIENT);
   }
 }

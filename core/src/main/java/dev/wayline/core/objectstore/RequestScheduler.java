@@ -1,0 +1,185 @@
+package dev.wayline.core.objectstore;
+
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore.Failed;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts one loop's reads, or its writes: in order of priority, paced by a {@link
+ * CongestionController}, and within limits on the count and the bytes in flight.
+ */
+final class RequestScheduler {
+  private static final int MAX_IN_FLIGHT_COUNT = 1024;
+  private static final long MAX_IN_FLIGHT_BYTES = 32 << 20;
+
+  /** Larger requests have their own queues and byte limit, so they block no small one. */
+  private static final int MAX_SMALL_BYTES = 1 << 20;
+
+  /** About 8 MB, without the bodies of writes. */
+  private static final int MAX_QUEUED_COUNT = 16_384;
+
+  private static final int MAX_CONGESTED_COUNT = 1024;
+  private static final int MIN_CONGESTED_COUNT = 32;
+  private static final double MAX_QUEUED_SECONDS = 0.5;
+  private static final double BURST_SECONDS = 0.05;
+  private static final double MIN_BURST_COUNT = 4;
+  private static final long PACING_MEMORY_MILLIS = 2000;
+  private static final double HEDGES_PER_REQUEST = 0.05;
+  private static final double HEDGES_PER_MILLI = 0.002;
+  private static final double MAX_HEDGE_TOKENS = 20;
+
+  private final Loop loop;
+  private final CongestionController controller;
+
+  /** A queue of small and one of large requests for each priority, the highest first. */
+  private final List<SequencedSet<StoreRequest<?>>> queues =
+      Stream.<SequencedSet<StoreRequest<?>>>generate(LinkedHashSet::new)
+          .limit(2L * Priority.COUNT)
+          .toList();
+
+  private int queuedCount;
+  private long queuedBytes;
+  private int inFlightCount;
+  private final long[] inFlightBytesBySizeClass = new long[2];
+  private double sendTokens = Double.POSITIVE_INFINITY;
+  private double hedgeTokens = MAX_HEDGE_TOKENS;
+  private long refillMillis;
+  private long pacedUntilMillis;
+  private boolean isDrainScheduled;
+
+  RequestScheduler(Loop loop) {
+    this.loop = loop;
+    this.refillMillis = loop.getMonotonicMillis();
+    this.pacedUntilMillis = refillMillis;
+    this.controller = new CongestionController(refillMillis);
+  }
+
+  /** Sends an attempt of {@code request} when it may start. */
+  void submitRequest(StoreRequest<?> request) {
+    if (queuedCount == 0 && hasCapacity(request) && tryAcquireToken()) {
+      sendRequest(request);
+    } else if (getQueue(request).add(request)) {
+      queuedCount++;
+      queuedBytes += request.getByteCount();
+      drainQueues();
+    }
+  }
+
+  void removeRequest(StoreRequest<?> request) {
+    if (queuedCount > 0 && getQueue(request).remove(request)) {
+      queuedCount--;
+      queuedBytes -= request.getByteCount();
+    }
+  }
+
+  void recordResult(StoreRequest<?> request, @Nullable Failed failure, long sentMillis) {
+    inFlightCount--;
+    inFlightBytesBySizeClass[getSizeClass(request)] -= request.getByteCount();
+    if (failure == null) {
+      hedgeTokens += HEDGES_PER_REQUEST;
+    }
+    controller.recordResult(failure, sentMillis, loop.getMonotonicMillis());
+    drainQueues();
+  }
+
+  boolean tryAcquireHedge() {
+    refillTokens();
+    if (hedgeTokens < 1) {
+      return false;
+    }
+    hedgeTokens--;
+    return true;
+  }
+
+  /** Returns whether the rate limit has delayed a request lately. */
+  boolean isPacing() {
+    return loop.getMonotonicMillis() < pacedUntilMillis;
+  }
+
+  boolean isCongested() {
+    return queuedCount > MIN_CONGESTED_COUNT
+        && queuedCount > Math.min(MAX_CONGESTED_COUNT, getRateLimit() * MAX_QUEUED_SECONDS);
+  }
+
+  boolean isFull() {
+    return queuedCount >= MAX_QUEUED_COUNT;
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  private double getRateLimit() {
+    return controller.getRateLimit(loop.getMonotonicMillis());
+  }
+
+  private SequencedSet<StoreRequest<?>> getQueue(StoreRequest<?> request) {
+    return queues.get(2 * request.getPriority().rank + getSizeClass(request));
+  }
+
+  private void drainQueues() {
+    for (int index = 0; queuedCount > 0 && index < queues.size(); index++) {
+      SequencedSet<StoreRequest<?>> queue = queues.get(index);
+      while (!queue.isEmpty() && hasCapacity(queue.getFirst())) {
+        if (!tryAcquireToken()) {
+          scheduleDrain();
+          return;
+        }
+        StoreRequest<?> request = queue.getFirst();
+        removeRequest(request);
+        sendRequest(request);
+      }
+    }
+  }
+
+  private void sendRequest(StoreRequest<?> request) {
+    inFlightCount++;
+    inFlightBytesBySizeClass[getSizeClass(request)] += request.getByteCount();
+    controller.recordSend();
+    request.sendAttempt();
+  }
+
+  private boolean hasCapacity(StoreRequest<?> request) {
+    return inFlightCount < MAX_IN_FLIGHT_COUNT
+        && inFlightBytesBySizeClass[getSizeClass(request)] < MAX_IN_FLIGHT_BYTES;
+  }
+
+  private boolean tryAcquireToken() {
+    refillTokens();
+    if (sendTokens < 1) {
+      return false;
+    }
+    sendTokens--;
+    return true;
+  }
+
+  private void refillTokens() {
+    long elapsedMillis = loop.getMonotonicMillis() - refillMillis;
+    refillMillis += elapsedMillis;
+    hedgeTokens = Math.min(MAX_HEDGE_TOKENS, hedgeTokens + HEDGES_PER_MILLI * elapsedMillis);
+    double rate = controller.getRateLimit(refillMillis);
+    sendTokens =
+        Math.min(MIN_BURST_COUNT + rate * BURST_SECONDS, sendTokens + rate * elapsedMillis / 1000);
+  }
+
+  private void scheduleDrain() {
+    pacedUntilMillis = loop.getMonotonicMillis() + PACING_MEMORY_MILLIS;
+    if (!isDrainScheduled) {
+      isDrainScheduled = true;
+      loop.schedule(
+          (long) Math.ceil(1000 * (1 - sendTokens) / getRateLimit()),
+          () -> {
+            isDrainScheduled = false;
+            drainQueues();
+          });
+    }
+  }
+
+  private static int getSizeClass(StoreRequest<?> request) {
+    return request.getByteCount() > MAX_SMALL_BYTES ? 1 : 0;
+  }
+}
