@@ -37,9 +37,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
     context.getLogger("dev.wayline").setLevel(Level.convertAnSLF4JLevel(level));
     setFormat(context, format);
-    // It logs a stack trace for each response to a client that has disconnected.
-    context.getLogger("io.grpc.netty.NettyServerHandler").setLevel(Level.ERROR);
-    // gRPC uses java.util.logging.
+    // Protobuf and Guava use java.util.logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
   }

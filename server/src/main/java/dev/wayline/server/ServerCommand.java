@@ -7,13 +7,13 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.google.common.base.CaseFormat;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.proto.Format;
+import dev.wayline.server.connection.ConnectionLimit;
 import dev.wayline.server.security.SecurityOptions;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreOptions;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +41,6 @@ import picocli.CommandLine.Spec;
     defaultValueProvider = ServerCommand.OptionRules.class,
     modelTransformer = ServerCommand.OptionRules.class)
 public final class ServerCommand implements Callable<Integer> {
-
-  private static final int DEFAULT_MAX_CONNECTION_COUNT = 50_000;
 
   private final ServerHooks hooks;
 
@@ -78,9 +76,7 @@ public final class ServerCommand implements Callable<Integer> {
       names = "--max-connections",
       paramLabel = "COUNT",
       description =
-          "The most inbound connections. Default: "
-              + DEFAULT_MAX_CONNECTION_COUNT
-              + ", or 3/4 of the open file limit if that is less.")
+          "The most client connections. Default: what the open file limit and the heap allow.")
   private @Nullable Integer maxConnectionCount;
 
   @Option(
@@ -131,7 +127,7 @@ public final class ServerCommand implements Callable<Integer> {
       checkArgument(
           !socketAddress.isUnresolved(), "Cannot resolve the host of --listen %s.", address);
       int connectionCount =
-          requireNonNullElseGet(maxConnectionCount, ServerCommand::getDefaultMaxConnectionCount);
+          requireNonNullElseGet(maxConnectionCount, ConnectionLimit::computeDefault);
       checkArgument(
           connectionCount > 0, "--max-connections must be positive, not %s.", connectionCount);
       checkArgument(threadCount > 0, "--threads must be positive, not %s.", threadCount);
@@ -141,7 +137,8 @@ public final class ServerCommand implements Callable<Integer> {
               securityOptions.toConfig(),
               allowsUnauthenticated,
               connectionCount,
-              Runtime.getRuntime().maxMemory() / 4,
+              ServerConfig.DEFAULT_MEAN_CONNECTION_AGE_MILLIS,
+              TransferMemory.createForHeap(Runtime.getRuntime().maxMemory()),
               ServerConfig.DEFAULT_STALL_TIMEOUT_MILLIS);
       // Reports an invalid flag before the probe, which may wait long for the store.
       formatOptions.validateFlags();
@@ -152,13 +149,6 @@ public final class ServerCommand implements Callable<Integer> {
       throw new ParameterException(
           requireNonNull(command).commandLine(), exception.getMessage(), exception);
     }
-  }
-
-  /** Leaves file descriptors for the connections to the store. */
-  private static int getDefaultMaxConnectionCount() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? Math.clamp(system.getMaxFileDescriptorCount() / 4 * 3, 1, DEFAULT_MAX_CONNECTION_COUNT)
-        : DEFAULT_MAX_CONNECTION_COUNT;
   }
 
   /** Gives every option an environment variable, and accepts enum values in lower case. */

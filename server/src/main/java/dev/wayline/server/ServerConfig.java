@@ -2,6 +2,7 @@ package dev.wayline.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.wayline.core.port.TransferMemory;
 import dev.wayline.server.security.SecurityConfig;
 import java.net.InetSocketAddress;
 
@@ -9,7 +10,7 @@ import java.net.InetSocketAddress;
  * The settings of a {@link WaylineServer}.
  *
  * @param allowsUnauthenticated whether remote callers may use a server that has no authentication
- * @param bufferBytes the memory for all large transfers together
+ * @param meanConnectionAgeMillis the mean age at which a client is asked to reconnect
  * @param stallTimeoutMillis the time in which a transfer must make progress
  */
 record ServerConfig(
@@ -17,9 +18,11 @@ record ServerConfig(
     SecurityConfig security,
     boolean allowsUnauthenticated,
     int maxConnectionCount,
-    long bufferBytes,
+    long meanConnectionAgeMillis,
+    TransferMemory memory,
     long stallTimeoutMillis) {
   static final long DEFAULT_STALL_TIMEOUT_MILLIS = 30_000;
+  static final long DEFAULT_MEAN_CONNECTION_AGE_MILLIS = 600_000;
 
   ServerConfig {
     checkArgument(

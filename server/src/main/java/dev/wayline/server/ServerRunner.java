@@ -1,6 +1,7 @@
 package dev.wayline.server;
 
 import com.google.common.base.Throwables;
+import dev.wayline.core.membership.Membership;
 import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
@@ -89,7 +90,9 @@ record ServerRunner(
     }
     checkRouting(stores, loops.getFirst());
     NodeConfig nodeConfig = createNodeConfig.apply(format, ((ProbeResult.Safe) probe).hasMd5Tags());
-    Node node = hooks.decorateNode(new WaylineNode(nodeConfig, resources));
+    Node node =
+        hooks.decorateNode(
+            new WaylineNode(nodeConfig, resources, Membership.MAX_FEATURE_LEVEL, config.memory()));
     return serveUntilSignal(new WaylineServer(config, group, loops, node), nodeConfig);
   }
 

@@ -2,6 +2,7 @@ package dev.wayline.server;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -57,6 +58,9 @@ final class FakeNode implements Node, Service {
   volatile boolean ready = true;
   volatile boolean handedOver;
 
+  /** When positive, calls take this long, and are not recorded. */
+  volatile int benchmarkDelayMillis;
+
   private final List<NettyLoop> loops;
 
   FakeNode(List<NettyLoop> loops) {
@@ -107,7 +111,12 @@ final class FakeNode implements Node, Service {
   }
 
   @Override
-  public Cancellable call(Request request, Consumer<Response> callback) {
+  public Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback) {
+    if (benchmarkDelayMillis > 0) {
+      findCurrentLoop()
+          .schedule(benchmarkDelayMillis, () -> callback.accept(responder.apply(request)));
+      return Cancellable.NONE;
+    }
     requests.add(request);
     if (Gateway.getWaitMillis(request) > 0) {
       return startWait(() -> callback.accept(createFailure(FailureCode.LEASE_HELD)));
@@ -150,7 +159,7 @@ final class FakeNode implements Node, Service {
       }
 
       @Override
-      public void finish() {
+      public void finish(long arrivalMillis) {
         states.put(header.getKey(), value);
         callback.accept(
             Response.newBuilder().setPutState(PutStateResponse.newBuilder().setVersion(1)).build());
@@ -190,7 +199,7 @@ final class FakeNode implements Node, Service {
       sink.onComplete();
       return;
     }
-    int length = Math.min(value.size(), CHUNK_BYTES);
+    int length = Math.min(value.size(), sink.getMaxDataBytes());
     transferredBytes.addAndGet(length);
     sink.onData(value.substring(0, length), () -> sendChunks(value.substring(length), sink));
   }
@@ -209,10 +218,10 @@ final class FakeNode implements Node, Service {
   }
 
   private EventLoop getCurrentLoop() {
-    return loops.stream()
-        .map(NettyLoop::getEventLoop)
-        .filter(loop -> loop.inEventLoop())
-        .findAny()
-        .orElseThrow();
+    return findCurrentLoop().getEventLoop();
+  }
+
+  private NettyLoop findCurrentLoop() {
+    return Iterables.find(loops, loop -> loop.getEventLoop().inEventLoop());
   }
 }

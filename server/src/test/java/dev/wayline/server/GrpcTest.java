@@ -133,22 +133,24 @@ class GrpcTest {
   }
 
   @Test
-  void exchangeStopsReadingUntilItsClientReads() throws Exception {
-    respondWithState(1 << 20);
-    var exchange = openExchange();
-    for (int index = 0; index < 100; index++) {
-      exchange.stream.sendMessage(createReadBatch(1));
-    }
-    exchange.stream.halfClose();
-    assertThat(waitUntilStable(node.requests::size)).isLessThan(30);
-    assertThat(exchange.readRemainingResponses()).hasSize(100);
+  void compressedRequestsAreAccepted() throws Exception {
+    GetLeaseRequest request = GetLeaseRequest.newBuilder().setKey("k".repeat(100_000)).build();
+    var _ = WaylineGrpc.newBlockingStub(channel).withCompression("gzip").getLease(request);
+    assertThat(node.requests.take().getGetLease()).isEqualTo(request);
   }
 
   @Test
-  void exchangeEndsWhenOpenCallsExceedTheUnsentLimit() throws Exception {
-    respondWithState(1 << 20);
-    assertThat(openExchange().sendLast(createReadBatch(1000)).awaitFailure().getCode())
-        .isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+  void unknownMethodsAndOversizedMessagesLeaveTheConnectionUsable() throws Exception {
+    var exchange = openExchange();
+    var unknownMethod = WaylineGrpc.getRenewMethod().toBuilder().setFullMethodName("a/B").build();
+    assertThat(new GrpcCall<>(channel, unknownMethod).awaitStatus())
+        .isEqualTo(Status.Code.UNIMPLEMENTED);
+    var upload =
+        new GrpcCall<>(channel, WaylineGrpc.getPutStateMethod())
+            .sendLast(
+                PUT_HEADER.toBuilder().setData(createRandomBytes(Limits.MAX_FRAME_BYTES)).build());
+    assertThat(upload.awaitFailure().getCode()).isEqualTo(FailureCode.TOO_LARGE);
+    assertThat(exchange.sendLast(createReadBatch(1)).readRemainingResponses()).hasSize(1);
   }
 
   @Test
@@ -156,7 +158,12 @@ class GrpcTest {
     RequestBatch.Builder batch = createWaitingBatch(0).toBuilder();
     LongStream.rangeClosed(0, 100_000)
         .forEach(callId -> batch.mergeFrom(createWaitingBatch(callId)));
-    assertThat(openExchange().sendLast(batch.build()).readResponse().getResponsesList())
+    var exchange = openExchange().sendLast(batch.build());
+    ResponseBatch.Builder refusals = ResponseBatch.newBuilder();
+    while (refusals.getResponsesCount() < 2) {
+      refusals.mergeFrom(exchange.readResponse());
+    }
+    assertThat(refusals.getResponsesList())
         .extracting(response -> response.getCallId() + " " + response.getFailure().getCode())
         .containsExactly("0 INVALID_ARGUMENT", "100000 OVERLOADED");
   }
@@ -182,6 +189,7 @@ class GrpcTest {
         new GrpcCall<>(channel, WaylineGrpc.getGetStateMethod())
             .sendLast(GET_STATE)
             .readRemainingResponses();
+    assertThat(parts).allMatch(part -> part.getSerializedSize() < 4 << 20);
     assertThat(parts.getFirst().getSize()).isEqualTo(size);
     assertThat(ByteString.copyFrom(Lists.transform(parts, State::getData)).equals(value)).isTrue();
   }

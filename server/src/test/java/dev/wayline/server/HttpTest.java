@@ -7,8 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.io.Closer;
-import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
@@ -18,13 +16,9 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
-import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.server.RawHttp.Reply;
 import dev.wayline.server.security.SecurityConfig;
-import io.grpc.Status;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.net.SocketException;
 import java.net.URLEncoder;
 import java.util.List;
@@ -115,8 +109,13 @@ class HttpTest {
     return Stream.of(
         Arguments.of(ACQUIRE, "{\"key\":", 400, "not valid JSON at line 1"),
         Arguments.of(ACQUIRE, "{} {}", 400, "not valid JSON"),
-        Arguments.of(ACQUIRE, "[".repeat(100_000), 400, "not valid JSON"),
-        Arguments.of(ACQUIRE, "[" + "0,".repeat(500_000) + "0]", 413, "Split the batch"),
+        Arguments.of(ACQUIRE, "{\"key\":" + "[".repeat(100_000), 400, "a single value"),
+        Arguments.of(ACQUIRE, "[]", 400, "a JSON object"),
+        Arguments.of(
+            "POST /v1/queues/q/enqueue",
+            "{\"messages\":[" + "{},".repeat(500_000) + "{}]}",
+            413,
+            "Split the batch"),
         Arguments.of(ACQUIRE, "{\"ttl\":5}", 400, "ttl"),
         Arguments.of(ACQUIRE, "{\"ttl_ms\":-1}", 400, "-1"),
         Arguments.of(ACQUIRE, "{\"ttl_ms\":1e99999999}", 400, "1e99999999"),
@@ -126,7 +125,7 @@ class HttpTest {
             "{\"token\":\"" + "1".repeat(9_000_000) + "\"}",
             400,
             "Cannot parse"),
-        Arguments.of(ACQUIRE, "{\"key\":\"\\ud800\"}", 400, "line 1 column 16"),
+        Arguments.of(ACQUIRE, "{\"key\":\"\\ud800\"}", 400, "unpaired surrogate"),
         Arguments.of(ACQUIRE + "?key=a", "{\"key\":\"b\"}", 400, "parameter 'key'"),
         Arguments.of(
             "POST /v1/queues/q/enqueue", "{\"messages\":[{\"body\":\"a b!\"}]}", 400, "base64"),
@@ -267,31 +266,6 @@ class HttpTest {
   }
 
   @Test
-  void fullBufferBudgetRefusesOnlyLargeTransfers() throws Exception {
-    node.states.put("large", createRandomBytes(100 << 20));
-    ByteString value = createRandomBytes(20 << 20);
-    try (Closer readers = Closer.create()) {
-      for (int index = 0; index < 7; index++) {
-        Socket socket = readers.register(new Socket(InetAddress.getLoopbackAddress(), server.port));
-        new RawHttp(socket).sendHeaders("GET /v1/state?key=large");
-        assertThat(socket.getInputStream().readNBytes(12))
-            .asString(UTF_8)
-            .isEqualTo("HTTP/1.1 200");
-      }
-      assertThat(server.callHttp("GET /v1/state?key=large", "").status()).isEqualTo(429);
-      assertThat(server.callHttp(PUT_STATE, " ".repeat(1 << 20)).status()).isEqualTo(429);
-      assertThat(server.callHttp(ACQUIRE, " ".repeat(1 << 20)).status()).isEqualTo(429);
-      assertThat(node.states).doesNotContainKey("k");
-      assertThat(server.callHttp(PUT_STATE, "small").status()).isEqualTo(200);
-    }
-    waitUntil(() -> node.abortCount.get() == 8);
-    for (int index = 0; index < 8; index++) {
-      http.sendRequest(PUT_STATE, value);
-      assertThat(http.readReply().status()).isEqualTo(200);
-    }
-  }
-
-  @Test
   void downloadNeverExceedsItsContentLength() throws Exception {
     node.states.put("oversized", createRandomBytes(100));
     http.sendHeaders("GET /v1/state?key=oversized", "Connection: close");
@@ -326,27 +300,6 @@ class HttpTest {
       download.sendHeaders("GET /v1/state?key=k");
       waitUntil(() -> strictServer.node.abortCount.get() == 2);
       assertThat(strictServer.node.transferredBytes).hasValueLessThan(60 << 20);
-    }
-  }
-
-  @Test
-  void connectionLimitSparesPeersAndHealthChecks() throws Exception {
-    try (TestServer smallServer = new TestServer(SecurityConfig.DISABLED, 0, 1, 60_000)) {
-      try (RawHttp first = smallServer.openHttp();
-          TestPeer peer = new TestPeer(SecurityConfig.DISABLED, 0)) {
-        first.sendHeaders(ACQUIRE);
-        assertThat(first.readReply().status()).isEqualTo(200);
-        assertThat(smallServer.callHttp(ACQUIRE, "").getText())
-            .contains("OVERLOADED", "1 connections");
-        assertThat(
-                new GrpcCall<>(smallServer.openChannel(), WaylineGrpc.getExchangeMethod())
-                    .awaitStatus())
-            .isEqualTo(Status.Code.UNAVAILABLE);
-        assertThat(smallServer.callHttp("GET /healthz", "").status()).isEqualTo(200);
-        assertThat(peer.callPeer(smallServer.getAddress(), ByteString.EMPTY))
-            .isEqualTo(ByteString.EMPTY);
-      }
-      waitUntil(() -> smallServer.callHttp(ACQUIRE, "").status() == 200);
     }
   }
 }

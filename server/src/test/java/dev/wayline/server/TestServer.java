@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.sun.management.ThreadMXBean;
+import dev.wayline.api.Limits;
+import dev.wayline.core.port.TransferMemory;
 import dev.wayline.server.security.SecurityConfig;
 import dev.wayline.store.NettyTransport;
 import io.grpc.ChannelCredentials;
@@ -13,6 +16,7 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -28,9 +32,7 @@ import java.util.function.LongSupplier;
 final class TestServer implements AutoCloseable {
   static final int TIMEOUT_SECONDS = 60;
 
-  /** Enough for 7 large transfers, or for one JSON body of the maximum size. */
-  private static final int BUFFER_BYTES = 140 << 20;
-
+  final TransferMemory memory = TransferMemory.createForHeap(1 << 30);
   final List<NettyLoop> loops;
   final FakeNode node;
   final WaylineServer server;
@@ -49,13 +51,34 @@ final class TestServer implements AutoCloseable {
 
   TestServer(SecurityConfig security, int port, int maxConnectionCount, int stallTimeoutMillis)
       throws IOException {
+    this(
+        security,
+        port,
+        maxConnectionCount,
+        stallTimeoutMillis,
+        ServerConfig.DEFAULT_MEAN_CONNECTION_AGE_MILLIS);
+  }
+
+  TestServer(
+      SecurityConfig security,
+      int port,
+      int maxConnectionCount,
+      int stallTimeoutMillis,
+      long connectionAgeMillis)
+      throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     this.loops = NettyLoop.wrapGroup(group);
     this.node = new FakeNode(loops);
     this.server =
         new WaylineServer(
             new ServerConfig(
-                address, security, false, maxConnectionCount, BUFFER_BYTES, stallTimeoutMillis),
+                address,
+                security,
+                false,
+                maxConnectionCount,
+                connectionAgeMillis,
+                memory,
+                stallTimeoutMillis),
             group,
             loops,
             node);
@@ -90,6 +113,22 @@ final class TestServer implements AutoCloseable {
     return counter.getAsLong();
   }
 
+  long getReservedBytes() {
+    return memory.requests().getUsedBytes()
+        + memory.responses().getUsedBytes()
+        + memory.downloads().getUsedBytes();
+  }
+
+  /** Returns the heap that the event loops have allocated so far. */
+  long getAllocatedBytes() throws Exception {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long byteCount = 0;
+    for (NettyLoop loop : loops) {
+      byteCount += loop.getEventLoop().submit(threads::getCurrentThreadAllocatedBytes).get();
+    }
+    return byteCount;
+  }
+
   String getAddress() {
     return "127.0.0.1:" + port;
   }
@@ -98,8 +137,11 @@ final class TestServer implements AutoCloseable {
     return openChannel(InsecureChannelCredentials.create());
   }
 
-  ManagedChannel openChannel(ChannelCredentials credentials) {
-    channels.add(Grpc.newChannelBuilder(getAddress(), credentials).build());
+  synchronized ManagedChannel openChannel(ChannelCredentials credentials) {
+    channels.add(
+        Grpc.newChannelBuilder(getAddress(), credentials)
+            .maxInboundMessageSize(Limits.MAX_FRAME_BYTES)
+            .build());
     return channels.getLast();
   }
 

@@ -82,14 +82,15 @@ final class Attempt implements Cancellable {
             Math.max(requestedTimeoutMillis - COMMIT_RESERVE_MILLIS, requestedTimeoutMillis / 2));
   }
 
-  /** Lets the timeout count from now, because a streamed request has only now arrived in full. */
-  void restartTimeout() {
+  /** Lets the timeout count from when the request had arrived in full, at the latest from now. */
+  void setArrivalMillis(long monotonicMillis) {
+    long nowMillis = loop.getMonotonicMillis();
     // Records are kept for the deduplication window plus the longest wait and one timeout.
     recordMayBeExpired =
-        loop.getMonotonicMillis() - arrivalMillis > Limits.MAX_WAIT_MILLIS
+        nowMillis - arrivalMillis > Limits.MAX_WAIT_MILLIS
             && requestKey != null
             && !requestKey.getFirstAttempt();
-    arrivalMillis = loop.getMonotonicMillis();
+    arrivalMillis = Math.min(monotonicMillis, nowMillis);
   }
 
   int getRemainingMillis() {

@@ -10,6 +10,7 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
+import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.queue.QueueDirectory;
 import dev.wayline.core.runtime.CommandSender;
 import java.util.function.Consumer;
@@ -25,7 +26,7 @@ public final class Frontend {
         }
 
         @Override
-        public void finish() {}
+        public void finish(long arrivalMillis) {}
 
         @Override
         public void abort() {}
@@ -36,15 +37,22 @@ public final class Frontend {
   private final StateOperations state;
   private final MessageOperations messages;
 
-  public Frontend(Storage storage, CommandSender sender, QueueDirectory directory) {
+  public Frontend(
+      Storage storage,
+      CommandSender sender,
+      QueueDirectory directory,
+      TransferMemory memory,
+      ChunkCache chunks) {
     this.storage = storage;
     this.sender = sender;
-    this.state = new StateOperations(storage, sender);
+    this.state = new StateOperations(storage, sender, memory, chunks);
     this.messages = new MessageOperations(directory, state);
   }
 
-  public Cancellable handleRequest(Request request, Consumer<Response> callback) {
+  public Cancellable handleRequest(
+      Request request, long arrivalMillis, Consumer<Response> callback) {
     Attempt attempt = new Attempt(storage, sender, request.getTimeoutMs(), callback);
+    attempt.setArrivalMillis(arrivalMillis);
     try {
       switch (request.getOperationCase()) {
         case ACQUIRE -> LeaseOperations.acquireLease(attempt, request.getAcquire());

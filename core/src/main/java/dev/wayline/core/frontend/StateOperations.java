@@ -6,19 +6,18 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.DeleteStateResponse;
-import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.PutStateResponse;
 import dev.wayline.api.v1.Response;
-import dev.wayline.api.v1.State;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
+import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.NewState;
@@ -36,10 +35,16 @@ final class StateOperations {
 
   private final Storage storage;
   private final CommandSender sender;
+  private final TransferMemory memory;
+  private final ChunkLoader chunkLoader;
+  private final AdmissionQueue waitingReads;
 
-  StateOperations(Storage storage, CommandSender sender) {
+  StateOperations(Storage storage, CommandSender sender, TransferMemory memory, ChunkCache chunks) {
     this.storage = storage;
     this.sender = sender;
+    this.memory = memory;
+    this.chunkLoader = new ChunkLoader(storage, chunks, new AdmissionQueue(storage.loop()));
+    this.waitingReads = new AdmissionQueue(storage.loop());
   }
 
   void putState(Attempt attempt, PutStateRequest request) {
@@ -52,16 +57,9 @@ final class StateOperations {
   }
 
   Service.Upload openUpload(Attempt attempt, PutStateRequest header) {
-    Consumer<NewState> publish = preparePut(attempt, header);
     ValueWriter writer =
-        createWriter(
-            attempt,
-            header.getKey(),
-            header.getToken(),
-            state -> {
-              attempt.restartTimeout();
-              publish.accept(state);
-            });
+        createWriter(attempt, header.getKey(), header.getToken(), preparePut(attempt, header));
+    writer.setInputEndListener(attempt::setArrivalMillis);
     writer.write(header.getData(), () -> {});
     return writer;
   }
@@ -75,7 +73,7 @@ final class StateOperations {
         data.size(),
         Limits.MAX_UNSTREAMED_STATE_BYTES);
 
-    writer.write(data, () -> {});
+    writer.writeWhole(data);
     if (!writer.isInline()) {
       attempt.startTimer(writer::abort);
     }
@@ -116,18 +114,18 @@ final class StateOperations {
                   || reply.getState().getSize() > Limits.MAX_UNSTREAMED_STATE_BYTES) {
                 attempt.sendResponse(Response.newBuilder().setGetState(reply.getState()));
               } else {
-                ValueReader reader =
-                    new ValueReader(
-                        storage, sender.getKeyRoot(key), key, new CollectingSink(attempt));
-                attempt.startTimer(reader);
-                reader.start(reply);
+                new WholeValueRead(
+                        attempt,
+                        memory.responses(),
+                        sink -> new ValueReader(chunkLoader, sender.getKeyRoot(key), key, sink))
+                    .start(reply, waitingReads);
               }
             }));
   }
 
   Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
     RootId root = sender.getKeyRoot(Validation.checkKey(request.getKey()));
-    ValueReader reader = new ValueReader(storage, root, request.getKey(), sink);
+    ValueReader reader = new ValueReader(chunkLoader, root, request.getKey(), sink);
     sender.sendCommand(root, createRead().setKey(request.getKey()), reader::start);
     return reader;
   }
@@ -186,7 +184,13 @@ final class StateOperations {
   private ValueWriter createWriter(
       Attempt attempt, String key, long token, Consumer<NewState> onStaged) {
     return new ValueWriter(
-        storage, sender.getKeyRoot(key), key, token, onStaged, attempt::sendFailure);
+        storage,
+        memory.requests(),
+        sender.getKeyRoot(key),
+        key,
+        token,
+        onStaged,
+        attempt::sendFailure);
   }
 
   private static Command.WriteState.Builder createWrite(long token, long sequence) {
@@ -201,36 +205,5 @@ final class StateOperations {
 
   private static Command.Builder createRead() {
     return Command.newBuilder().setGetState(Empty.getDefaultInstance());
-  }
-
-  /** Returns a value in one response. */
-  private static final class CollectingSink implements DownloadSink {
-    private final Attempt attempt;
-    private final State.Builder state = State.newBuilder();
-
-    CollectingSink(Attempt attempt) {
-      this.attempt = attempt;
-    }
-
-    @Override
-    public void onHeader(State header) {
-      state.mergeFrom(header);
-    }
-
-    @Override
-    public void onData(ByteString data, Runnable onReady) {
-      state.setData(state.getData().concat(data));
-      onReady.run();
-    }
-
-    @Override
-    public void onComplete() {
-      attempt.sendResponse(Response.newBuilder().setGetState(state));
-    }
-
-    @Override
-    public void onFailure(Failure failure) {
-      attempt.sendFailure(failure);
-    }
   }
 }

@@ -2,38 +2,44 @@ package dev.wayline.core.frontend;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.objectstore.CorruptObjectException;
-import dev.wayline.core.objectstore.Digests;
-import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.frontend.ChunkLoader.ChunkPointer;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.objectstore.StoreClient;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.proto.Blob;
 import dev.wayline.core.proto.Reply;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Consumer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
-/** Streams a value to a sink, reading a few chunks ahead. No byte leaves before it is verified. */
-final class ValueReader implements Cancellable {
-  private static final int READ_AHEAD_COUNT = 4;
+/**
+ * Streams a value from the {@link ChunkCache} to a sink, reading a few chunks ahead while memory is
+ * free. No byte leaves before it is verified.
+ */
+final class ValueReader implements Cancellable, ChunkCache.Subscriber {
+  private static final int WINDOW_CHUNK_COUNT = 4;
 
-  private final Storage storage;
+  private final ChunkLoader loader;
   private final RootId root;
   private final String key;
   private final DownloadSink sink;
-  private final Map<Integer, ByteString> verifiedChunks = new HashMap<>();
+
+  /** The chunk that is being sent, and those to read ahead. */
+  private final Deque<ChunkPointer> window = new ArrayDeque<>(WINDOW_CHUNK_COUNT);
+
   private Reply pointer = Reply.getDefaultInstance();
-  private int requestedCount;
-  private int sentCount;
+  private Cancellable memoryWait = Cancellable.NONE;
+  private int nextChunkIndex;
+  private int chunkOffset;
+  private boolean hasSentHeader;
+  private boolean hasSentAllData;
+  private boolean isWaitingForMemory;
   private boolean isSinkBusy;
   private boolean isFinished;
 
-  ValueReader(Storage storage, RootId root, String key, DownloadSink sink) {
-    this.storage = storage;
+  ValueReader(ChunkLoader loader, RootId root, String key, DownloadSink sink) {
+    this.loader = loader;
     this.root = root;
     this.key = key;
     this.sink = sink;
@@ -44,66 +50,114 @@ final class ValueReader implements Cancellable {
     pointer = reply;
     if (reply.hasFailure()) {
       failRead(reply.getFailure());
-    } else if (!reply.hasBlob()) {
-      verifiedChunks.put(requestedCount++, reply.getState().getData());
+    } else if (!isFinished) {
+      fillWindow();
+      advanceRead();
     }
-    advanceRead();
   }
 
   @Override
   public void cancel() {
     isFinished = true;
+    memoryWait.cancel();
+    window.forEach(chunk -> loader.cache().unsubscribe(chunk.name(), this));
+  }
+
+  @Override
+  public void onFetched(@Nullable Failure failure) {
+    loader.storage().loop().execute(failure == null ? this::advanceRead : () -> failRead(failure));
   }
 
   private void advanceRead() {
     if (isFinished || isSinkBusy) {
       return;
     }
-    int chunkCount = Math.max(1, pointer.getBlob().getChunkCrc32CCount());
-    while (requestedCount < Math.min(chunkCount, sentCount + READ_AHEAD_COUNT)) {
-      readChunk(requestedCount++);
-    }
-    ByteString chunk = verifiedChunks.remove(sentCount);
-    if (chunk != null) {
-      if (sentCount++ == 0) {
-        sink.onHeader(pointer.getState().toBuilder().clearData().build());
-      }
-      isSinkBusy = true;
-      sink.onData(
-          chunk,
-          () -> {
-            isSinkBusy = false;
-            advanceRead();
-          });
-    } else if (sentCount == chunkCount) {
-      isFinished = true;
+    if (hasSentAllData) {
+      cancel();
       sink.onComplete();
+      return;
+    }
+    ByteString chunk = findCurrentChunk();
+    if (chunk == null) {
+      awaitCurrentChunk();
+    } else {
+      sendSlice(chunk);
     }
   }
 
-  private void readChunk(int index) {
-    Blob blob = pointer.getBlob();
-    String name = ObjectNames.getChunkName(root, key, blob, index);
-    StoreClient.Decoder<ByteString> decoder =
-        body -> {
-          ByteString chunk = Envelope.decodeObject(body).payloads();
-          if (Digests.computeCrc32c(chunk) != blob.getChunkCrc32C(index)) {
-            throw new CorruptObjectException("its checksum differs from the state pointer's");
-          }
-          return chunk;
-        };
-    Consumer<ByteString> onChunk =
-        chunk -> {
-          verifiedChunks.put(index, chunk);
+  private @Nullable ByteString findCurrentChunk() {
+    return window.isEmpty()
+        ? pointer.getState().getData()
+        : loader.cache().getData(window.getFirst().name());
+  }
+
+  private void sendSlice(ByteString chunk) {
+    if (!hasSentHeader) {
+      hasSentHeader = true;
+      sink.onHeader(pointer.getState().toBuilder().clearData().build());
+    }
+    int sliceBytes = Math.min(chunk.size() - chunkOffset, sink.getMaxDataBytes());
+    ByteString slice = chunk.substring(chunkOffset, chunkOffset + sliceBytes);
+    chunkOffset += sliceBytes;
+    if (chunkOffset == chunk.size() && !isFinished) {
+      chunkOffset = 0;
+      if (!window.isEmpty()) {
+        loader.cache().unsubscribe(window.removeFirst().name(), this);
+        fillWindow();
+      }
+      hasSentAllData = window.isEmpty();
+    }
+    isSinkBusy = true;
+    sink.onData(
+        slice,
+        () -> {
+          isSinkBusy = false;
           advanceRead();
-        };
-    int expectedBytes = (int) Math.min(pointer.getState().getSize(), storage.config().chunkBytes());
-    storage.store().getData(name, null, expectedBytes, decoder, onChunk, this::failRead);
+        });
+  }
+
+  private void fillWindow() {
+    Blob blob = pointer.getBlob();
+    int maxBytes =
+        (int) Math.min(pointer.getState().getSize(), loader.storage().config().chunkBytes());
+    while (window.size() < WINDOW_CHUNK_COUNT && nextChunkIndex < blob.getChunkCrc32CCount()) {
+      String name = ObjectNames.getChunkName(root, key, blob, nextChunkIndex);
+      window.add(new ChunkPointer(name, maxBytes, blob.getChunkCrc32C(nextChunkIndex++)));
+    }
+    readAhead();
+  }
+
+  private void awaitCurrentChunk() {
+    if (!isWaitingForMemory) {
+      isWaitingForMemory = true;
+      memoryWait = loader.waiters().submitWork(this::tryLoadCurrentChunk);
+    }
+  }
+
+  private boolean tryLoadCurrentChunk() {
+    if (!window.isEmpty() && !loader.tryLoadChunk(window.getFirst(), false, this)) {
+      return false;
+    }
+    isWaitingForMemory = false;
+    readAhead();
+    // Another reader's fetch may have ended before this one subscribed.
+    if (findCurrentChunk() != null) {
+      onFetched(null);
+    }
+    return true;
+  }
+
+  private void readAhead() {
+    for (ChunkPointer chunk : window) {
+      if (!loader.waiters().isEmpty() || !loader.tryLoadChunk(chunk, true, this)) {
+        return;
+      }
+    }
   }
 
   private void failRead(Failure failure) {
     if (!isFinished) {
-      isFinished = true;
+      cancel();
       sink.onFailure(failure);
     }
   }

@@ -11,7 +11,9 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.Service;
+import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.proto.Blob;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.StateValue;
@@ -20,13 +22,18 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Turns a stream of bytes into a {@link NewState} that a commit can publish. A small value stays in
  * memory; a larger one is written as chunks, a few at a time.
+ *
+ * <p>A stream reserves one chunk of memory as its bytes arrive, or is refused. It can then always
+ * finish, and reserves more chunks only while memory is plentiful.
  */
 final class ValueWriter implements Service.Upload {
-  private static final int MAX_IN_FLIGHT_COUNT = 4;
+  private static final int MAX_CHUNK_COUNT = 5;
+  private static final double EXTRA_CHUNK_FRACTION = 0.35;
 
   private final Storage storage;
   private final RootId root;
@@ -35,22 +42,28 @@ final class ValueWriter implements Service.Upload {
   private final Consumer<Failure> onFailure;
   private final MessageDigest sha256 = Digests.createSha256();
   private final Blob.Builder blob;
+  private final MemoryPool.Reservation reservation;
   private final Queue<Runnable> readyListeners = new ArrayDeque<>(0);
   private ByteString buffered = ByteString.EMPTY;
   private final long maxInlineBytes;
   private long byteCount;
   private int inFlightCount;
+  private int reservedChunkCount = 1;
+  private long inputEndMillis;
+  private LongConsumer inputEndListener = _ -> {};
   private boolean isInputComplete;
   private boolean isFinished;
 
   ValueWriter(
       Storage storage,
+      MemoryPool memory,
       RootId root,
       String key,
       long token,
       Consumer<NewState> onStaged,
       Consumer<Failure> onFailure) {
     this.storage = storage;
+    this.reservation = memory.openReservation();
     this.root = root;
     this.key = key;
     this.onStaged = onStaged;
@@ -62,6 +75,33 @@ final class ValueWriter implements Service.Upload {
 
   @Override
   public void write(ByteString data, Runnable onReady) {
+    long neededBytes = Math.min(byteCount + data.size(), storage.config().chunkBytes());
+    // A checkpoint that fits in its root gets through beside any number of large uploads.
+    double maxFraction =
+        neededBytes <= maxInlineBytes
+            ? TransferMemory.NORMAL_FRACTION
+            : TransferMemory.UPLOAD_FRACTION;
+    if (!isFinished && !reservation.tryGrowTo(neededBytes, maxFraction)) {
+      failWrite(
+          Failures.create(
+              FailureCode.OVERLOADED,
+              "Other requests are using all of this server's upload memory; retry later"));
+    }
+    appendData(data, onReady);
+  }
+
+  /** Appends a whole value, for which its request has already reserved memory. */
+  void writeWhole(ByteString data) {
+    reservedChunkCount = MAX_CHUNK_COUNT;
+    appendData(data, () -> {});
+  }
+
+  /** {@code listener} learns when the input ended, just before the value is passed on. */
+  void setInputEndListener(LongConsumer listener) {
+    inputEndListener = listener;
+  }
+
+  private void appendData(ByteString data, Runnable onReady) {
     byteCount += data.size();
     if (byteCount > Limits.MAX_STATE_BYTES) {
       failWrite(
@@ -84,7 +124,8 @@ final class ValueWriter implements Service.Upload {
   }
 
   @Override
-  public void finish() {
+  public void finish(long arrivalMillis) {
+    inputEndMillis = Math.min(arrivalMillis, storage.loop().getMonotonicMillis());
     isInputComplete = true;
     advanceWrite();
   }
@@ -108,24 +149,46 @@ final class ValueWriter implements Service.Upload {
     int chunkBytes = storage.config().chunkBytes();
 
     int minChunkBytes = isInputComplete && !isInline() ? 1 : chunkBytes;
-    while (buffered.size() >= minChunkBytes && inFlightCount < MAX_IN_FLIGHT_COUNT) {
+    while (buffered.size() >= minChunkBytes && tryReserveChunk()) {
       writeChunk(Math.min(chunkBytes, buffered.size()));
     }
-    if (isInputComplete && inFlightCount == 0) {
+    if (isInputComplete
+        && storage.loop().getMonotonicMillis() - inputEndMillis >= Limits.ATTEMPT_TIMEOUT_MILLIS) {
+      failWrite(
+          Failures.create(
+              FailureCode.UNAVAILABLE,
+              "The state was not stored within %d ms of its last byte; retry"
+                  .formatted(Limits.ATTEMPT_TIMEOUT_MILLIS)));
+    } else if (isInputComplete && inFlightCount == 0) {
       isFinished = true;
+      releaseIfIdle();
       StateValue.Builder value =
           StateValue.newBuilder()
               .setSize(byteCount)
               .setSha256(UnsafeByteOperations.unsafeWrap(sha256.digest()));
+      inputEndListener.accept(inputEndMillis);
       onStaged.accept(
           NewState.newBuilder()
               .setValue(isInline() ? value : value.setBlob(blob))
               .setData(buffered)
               .build());
     }
-    while (buffered.size() < chunkBytes && !readyListeners.isEmpty()) {
+    while (buffered.size() < chunkBytes
+        && !readyListeners.isEmpty()
+        && (isFinished || tryReserveChunk())) {
       readyListeners.remove().run();
     }
+  }
+
+  /** Returns whether there is memory for one chunk besides those in flight. */
+  private boolean tryReserveChunk() {
+    if (inFlightCount == reservedChunkCount
+        && reservedChunkCount < MAX_CHUNK_COUNT
+        && reservation.tryGrowTo(
+            (reservedChunkCount + 1L) * storage.config().chunkBytes(), EXTRA_CHUNK_FRACTION)) {
+      reservedChunkCount++;
+    }
+    return inFlightCount < reservedChunkCount;
   }
 
   private void writeChunk(int size) {
@@ -136,7 +199,7 @@ final class ValueWriter implements Service.Upload {
     inFlightCount++;
     Runnable onWritten =
         () -> {
-          inFlightCount--;
+          finishChunk();
           advanceWrite();
         };
     storage
@@ -145,7 +208,22 @@ final class ValueWriter implements Service.Upload {
             name,
             Envelope.encodeObject(Envelope.Kind.CHUNK, List.of(chunk)),
             onWritten,
-            this::failWrite);
+            failure -> {
+              finishChunk();
+              failWrite(failure);
+            });
+  }
+
+  private void finishChunk() {
+    inFlightCount--;
+    releaseIfIdle();
+  }
+
+  /** The chunks of a failed upload use memory until their store requests have ended. */
+  private void releaseIfIdle() {
+    if (isFinished && inFlightCount == 0) {
+      reservation.releaseAll();
+    }
   }
 
   private void failWrite(Failure failure) {
@@ -154,6 +232,7 @@ final class ValueWriter implements Service.Upload {
     }
     isFinished = true;
     buffered = ByteString.EMPTY;
+    releaseIfIdle();
     storage.deleter().deleteBlob(root, key, blob.build());
     onFailure.accept(failure);
     while (!readyListeners.isEmpty()) {

@@ -51,7 +51,7 @@ final class LoopService implements Service {
   }
 
   @Override
-  public Cancellable call(Request request, Consumer<Response> callback) {
+  public Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback) {
     if (handlers == null) {
       callback.accept(STARTING_RESPONSE);
     } else if (request.hasGetClusterStatus()) {
@@ -63,6 +63,7 @@ final class LoopService implements Service {
       Counters counters = handlers.storage.counters();
       return handlers.frontend.handleRequest(
           request,
+          arrivalMillis,
           response -> {
             if (mayStartExpiry(response)) {
               counters.incrementCounter(Counter.LEASE_CALLS);

@@ -2,6 +2,7 @@ package dev.wayline.core.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.core.frontend.ChunkCache;
 import dev.wayline.core.frontend.Frontend;
 import dev.wayline.core.membership.Membership;
 import dev.wayline.core.membership.View;
@@ -14,6 +15,7 @@ import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
+import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.routing.LoopSelector;
@@ -31,9 +33,14 @@ public final class WaylineNode implements Node {
   /** Lets the last writes finish, and their waiting calls reach the new owners. */
   private static final long HAND_OVER_MILLIS = 600;
 
+  /** The smallest supported heap, 1 GiB, in chunks. */
+  private static final long MIN_HEAP_CHUNK_COUNT = 256;
+
   private final NodeConfig config;
   private final int maxFeatureLevel;
   private final List<LoopResources> resources;
+  private final TransferMemory memory;
+  private final ChunkCache chunks;
   private final Loop mainLoop;
   private final List<Storage> storages = new ArrayList<>();
   private final List<LoopService> services = new ArrayList<>();
@@ -50,6 +57,21 @@ public final class WaylineNode implements Node {
 
   /** Creates a node that acts as a release that supports up to {@code maxFeatureLevel}. */
   public WaylineNode(NodeConfig config, List<LoopResources> resources, int maxFeatureLevel) {
+    this(
+        config,
+        resources,
+        maxFeatureLevel,
+        TransferMemory.createForHeap(MIN_HEAP_CHUNK_COUNT * config.chunkBytes()));
+  }
+
+  /** Creates a node that shares {@code memory} with its transports. */
+  public WaylineNode(
+      NodeConfig config,
+      List<LoopResources> resources,
+      int maxFeatureLevel,
+      TransferMemory memory) {
+    this.memory = memory;
+    this.chunks = new ChunkCache(memory.chunkCacheBytes());
     this.config = config;
     this.maxFeatureLevel = maxFeatureLevel;
     this.resources = List.copyOf(resources);
@@ -179,7 +201,7 @@ public final class WaylineNode implements Node {
             new LoopService.Handlers(
                 format.getBucketId(),
                 storage,
-                new Frontend(storage, router, router.getDirectory()),
+                new Frontend(storage, router, router.getDirectory(), memory, chunks),
                 router,
                 new StatusReporter(storage, router, routers, resources.get(loopIndex).peers()),
                 (heartbeat, callback) ->

@@ -22,9 +22,16 @@ public interface Service {
   /**
    * Runs one operation. The response's {@code call_id} is unset.
    *
+   * @param arrivalMillis the monotonic time from which the timeout and {@code valid_for_ms} count.
+   *     It must not precede the sending of the request. A future time means now.
    * @return a handle that ends the operation's wait; the callback still runs
    */
-  Cancellable call(Request request, Consumer<Response> callback);
+  Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback);
+
+  /** Runs an operation that arrives now. */
+  default Cancellable call(Request request, Consumer<Response> callback) {
+    return call(request, Long.MAX_VALUE, callback);
+  }
 
   /** Runs a call of another server; see {@link #call}. */
   Cancellable callFromPeer(PeerRequest request, Consumer<PeerResponse> callback);
@@ -43,9 +50,16 @@ public interface Service {
     /** Appends {@code data}, and runs {@code onReady} once there is buffer space for more. */
     void write(ByteString data, Runnable onReady);
 
-    void finish();
+    /**
+     * Ends the input. The write's timeout counts from {@code arrivalMillis}, at latest from now.
+     */
+    void finish(long arrivalMillis);
 
-    /** Abandons the write before {@link #finish}; the callback gets a failure. */
+    default void finish() {
+      finish(Long.MAX_VALUE);
+    }
+
+    /** Abandons the write with a failure, unless its publication has begun. */
     void abort();
   }
 
@@ -53,6 +67,11 @@ public interface Service {
   interface DownloadSink {
     /** Receives the version, size and digest, once the first bytes have been verified. */
     void onHeader(State header);
+
+    /** Returns the most bytes for the next {@link #onData}. */
+    default int getMaxDataBytes() {
+      return Integer.MAX_VALUE;
+    }
 
     /** Receives verified bytes. The next call follows once the sink has run {@code onReady}. */
     void onData(ByteString data, Runnable onReady);

@@ -3,28 +3,28 @@ package dev.wayline.server.gateway;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
-import dev.wayline.api.v1.Request.OperationCase;
 import dev.wayline.api.v1.RequestOrBuilder;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
-import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.port.Service.Upload;
+import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
+import dev.wayline.server.connection.ClientConnection;
 import dev.wayline.server.metrics.Metrics;
 import dev.wayline.server.security.Authorization;
-import dev.wayline.server.security.Principal;
 import dev.wayline.server.security.RefusedException;
-import dev.wayline.server.security.Rights;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,19 +34,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The only path from a transport to one loop's {@link Service}. It authorizes and measures each
- * call, and counts the open ones for a graceful shutdown. It is used only on its loop.
+ * The only path from a transport to one loop's {@link Service}. It admits, authorizes and measures
+ * each call, and counts the open ones for a graceful shutdown. It is used only on its loop.
  */
 public final class Gateway {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
 
-  /** The most that the core buffers for one transfer: four chunks in flight, and one more. */
-  static final long MAX_TRANSFER_BYTES = 5L * NodeConfig.DEFAULT_CHUNK_BYTES;
+  /** A smaller response is sent whatever the memory, because its refusal would be as large. */
+  private static final int MIN_REFUSED_RESPONSE_BYTES = 1024;
+
+  private static final double LARGE_RESPONSE_FRACTION = 0.8;
 
   private final Loop loop;
   private final Service service;
   private final Metrics metrics;
-  private final BufferBudget buffers;
+  private final TransferMemory memory;
   private final long stallTimeoutMillis;
   private final Set<OpenCall> waitingCalls = new HashSet<>();
   private final Set<DrainListener> drainListeners = new HashSet<>();
@@ -56,11 +58,11 @@ public final class Gateway {
   private boolean draining;
 
   public Gateway(
-      Loop loop, Service service, Metrics metrics, BufferBudget buffers, long stallTimeoutMillis) {
+      Loop loop, Service service, Metrics metrics, TransferMemory memory, long stallTimeoutMillis) {
     this.loop = loop;
     this.service = service;
     this.metrics = metrics;
-    this.buffers = buffers;
+    this.memory = memory;
     this.stallTimeoutMillis = stallTimeoutMillis;
   }
 
@@ -70,25 +72,48 @@ public final class Gateway {
         request.hasAcquire() ? request.getAcquire().getWaitMs() : request.getDequeue().getWaitMs());
   }
 
+  public static long getMaxTimeoutMillis(RequestOrBuilder request) {
+    return Math.min(getWaitMillis(request), Limits.MAX_WAIT_MILLIS) + Limits.ATTEMPT_TIMEOUT_MILLIS;
+  }
+
   public Loop getLoop() {
     return loop;
   }
 
-  public BufferBudget getBufferBudget() {
-    return buffers;
+  /** Counts a request that a transport has refused. */
+  public void recordRefusal(Failure failure) {
+    metrics.recordRefusal(failure.getCode());
+  }
+
+  public RequestMemory openRequestMemory(boolean isUrgent) {
+    return new RequestMemory(memory.requests(), isUrgent);
+  }
+
+  /** {@code onStall} must discard the unsent responses. */
+  public SendBuffer createSendBuffer(Runnable onStall) {
+    return new SendBuffer(loop, memory.responses(), stallTimeoutMillis, onStall);
   }
 
   public StallTimer createStallTimer(Consumer<Failure> onStall) {
     return new StallTimer(loop, stallTimeoutMillis, onStall);
   }
 
-  /** See {@link Service#call}. */
-  public Cancellable handleRequest(Principal caller, Request request, Consumer<Response> callback) {
-    OpenCall call = new OpenCall(request.getOperationCase(), getWaitMillis(request) > 0, callback);
+  /** See {@link Service#call}. It releases {@code requestMemory} when the call ends. */
+  public Cancellable handleRequest(
+      Caller caller, Request request, RequestMemory requestMemory, Consumer<Response> callback) {
+    Operation operation =
+        requireNonNull(Operation.findOperation(request.getOperationCase().getNumber()));
+    OpenCall call = new OpenCall(caller, operation, getWaitMillis(request) > 0, callback);
+    call.requestMemory = requestMemory;
     try {
-      Authorization.checkRequest(caller, request);
+      admitCall(caller, operation, (Message) request.getField(operation.requestField()));
+      // The core counts from the same reading, so no pause can fall between the two.
+      long nowMillis = loop.getMonotonicMillis();
       call.handle =
-          service.call(request, ResultFilter.wrapCallback(service, caller, request, call));
+          service.call(
+              deductHeldTime(request, caller.connection().getHeldMillis(nowMillis)),
+              nowMillis,
+              ResultFilter.wrapCallback(service, caller.principal(), request, call));
     } catch (RefusedException exception) {
       call.accept(exception.toResponse());
     } catch (RuntimeException exception) {
@@ -96,7 +121,7 @@ public final class Gateway {
       LOGGER
           .atError()
           .setCause(exception)
-          .addKeyValue("operation", call.operation)
+          .addKeyValue("operation", operation.getName())
           .log("Call failed");
       call.accept(
           Response.newBuilder()
@@ -118,10 +143,10 @@ public final class Gateway {
   }
 
   /** See {@link Service#openUpload}. The result ignores calls once the callback has run. */
-  public Upload openUpload(Principal caller, PutStateRequest header, Consumer<Response> callback) {
-    OpenUpload upload = new OpenUpload(callback);
+  public Upload openUpload(Caller caller, PutStateRequest header, Consumer<Response> callback) {
+    OpenUpload upload = new OpenUpload(new OpenCall(caller, Operation.PUT_STATE, false, callback));
     try {
-      Authorization.checkKey(caller, Rights.WRITE, header.getKey());
+      admitCall(caller, Operation.PUT_STATE, header);
       upload.delegate = service.openUpload(header, upload.call);
     } catch (RefusedException exception) {
       upload.call.accept(exception.toResponse());
@@ -129,12 +154,13 @@ public final class Gateway {
     return upload;
   }
 
-  /** See {@link Service#openDownload}. */
-  public Cancellable openDownload(Principal caller, GetStateRequest request, DownloadSink sink) {
-    OpenCall call = new OpenCall(OperationCase.GET_STATE, false, _ -> {});
-    OpenDownload download = new OpenDownload(sink, buffers.openReservation(), call);
+  /** See {@link Service#openDownload}. {@code sink} must copy its data before it returns. */
+  public Cancellable openDownload(Caller caller, GetStateRequest request, DownloadSink sink) {
+    OpenCall call = new OpenCall(caller, Operation.GET_STATE, false, _ -> {});
+    OpenDownload download = new OpenDownload(loop, sink, memory.downloads(), call);
     try {
-      Authorization.checkKey(caller, Rights.READ, request.getKey());
+      admitCall(caller, Operation.GET_STATE, request);
+      download.reserveMemory();
       call.handle = service.openDownload(request, download);
     } catch (RefusedException exception) {
       download.onFailure(exception.getFailure());
@@ -159,11 +185,13 @@ public final class Gateway {
   }
 
   /** Delays the end of a drain until the matching {@link #endActivity}. */
-  public void beginActivity() {
+  public void beginActivity(ClientConnection connection) {
+    connection.beginCall();
     clientActivityCount++;
   }
 
-  public void endActivity() {
+  public void endActivity(ClientConnection connection) {
+    connection.endCall();
     clientActivityCount--;
     if (draining) {
       lastActivityMillis = loop.getMonotonicMillis();
@@ -204,23 +232,55 @@ public final class Gateway {
     List.copyOf(drainListeners).forEach(DrainListener::onDrainFinished);
   }
 
+  private static void admitCall(Caller caller, Operation operation, Message request)
+      throws RefusedException {
+    if (!caller.connection().tryAdmit() && !operation.isUrgent()) {
+      caller.connection().retire();
+      throw new RefusedException(
+          FailureCode.OVERLOADED,
+          "The server has its maximum number of connections. Use another server.");
+    }
+    Authorization.checkRequest(caller.principal(), operation.rights(), request);
+  }
+
+  /** A request that has waited in this server gets only the rest of its timeout. */
+  private static Request deductHeldTime(Request request, long heldMillis) throws RefusedException {
+    if (heldMillis == 0) {
+      return request;
+    }
+    long timeoutMillis = getMaxTimeoutMillis(request);
+    if (request.getTimeoutMs() > 0) {
+      timeoutMillis = Math.min(timeoutMillis, request.getTimeoutMs());
+    }
+    if (heldMillis >= timeoutMillis) {
+      throw new RefusedException(
+          FailureCode.UNAVAILABLE,
+          "The request waited in this server for its whole timeout of %d ms. Retry."
+              .formatted(timeoutMillis));
+    }
+    return request.toBuilder().setTimeoutMs((int) (timeoutMillis - heldMillis)).build();
+  }
+
   private final class OpenCall implements Consumer<Response> {
-    private final OperationCase operation;
+    private final ClientConnection connection;
+    private final Operation operation;
     private final boolean waiting;
     private final Consumer<Response> callback;
     private final long startNanos = System.nanoTime();
+    private @Nullable RequestMemory requestMemory;
     private Cancellable handle = Cancellable.NONE;
     private boolean finished;
 
-    OpenCall(OperationCase operation, boolean waiting, Consumer<Response> callback) {
+    OpenCall(Caller caller, Operation operation, boolean waiting, Consumer<Response> callback) {
+      this.connection = caller.connection();
       this.operation = operation;
       this.waiting = waiting;
       this.callback = callback;
-      beginActivity();
+      beginActivity(connection);
     }
 
     @Override
-    public void accept(Response response) {
+    public void accept(Response result) {
       if (finished) {
         return;
       }
@@ -228,27 +288,44 @@ public final class Gateway {
       if (waiting) {
         waitingCalls.remove(this);
       }
-      endActivity();
-      metrics.recordCall(operation, waiting, response, System.nanoTime() - startNanos);
+      if (requestMemory != null) {
+        requestMemory.release();
+      }
+      endActivity(connection);
+      Response response = admitResponse(result);
+      metrics.recordCall(
+          operation.requestField(), waiting, response, System.nanoTime() - startNanos);
       callback.accept(response);
+    }
+
+    /** Replaces a result that there is no memory to send. A retry gets it from its record. */
+    private Response admitResponse(Response result) {
+      int byteCount = result.getSerializedSize();
+      if (byteCount < MIN_REFUSED_RESPONSE_BYTES
+          || result.hasFailure()
+          || memory
+              .responses()
+              .hasSpace(byteCount, operation.isUrgent() ? 1 : LARGE_RESPONSE_FRACTION)) {
+        return result;
+      }
+      Failure failure =
+          Failures.create(
+              operation.options().getMutates()
+                  ? FailureCode.OUTCOME_UNKNOWN
+                  : FailureCode.OVERLOADED,
+              "Unread responses are using all of this server's response memory. Repeat the request.");
+      return Response.newBuilder().setFailure(failure).build();
     }
   }
 
   private final class OpenUpload implements Upload {
-    private final BufferBudget.Reservation reservation = buffers.openReservation();
     private final OpenCall call;
     private @Nullable Upload delegate;
     private long byteCount;
 
-    OpenUpload(Consumer<Response> callback) {
-      this.call =
-          new OpenCall(
-              OperationCase.PUT_STATE,
-              false,
-              response -> {
-                reservation.releaseBytes();
-                callback.accept(response);
-              });
+    OpenUpload(OpenCall call) {
+      this.call = call;
+      call.requestMemory = openRequestMemory(Operation.PUT_STATE.isUrgent());
     }
 
     @Override
@@ -256,9 +333,11 @@ public final class Gateway {
       if (call.finished) {
         return;
       }
-      byteCount += data.size();
       try {
-        reservation.reserveBytes(Math.min(byteCount, MAX_TRANSFER_BYTES));
+        // The core counts chunks. A smaller value stays in memory until its commit.
+        byteCount += data.size();
+        requireNonNull(call.requestMemory)
+            .reserveFor(Math.min(byteCount, Limits.MAX_INLINE_STATE_BYTES), 0);
         requireNonNull(delegate).write(data, onReady);
       } catch (RefusedException exception) {
         call.accept(exception.toResponse());
@@ -267,9 +346,11 @@ public final class Gateway {
     }
 
     @Override
-    public void finish() {
+    public void finish(long arrivalMillis) {
       if (!call.finished) {
-        requireNonNull(delegate).finish();
+        long nowMillis = loop.getMonotonicMillis();
+        requireNonNull(delegate)
+            .finish(Math.min(arrivalMillis, nowMillis - call.connection.getHeldMillis(nowMillis)));
       }
     }
 

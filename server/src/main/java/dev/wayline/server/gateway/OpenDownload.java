@@ -7,47 +7,56 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.server.security.RefusedException;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a download on in slices, each after the transport is ready for it. The core's chunks
- * exceed the default message limit of gRPC clients, and are too coarse to show a slow reader's
- * progress.
+ * Passes a download to its transport, one slice at a time. The slice's memory is reserved first,
+ * and slices are small when there are many downloads.
  */
 final class OpenDownload implements DownloadSink, Cancellable {
-  private static final int SLICE_BYTES = 256 << 10;
+  private static final int MIN_SLICE_BYTES = 16 << 10;
+  private static final int MAX_SLICE_BYTES = 256 << 10;
+  private static final double LARGE_SLICE_FRACTION = 0.25;
 
+  private final Loop loop;
   private final DownloadSink sink;
-  private final BufferBudget.Reservation reservation;
+  private final MemoryPool.Reservation reservation;
   private final Consumer<Response> onFinished;
   private long expectedBytes;
-  private ByteString remainingData = ByteString.EMPTY;
-  private @Nullable Runnable onDataSent;
-  private boolean sinkIsReady = true;
-  private boolean sending;
   private boolean finished;
 
-  OpenDownload(
-      DownloadSink sink, BufferBudget.Reservation reservation, Consumer<Response> onFinished) {
+  OpenDownload(Loop loop, DownloadSink sink, MemoryPool pool, Consumer<Response> onFinished) {
+    this.loop = loop;
     this.sink = sink;
-    this.reservation = reservation;
+    this.reservation = pool.openReservation();
     this.onFinished = onFinished;
+  }
+
+  void reserveMemory() throws RefusedException {
+    if (!reservation.tryGrowTo(MIN_SLICE_BYTES, 1)) {
+      throw new RefusedException(
+          FailureCode.OVERLOADED,
+          "Other downloads are using all of this server's download memory. Retry later.");
+    }
+  }
+
+  @Override
+  public int getMaxDataBytes() {
+    if (!finished) {
+      reservation.tryGrowTo(Math.min(expectedBytes, MAX_SLICE_BYTES), LARGE_SLICE_FRACTION);
+    }
+    return (int) reservation.getReservedBytes();
   }
 
   @Override
   public void onHeader(State header) {
-    if (finished) {
-      return;
-    }
-    expectedBytes = header.getSize();
-    try {
-      reservation.reserveBytes(Math.min(expectedBytes, Gateway.MAX_TRANSFER_BYTES));
+    if (!finished) {
+      expectedBytes = header.getSize();
       sink.onHeader(header);
-    } catch (RefusedException exception) {
-      onFailure(exception.getFailure());
     }
   }
 
@@ -58,67 +67,39 @@ final class OpenDownload implements DownloadSink, Cancellable {
       // An HTTP client would parse bytes beyond Content-Length as its next response.
       onFailure(
           Failures.create(FailureCode.DATA_CORRUPTED, "The state exceeds its recorded size."));
+    } else if (!finished) {
+      // A timer, unlike a task, lets the loop read its sockets between two slices.
+      sink.onData(data, expectedBytes == 0 ? onReady : () -> loop.schedule(0, onReady));
     }
-    remainingData = data;
-    onDataSent = onReady;
-    sendSlices();
   }
 
   @Override
   public void onComplete() {
-    onDataSent =
-        () -> {
-          finishDownload(Response.getDefaultInstance());
-          sink.onComplete();
-        };
-    sendSlices();
+    if (finishDownload(Response.getDefaultInstance())) {
+      sink.onComplete();
+    }
   }
 
   @Override
   public void onFailure(Failure failure) {
-    if (!finished) {
-      finishDownload(Response.newBuilder().setFailure(failure).build());
+    if (finishDownload(Response.newBuilder().setFailure(failure).build())) {
       sink.onFailure(failure);
     }
   }
 
   @Override
   public void cancel() {
-    if (!finished) {
-      Failure failure = Failures.create(FailureCode.UNAVAILABLE, "The download was cancelled.");
-      finishDownload(Response.newBuilder().setFailure(failure).build());
-    }
+    Failure failure = Failures.create(FailureCode.UNAVAILABLE, "The download was cancelled.");
+    finishDownload(Response.newBuilder().setFailure(failure).build());
   }
 
-  private void finishDownload(Response response) {
+  private boolean finishDownload(Response response) {
+    if (finished) {
+      return false;
+    }
     finished = true;
-    reservation.releaseBytes();
+    reservation.releaseAll();
     onFinished.accept(response);
-  }
-
-  /** Iterates, because either side may run a callback before its call has returned. */
-  private void sendSlices() {
-    if (sending) {
-      return;
-    }
-    sending = true;
-    while (sinkIsReady && !finished && onDataSent != null) {
-      if (remainingData.isEmpty()) {
-        Runnable callback = onDataSent;
-        onDataSent = null;
-        callback.run();
-      } else {
-        ByteString slice = remainingData.substring(0, Math.min(SLICE_BYTES, remainingData.size()));
-        remainingData = remainingData.substring(slice.size());
-        sinkIsReady = false;
-        sink.onData(
-            slice,
-            () -> {
-              sinkIsReady = true;
-              sendSlices();
-            });
-      }
-    }
-    sending = false;
+    return true;
   }
 }

@@ -1,12 +1,12 @@
 package dev.wayline.server.http;
 
-import dev.wayline.api.Limits;
-import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.server.connection.ClientConnection;
+import dev.wayline.server.gateway.Caller;
 import dev.wayline.server.gateway.Gateway;
+import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.metrics.Metrics;
 import dev.wayline.server.security.Authenticator;
-import dev.wayline.server.security.Principal;
 import dev.wayline.server.security.RefusedException;
 import dev.wayline.server.security.Tls;
 import io.netty.channel.Channel;
@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Authenticates HTTP requests and dispatches them. One instance serves every loop. */
 public final class HttpApi {
@@ -44,39 +43,34 @@ public final class HttpApi {
     this.operatorEndpoints = new OperatorEndpoints(metrics, readiness);
   }
 
-  /**
-   * Serves HTTP on {@code channel}.
-   *
-   * @param overload when not null, the answer to every request that needs authentication
-   */
-  public void serveConnection(Channel channel, Gateway gateway, @Nullable Failure overload) {
+  public void serveConnection(ClientConnection connection, Gateway gateway) {
+    Channel channel = connection.getChannel();
     boolean hasCertificate = Tls.hasVerifiedCertificate(channel);
     channel
         .pipeline()
         .addLast(
             new HttpServerCodec(DECODER_CONFIG),
             new HttpConnection(
-                channel, gateway, call -> handleCall(call, hasCertificate, overload)));
+                connection, gateway, call -> handleCall(call, connection, hasCertificate)));
   }
 
-  private void handleCall(HttpCall call, boolean hasCertificate, @Nullable Failure overload) {
+  private void handleCall(HttpCall call, ClientConnection connection, boolean hasCertificate) {
     HttpRequest request = call.getRequest();
     try {
       checkSyntax(request);
       RequestTarget target = RequestTarget.parseUri(request.uri());
-      if (overload != null) {
-        call.disableKeepAlive();
+      if (!connection.tryAdmit()) {
+        connection.retire();
       }
       if (operatorEndpoints.servePublic(call, target.path())) {
         return;
       }
-      if (overload != null) {
-        throw new RefusedException(overload.getCode(), overload.getMessage());
-      }
       originPolicy.checkRequest(request.headers());
-      Principal caller =
-          authenticator.authenticateCaller(
-              request.headers().get(HttpHeaderNames.AUTHORIZATION), hasCertificate);
+      Caller caller =
+          new Caller(
+              authenticator.authenticateCaller(
+                  request.headers().get(HttpHeaderNames.AUTHORIZATION), hasCertificate),
+              connection);
       if (!operatorEndpoints.serveAuthenticated(call, target.path(), caller)) {
         startOperation(call, target, caller);
       }
@@ -86,17 +80,17 @@ public final class HttpApi {
     }
   }
 
-  private void startOperation(HttpCall call, RequestTarget target, Principal caller)
+  private void startOperation(HttpCall call, RequestTarget target, Caller caller)
       throws RefusedException {
-    Route route = Route.findRoute(call.getRequest().method(), target.path());
-    switch (route.operation()) {
-      case PUT_STATE -> StateTransfer.startUpload(call, caller, route, target);
-      case GET_STATE -> StateTransfer.startDownload(call, caller, route, target);
-      default -> {
-        JsonOperation.checkBodySize(
-            HttpUtil.getContentLength(call.getRequest(), 0L), Limits.MAX_FRAME_BYTES);
-        call.readBody(new JsonOperation(call, caller, route, target));
-      }
+    Operation operation = Routes.findOperation(call.getRequest().method(), target.path());
+    if (operation.rpc().isClientStreaming()) {
+      StateTransfer.startUpload(call, caller, target);
+    } else if (operation.rpc().isServerStreaming()) {
+      StateTransfer.startDownload(call, caller, target);
+    } else {
+      JsonOperation consumer = new JsonOperation(call, caller, operation, target);
+      consumer.reserveMemory(HttpUtil.getContentLength(call.getRequest(), 0L));
+      call.readBody(consumer);
     }
   }
 

@@ -4,14 +4,20 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service.Upload;
+import dev.wayline.server.connection.ClientConnection;
 import dev.wayline.server.gateway.Gateway;
+import dev.wayline.server.gateway.Operation;
+import dev.wayline.server.gateway.SendBuffer;
 import dev.wayline.server.gateway.StallTimer;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
@@ -20,7 +26,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,7 +39,9 @@ final class HttpCall {
    */
   private static final long LINGER_MILLIS = 10_000;
 
+  private final ClientConnection connection;
   private final Channel channel;
+  private final SendBuffer sendBuffer;
   private final Gateway gateway;
   private final HttpRequest request;
   private final Runnable onStateChanged;
@@ -50,8 +57,15 @@ final class HttpCall {
   private boolean keepAlive;
   private boolean released;
 
-  HttpCall(Channel channel, Gateway gateway, HttpRequest request, Runnable onStateChanged) {
-    this.channel = channel;
+  HttpCall(
+      ClientConnection connection,
+      Gateway gateway,
+      SendBuffer sendBuffer,
+      HttpRequest request,
+      Runnable onStateChanged) {
+    this.connection = connection;
+    this.channel = connection.getChannel();
+    this.sendBuffer = sendBuffer;
     this.gateway = gateway;
     this.request = request;
     this.onStateChanged = onStateChanged;
@@ -59,7 +73,7 @@ final class HttpCall {
     this.writeTimer = gateway.createStallTimer(_ -> closeConnection());
     this.requestHasEnded = request.decoderResult().isFailure();
     this.keepAlive = !requestHasEnded && HttpUtil.isKeepAlive(request);
-    gateway.beginActivity();
+    gateway.beginActivity(connection);
   }
 
   HttpRequest getRequest() {
@@ -80,10 +94,6 @@ final class HttpCall {
 
   boolean isKeepAlive() {
     return keepAlive;
-  }
-
-  void disableKeepAlive() {
-    keepAlive = false;
   }
 
   /** Cancels {@code operation} if the connection closes before the response is complete. */
@@ -151,14 +161,27 @@ final class HttpCall {
     }
   }
 
+  void sendResult(Operation operation, Response response) {
+    sendResponse(HttpResponses.createResult(operation, response));
+  }
+
   void sendFailure(Failure failure) {
     sendResponse(HttpResponses.createFailure(failure));
   }
 
   /** Sends a whole response, unless one has been sent. */
   void sendResponse(FullHttpResponse response) {
-    if (startResponse(response)) {
-      writeMessage(response, this::endResponse);
+    ByteBuf body = response.content();
+    if (!startResponse(response)) {
+      body.release();
+    } else if (body.readableBytes() <= SendBuffer.SLICE_BYTES) {
+      sendBuffer.writeBytes(body, _ -> writeMessage(response, this::endResponse));
+    } else {
+      var _ =
+          channel.write(
+              new DefaultHttpResponse(HttpVersion.HTTP_1_1, response.status(), response.headers()));
+      sendBuffer.writeBytes(body, slice -> channel.write(new DefaultHttpContent(slice)));
+      sendEnd();
     }
   }
 
@@ -170,16 +193,24 @@ final class HttpCall {
   }
 
   void sendContent(ByteString data, Runnable onSent) {
-    ByteBuffer[] buffers = data.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new);
-    writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(buffers)), onSent);
+    int byteCount = data.size();
+    ByteBuf copy = channel.alloc().ioBuffer(byteCount).writeBytes(data.asReadOnlyByteBuffer());
+    writeTimer.start();
+    var _ =
+        writeMessage(
+            new DefaultHttpContent(copy),
+            () -> {
+              writeTimer.stop(byteCount);
+              onSent.run();
+            });
   }
 
   void sendEnd() {
-    writeMessage(LastHttpContent.EMPTY_LAST_CONTENT, this::endResponse);
+    var _ = writeMessage(LastHttpContent.EMPTY_LAST_CONTENT, this::endResponse);
   }
 
   void closeConnection() {
-    var _ = channel.close();
+    connection.abort();
   }
 
   /** Runs once, when the call has finished or its connection has closed. */
@@ -191,7 +222,7 @@ final class HttpCall {
     if (!responseHasEnded) {
       operation.cancel();
     }
-    gateway.endActivity();
+    gateway.endActivity(connection);
   }
 
   private boolean startResponse(HttpResponse response) {
@@ -205,7 +236,7 @@ final class HttpCall {
             || HttpUtil.isTransferEncodingChunked(request))) {
       keepAlive = false;
     }
-    keepAlive &= !gateway.isDraining();
+    keepAlive &= !gateway.isDraining() && !connection.isRetired();
     HttpUtil.setKeepAlive(
         response.headers(),
         keepAlive ? request.protocolVersion() : HttpVersion.HTTP_1_1,
@@ -213,14 +244,11 @@ final class HttpCall {
     return true;
   }
 
-  private void writeMessage(HttpContent message, Runnable onSent) {
-    int byteCount = message.content().readableBytes();
-    writeTimer.start();
-    channel
+  private ChannelFuture writeMessage(HttpContent message, Runnable onSent) {
+    return channel
         .writeAndFlush(message)
         .addListener(
             result -> {
-              writeTimer.stop(byteCount);
               if (result.isSuccess()) {
                 onSent.run();
               } else {

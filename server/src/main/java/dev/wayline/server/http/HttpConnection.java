@@ -1,8 +1,10 @@
 package dev.wayline.server.http;
 
-import dev.wayline.core.port.Cancellable;
+import dev.wayline.server.connection.ClientConnection;
 import dev.wayline.server.gateway.Gateway;
-import io.netty.channel.Channel;
+import dev.wayline.server.gateway.RequestMemory;
+import dev.wayline.server.gateway.SendBuffer;
+import dev.wayline.server.security.RefusedException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CodecException;
@@ -17,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One HTTP/1.1 connection. It serves one request at a time, and stops reading the socket while it
- * has input that it cannot handle yet. Otherwise it keeps reading, to notice a client that leaves.
+ * One HTTP/1.1 connection, which serves one request at a time. It reads a little ahead, to notice a
+ * client that leaves and to know how long a pipelined request has waited.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
@@ -26,26 +28,89 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The time for a request's headers to arrive. It exceeds common load balancers' 60 s. */
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
 
-  private final Channel channel;
+  private static final int MAX_QUEUED_BYTES = 64 << 10;
+
+  /** The encoded size to which a decoded message's objects are equivalent. */
+  private static final int MESSAGE_BYTES = 256;
+
+  /** A client that pipelines faster than it is served for this long must reconnect. */
+  private static final long MAX_BACKLOG_MILLIS = 5_000;
+
+  /** A socket that has been read and silent for this long holds no old requests. */
+  private static final long DRAINED_MILLIS = 200;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final ClientConnection connection;
   private final Gateway gateway;
   private final Consumer<HttpCall> handler;
-  private final ArrayDeque<Object> input = new ArrayDeque<>();
-  private Cancellable idleTimer = Cancellable.NONE;
+  private final SendBuffer sendBuffer;
+  private final RequestMemory queueMemory;
+  private final ArrayDeque<Input> queue = new ArrayDeque<>(2);
+  private int queuedBytes;
+
+  /** Since when pipelined requests may have been waiting unread in the socket. */
+  private long backlogSinceMillis = NEVER;
+
+  private long readingSinceMillis;
   private @Nullable HttpCall call;
+  private boolean isPaused;
   private boolean processing;
   private boolean closed;
 
-  HttpConnection(Channel channel, Gateway gateway, Consumer<HttpCall> handler) {
-    this.channel = channel;
+  private record Input(Object message, int byteCount, long arrivalMillis) {}
+
+  HttpConnection(ClientConnection connection, Gateway gateway, Consumer<HttpCall> handler) {
+    this.connection = connection;
     this.gateway = gateway;
     this.handler = handler;
-    startIdleTimer();
+    this.sendBuffer = gateway.createSendBuffer(connection::abort);
+    this.queueMemory = gateway.openRequestMemory(false);
+    connection.setProtocol(IDLE_TIMEOUT_MILLIS, () -> {});
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    input.add(message);
+    long nowMillis = gateway.getLoop().getMonotonicMillis();
+    if (!isPaused && nowMillis - readingSinceMillis >= DRAINED_MILLIS) {
+      backlogSinceMillis = NEVER;
+    }
+    readingSinceMillis = nowMillis;
+    if (nowMillis - MAX_BACKLOG_MILLIS > backlogSinceMillis) {
+      connection.retire();
+    }
+    Input input =
+        new Input(message, estimateBytes(message), Math.min(nowMillis, backlogSinceMillis));
+    queue.add(input);
+    queuedBytes += input.byteCount;
     processInput();
+    if (!queue.isEmpty()) {
+      reserveQueueMemory();
+    }
+  }
+
+  private void reserveQueueMemory() {
+    try {
+      queueMemory.reserveFor(queuedBytes, 0);
+    } catch (RefusedException exception) {
+      gateway.recordRefusal(exception.getFailure());
+      closeChannel();
+    }
+    if (closed) {
+      discardQueue();
+    }
+  }
+
+  private static int estimateBytes(Object message) {
+    int byteCount = MESSAGE_BYTES;
+    if (message instanceof HttpRequest request) {
+      byteCount += request.uri().length();
+      for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
+        var header = headers.next();
+        byteCount += MESSAGE_BYTES / 4 + header.getKey().length() + header.getValue().length();
+      }
+    }
+    return byteCount + (message instanceof HttpContent part ? part.content().readableBytes() : 0);
   }
 
   /** Runs whenever input has arrived, or the call's state has changed. */
@@ -59,26 +124,37 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } finally {
       processing = false;
     }
-    channel.config().setAutoRead(input.isEmpty());
+    if (queue.isEmpty()) {
+      queueMemory.release();
+    }
+    if (isPaused != (queuedBytes > MAX_QUEUED_BYTES)) {
+      isPaused = !isPaused;
+      readingSinceMillis = gateway.getLoop().getMonotonicMillis();
+      if (queue.stream().anyMatch(input -> input.message instanceof HttpRequest)) {
+        backlogSinceMillis = Math.min(backlogSinceMillis, readingSinceMillis);
+      }
+      connection.getChannel().config().setAutoRead(!isPaused);
+    }
   }
 
   private boolean processNextInput() {
     if (call != null && call.isFinished()) {
       boolean keepAlive = call.isKeepAlive();
       releaseCall();
-      startIdleTimer();
       if (!keepAlive) {
         closeChannel();
       }
     }
-    if (closed || input.isEmpty() || (call != null && !call.acceptsContent())) {
+    if (closed || queue.isEmpty() || (call != null && !call.acceptsContent())) {
       return false;
     }
-    Object message = input.remove();
+    Input input = queue.remove();
+    Object message = input.message;
+    queuedBytes -= input.byteCount;
+    connection.setInputHeldSinceMillis(input.arrivalMillis);
     try {
       if (message instanceof HttpRequest request) {
-        idleTimer.cancel();
-        call = new HttpCall(channel, gateway, request, this::processInput);
+        call = new HttpCall(connection, gateway, sendBuffer, request, this::processInput);
         handler.accept(call);
       } else if (message instanceof HttpContent content && call != null) {
         call.onContent(content);
@@ -89,8 +165,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
-  private void startIdleTimer() {
-    idleTimer = gateway.getLoop().schedule(IDLE_TIMEOUT_MILLIS, this::closeChannel);
+  private void discardQueue() {
+    queue.forEach(input -> ReferenceCountUtil.release(input.message));
+    queue.clear();
+    queuedBytes = 0;
+    queueMemory.release();
   }
 
   private void releaseCall() {
@@ -103,15 +182,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void closeChannel() {
     closed = true;
-    var _ = channel.close();
+    var _ = connection.getChannel().close();
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     closed = true;
-    idleTimer.cancel();
-    input.forEach(ReferenceCountUtil::release);
-    input.clear();
+    discardQueue();
     releaseCall();
   }
 

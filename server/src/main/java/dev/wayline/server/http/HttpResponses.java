@@ -5,6 +5,8 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
+import dev.wayline.server.gateway.Operation;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -25,19 +27,21 @@ final class HttpResponses {
   private HttpResponses() {}
 
   static FullHttpResponse createSuccess(String contentType, byte[] body) {
-    return createResponse(HttpResponseStatus.OK, contentType, body);
+    return createResponse(HttpResponseStatus.OK, contentType, Unpooled.wrappedBuffer(body));
   }
 
-  static FullHttpResponse createResult(Route route, Response response) {
+  static FullHttpResponse createResult(Operation operation, Response response) {
     return response.hasFailure()
         ? createFailure(response.getFailure())
-        : createSuccess(
-            JSON, JsonCodec.printMessage((Message) response.getField(route.getResultField())));
+        : createResponse(
+            HttpResponseStatus.OK,
+            JSON,
+            JsonPrinter.printMessage((Message) response.getField(operation.resultField())));
   }
 
   static FullHttpResponse createFailure(Failure failure) {
     FullHttpResponse response =
-        createResponse(getStatus(failure.getCode()), JSON, JsonCodec.printMessage(failure));
+        createResponse(getStatus(failure.getCode()), JSON, JsonPrinter.printMessage(failure));
     if (failure.getRetryAfterMs() > 0) {
       response
           .headers()
@@ -60,10 +64,9 @@ final class HttpResponses {
   }
 
   private static FullHttpResponse createResponse(
-      HttpResponseStatus status, String contentType, byte[] body) {
-    FullHttpResponse response =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
-    setContentHeaders(response, contentType, body.length);
+      HttpResponseStatus status, String contentType, ByteBuf body) {
+    FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
+    setContentHeaders(response, contentType, body.readableBytes());
     return response;
   }
 

@@ -4,35 +4,27 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
-import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Service.Upload;
-import dev.wayline.server.gateway.BufferBudget;
-import dev.wayline.server.security.Principal;
+import dev.wayline.server.gateway.Caller;
+import dev.wayline.server.gateway.Operation;
+import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** An operation whose request and response are JSON: it buffers the body, then calls the core. */
 final class JsonOperation implements Upload {
-  /** Converting a larger message would delay the loop's other calls by over a millisecond. */
-  private static final int MAX_BYTES_ON_LOOP = 128 << 10;
-
-  /** A body exists as bytes, as a string, as a JSON tree and as a message. */
-  private static final long PARSER_COPY_COUNT = 4;
-
   private final HttpCall call;
-  private final Principal caller;
-  private final Route route;
+  private final Caller caller;
+  private final Operation operation;
   private final RequestTarget target;
-  private final BufferBudget.Reservation reservation;
+  private final RequestMemory memory;
   private ByteString body = ByteString.EMPTY;
 
-  JsonOperation(HttpCall call, Principal caller, Route route, RequestTarget target) {
+  JsonOperation(HttpCall call, Caller caller, Operation operation, RequestTarget target) {
     this.call = call;
     this.caller = caller;
-    this.route = route;
+    this.operation = operation;
     this.target = target;
-    this.reservation = call.getGateway().getBufferBudget().openReservation();
+    this.memory = call.getGateway().openRequestMemory(operation.isUrgent());
   }
 
   static void checkBodySize(long byteCount, long maxBytes) throws RefusedException {
@@ -44,12 +36,17 @@ final class JsonOperation implements Upload {
     }
   }
 
+  /** Reserves a body's memory. Doing so for its Content-Length refuses it before it is sent. */
+  void reserveMemory(long bodyBytes) throws RefusedException {
+    checkBodySize(bodyBytes, Limits.MAX_FRAME_BYTES);
+    memory.reserveFor(bodyBytes, 0);
+  }
+
   @Override
   public void write(ByteString data, Runnable onReady) {
     try {
-      checkBodySize((long) body.size() + data.size(), Limits.MAX_FRAME_BYTES);
+      reserveMemory((long) body.size() + data.size());
       body = body.concat(data);
-      reservation.reserveBytes(PARSER_COPY_COUNT * body.size());
       onReady.run();
     } catch (RefusedException exception) {
       call.sendFailure(exception.getFailure());
@@ -57,46 +54,23 @@ final class JsonOperation implements Upload {
   }
 
   @Override
-  public void finish() {
-    runConversion(body.size(), this::parseBody, Runnable::run);
+  public void finish(long arrivalMillis) {
+    try {
+      Request request = RequestParser.parseRequest(operation, target, body, memory);
+      body = ByteString.EMPTY;
+      call.cancelOnDisconnect(
+          call.getGateway()
+              .handleRequest(
+                  caller, request, memory, response -> call.sendResult(operation, response)));
+    } catch (RefusedException exception) {
+      abort();
+      call.sendFailure(exception.getFailure());
+    }
   }
 
   @Override
   public void abort() {
-    releaseBody();
-  }
-
-  /** Returns the next step, which must run on the loop. */
-  private Runnable parseBody() {
-    try {
-      Request request = JsonCodec.parseRequest(route, target, body);
-      return () ->
-          call.cancelOnDisconnect(
-              call.getGateway().handleRequest(caller, request, this::sendResult));
-    } catch (RefusedException exception) {
-      return () -> call.sendFailure(exception.getFailure());
-    } finally {
-      releaseBody();
-    }
-  }
-
-  private void sendResult(Response response) {
-    runConversion(
-        response.getSerializedSize(),
-        () -> HttpResponses.createResult(route, response),
-        call::sendResponse);
-  }
-
-  private <T> void runConversion(int byteCount, Supplier<T> conversion, Consumer<T> callback) {
-    if (byteCount <= MAX_BYTES_ON_LOOP) {
-      callback.accept(conversion.get());
-    } else {
-      call.computeOffLoop(conversion, callback);
-    }
-  }
-
-  private void releaseBody() {
-    reservation.releaseBytes();
+    memory.release();
     body = ByteString.EMPTY;
   }
 }

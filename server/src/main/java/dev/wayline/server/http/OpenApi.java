@@ -7,8 +7,7 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.Request;
-import dev.wayline.api.v1.Request.OperationCase;
-import io.netty.handler.codec.http.HttpMethod;
+import dev.wayline.server.gateway.Operation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Generates the OpenAPI description from the routes and the protobuf descriptors. */
+/** Generates the OpenAPI description from the protobuf descriptors. */
 final class OpenApi {
   private static final ImmutableMap<String, Object> RAW_CONTENT =
       ImmutableMap.of(
@@ -38,10 +37,12 @@ final class OpenApi {
 
   private Map<String, Object> describeApi() {
     Map<String, Map<String, Object>> paths = new LinkedHashMap<>();
-    for (Route route : Route.ALL) {
+    for (Operation operation : Operation.ALL) {
       paths
-          .computeIfAbsent(route.path(), _ -> new LinkedHashMap<>())
-          .put(route.method().name().toLowerCase(Locale.ROOT), describeRoute(route));
+          .computeIfAbsent(operation.options().getPath(), _ -> new LinkedHashMap<>())
+          .put(
+              operation.options().getMethod().toLowerCase(Locale.ROOT),
+              describeOperation(operation));
     }
     Object bearerScheme =
         ImmutableMap.of("bearer", ImmutableMap.of("type", "http", "scheme", "bearer"));
@@ -53,13 +54,12 @@ final class OpenApi {
         "components", ImmutableMap.of("schemas", schemas, "securitySchemes", bearerScheme));
   }
 
-  private Map<String, Object> describeRoute(Route route) {
-    Descriptor requestType = route.getRequestField().getMessageType();
-    boolean isUpload = route.operation() == OperationCase.PUT_STATE;
-    boolean isDownload = route.operation() == OperationCase.GET_STATE;
+  private Map<String, Object> describeOperation(Operation operation) {
+    Descriptor requestType = operation.requestField().getMessageType();
+    boolean isUpload = operation.rpc().isClientStreaming();
+    boolean isDownload = operation.rpc().isServerStreaming();
     boolean hasJsonBody =
-        !isUpload
-            && (route.method().equals(HttpMethod.POST) || route.method().equals(HttpMethod.PUT));
+        !isUpload && Set.of("POST", "PUT").contains(operation.options().getMethod());
 
     List<Object> parameters = new ArrayList<>();
     for (FieldDescriptor field : requestType.getFields()) {
@@ -72,27 +72,27 @@ final class OpenApi {
     if (!isUpload && !isDownload) {
       parameters.add(
           describeParameter(
-              Request.getDescriptor().findFieldByName(JsonCodec.TIMEOUT_PARAMETER), "query"));
+              Request.getDescriptor().findFieldByName(RequestParser.TIMEOUT_PARAMETER), "query"));
     }
 
-    Map<String, Object> operation = new LinkedHashMap<>();
-    operation.put("operationId", route.getRequestField().getName());
-    operation.put("summary", route.summary());
-    operation.put("parameters", parameters);
+    Map<String, Object> description = new LinkedHashMap<>();
+    description.put("operationId", operation.requestField().getName());
+    description.put("summary", operation.options().getSummary());
+    description.put("parameters", parameters);
     if (hasJsonBody || isUpload) {
-      operation.put(
+      description.put(
           "requestBody",
           ImmutableMap.of("content", isUpload ? RAW_CONTENT : describeJsonContent(requestType)));
     }
     Object success =
         isDownload
             ? describeDownload()
-            : describeResponse("Success", route.getResultField().getMessageType());
-    operation.put(
+            : describeResponse("Success", operation.resultField().getMessageType());
+    description.put(
         "responses",
         ImmutableMap.of(
             "200", success, "default", describeResponse("Failure", Failure.getDescriptor())));
-    return operation;
+    return description;
   }
 
   private Object describeParameter(FieldDescriptor field, String location) {

@@ -10,8 +10,8 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.server.gateway.Caller;
 import dev.wayline.server.metrics.Metrics;
-import dev.wayline.server.security.Principal;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -69,13 +69,14 @@ final class OperatorEndpoints {
   }
 
   /** Answers {@code call} and returns true if it is for one of the other endpoints. */
-  boolean serveAuthenticated(HttpCall call, String path, Principal caller) {
+  boolean serveAuthenticated(HttpCall call, String path, Caller caller) {
     if (path.equals("/metrics") && isRead(call)) {
       // While the core refuses calls, the process's own metrics are still reported.
       call.getGateway()
           .handleRequest(
               caller,
               LOCAL_STATUS_REQUEST,
+              call.getGateway().openRequestMemory(true),
               response ->
                   call.computeOffLoop(
                       () -> createMetricsResponse(response.getGetClusterStatus()),

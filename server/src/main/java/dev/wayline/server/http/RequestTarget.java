@@ -34,14 +34,14 @@ record RequestTarget(String path, @Nullable String queue, Map<String, String> pa
         parameters.put(parameter.getKey(), decodeUtf8(parameter.getValue().getFirst()));
       }
       String path = decoder.rawPath();
-      int start = Route.QUEUES_PREFIX.length();
-      if (!path.startsWith(Route.QUEUES_PREFIX) || path.length() == start) {
+      int start = Routes.QUEUES_PREFIX.length();
+      if (!path.startsWith(Routes.QUEUES_PREFIX) || path.length() == start) {
         return new RequestTarget(path, null, parameters);
       }
       int slashIndex = path.indexOf('/', start);
       int end = slashIndex < 0 ? path.length() : slashIndex;
       String queue = decodeUtf8(createDecoder(path.substring(start, end)).path());
-      return new RequestTarget(Route.QUEUE_PATH + path.substring(end), queue, parameters);
+      return new RequestTarget(Routes.QUEUE_PATH + path.substring(end), queue, parameters);
     } catch (IllegalArgumentException | CharacterCodingException exception) {
       throw new RefusedException(
           FailureCode.INVALID_ARGUMENT,

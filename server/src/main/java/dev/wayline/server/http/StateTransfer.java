@@ -9,7 +9,9 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.port.Service.DownloadSink;
-import dev.wayline.server.security.Principal;
+import dev.wayline.core.port.Service.Upload;
+import dev.wayline.server.gateway.Caller;
+import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.security.RefusedException;
 import io.netty.handler.codec.http.HttpUtil;
 
@@ -17,33 +19,34 @@ import io.netty.handler.codec.http.HttpUtil;
 final class StateTransfer {
   private StateTransfer() {}
 
-  static void startUpload(HttpCall call, Principal caller, Route route, RequestTarget target)
+  static void startUpload(HttpCall call, Caller caller, RequestTarget target)
       throws RefusedException {
     JsonOperation.checkBodySize(
         HttpUtil.getContentLength(call.getRequest(), 0L), Limits.MAX_STATE_BYTES);
-    PutStateRequest header = parseQuery(route, target).getPutState();
-    call.readBody(
+    PutStateRequest header = parseQuery(Operation.PUT_STATE, target).getPutState();
+    Upload upload =
         call.getGateway()
-            .openUpload(
-                caller,
-                header,
-                response -> call.sendResponse(HttpResponses.createResult(route, response))));
+            .openUpload(caller, header, response -> call.sendResult(Operation.PUT_STATE, response));
+    // The end of a paused upload may be read only after its client has given up.
+    call.cancelOnDisconnect(upload::abort);
+    call.readBody(upload);
   }
 
-  static void startDownload(HttpCall call, Principal caller, Route route, RequestTarget target)
+  static void startDownload(HttpCall call, Caller caller, RequestTarget target)
       throws RefusedException {
-    GetStateRequest request = parseQuery(route, target).getGetState();
+    GetStateRequest request = parseQuery(Operation.GET_STATE, target).getGetState();
     call.cancelOnDisconnect(
         call.getGateway().openDownload(caller, request, new ResponseSink(call)));
   }
 
-  private static Request parseQuery(Route route, RequestTarget target) throws RefusedException {
+  private static Request parseQuery(Operation operation, RequestTarget target)
+      throws RefusedException {
     if (target.parameters().containsKey("data")) {
       throw new RefusedException(
           FailureCode.INVALID_ARGUMENT,
           "'data' is not a query parameter. Send the state as the body.");
     }
-    return JsonCodec.parseRequest(route, target, ByteString.EMPTY);
+    return RequestParser.parseTarget(operation, target);
   }
 
   private static final class ResponseSink implements DownloadSink {

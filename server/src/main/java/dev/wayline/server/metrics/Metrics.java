@@ -1,14 +1,12 @@
 package dev.wayline.server.metrics;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Maps;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.api.v1.Request.OperationCase;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.port.TransferMemory;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -28,7 +26,6 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -68,10 +65,26 @@ public final class Metrics {
           .help("Open inbound connections.")
           .withoutExemplars()
           .register(registry);
-  private final Map<OperationCase, String> operationLabels =
-      Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(OperationCase.class), Metrics::formatLabel));
+  private final Counter disconnections =
+      Counter.builder()
+          .name("wayline_closed_connections_total")
+          .help("Client connections that the server closed: evicted, excess or stall.")
+          .labelNames("reason")
+          .withoutExemplars()
+          .register(registry);
 
-  public Metrics() {
+  public Metrics(TransferMemory memory) {
+    GaugeWithCallback.builder()
+        .name("wayline_reserved_bytes")
+        .help("Memory that is reserved for clients' data.")
+        .labelNames("pool")
+        .callback(
+            callback -> {
+              callback.call((double) memory.requests().getUsedBytes(), "requests");
+              callback.call((double) memory.responses().getUsedBytes(), "responses");
+              callback.call((double) memory.downloads().getUsedBytes(), "downloads");
+            })
+        .register(registry);
     JvmMemoryMetrics.builder().register(registry);
     JvmBufferPoolMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
@@ -84,8 +97,8 @@ public final class Metrics {
   }
 
   public void recordCall(
-      OperationCase operation, boolean waiting, Response response, long durationNanos) {
-    String operationLabel = requireNonNull(operationLabels.get(operation));
+      FieldDescriptor operation, boolean waiting, Response response, long durationNanos) {
+    String operationLabel = operation.getName();
     String outcome = response.hasFailure() ? formatLabel(response.getFailure().getCode()) : "ok";
     durations.labelValues(operationLabel, Boolean.toString(waiting)).observe(durationNanos / 1e9);
     outcomes.labelValues(operationLabel, outcome).inc();
@@ -93,6 +106,10 @@ public final class Metrics {
 
   public void recordRefusal(FailureCode code) {
     refusals.labelValues(formatLabel(code)).inc();
+  }
+
+  public void recordDisconnections(String reason, int connectionCount) {
+    disconnections.labelValues(reason).inc(connectionCount);
   }
 
   public void addConnections(int delta) {

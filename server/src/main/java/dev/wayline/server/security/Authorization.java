@@ -1,64 +1,33 @@
 package dev.wayline.server.security;
 
-import static dev.wayline.server.security.Rights.ADMIN;
-import static dev.wayline.server.security.Rights.READ;
-import static dev.wayline.server.security.Rights.WRITE;
-
 import com.google.common.collect.Iterables;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.MapEntry;
+import com.google.protobuf.Message;
 import dev.wayline.api.v1.ClusterStatus;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.api.v1.FollowUp;
-import dev.wayline.api.v1.NewMessage;
-import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.ServerStatus;
+import java.util.List;
 
-/** The rights that each operation needs, and the parts of a result that a caller may see. */
+/** The keys and queues that a caller may name, and the parts of a result that a caller may see. */
 public final class Authorization {
   private Authorization() {}
 
-  /** Throws unless {@code caller} has the rights for every key and queue in {@code request}. */
-  public static void checkRequest(Principal caller, Request request) throws RefusedException {
-    switch (request.getOperationCase()) {
-      case ACQUIRE -> checkKey(caller, WRITE, request.getAcquire().getKey());
-      case RENEW -> checkKey(caller, WRITE, request.getRenew().getKey());
-      case RELEASE -> checkKey(caller, WRITE, request.getRelease().getKey());
-      case REVOKE -> checkKey(caller, ADMIN, request.getRevoke().getKey());
-      case GET_LEASE -> checkKey(caller, READ, request.getGetLease().getKey());
-      case PUT_STATE -> checkKey(caller, WRITE, request.getPutState().getKey());
-      case GET_STATE -> checkKey(caller, READ, request.getGetState().getKey());
-      case DELETE_STATE -> checkKey(caller, WRITE, request.getDeleteState().getKey());
-      case ENQUEUE -> {
-        checkQueue(caller, WRITE, request.getEnqueue().getQueue());
-        for (NewMessage message : request.getEnqueue().getMessagesList()) {
-          checkTaskKey(caller, message.getKey());
-        }
-      }
-      case DEQUEUE -> checkQueue(caller, WRITE, request.getDequeue().getQueue());
-      case ACK -> checkQueue(caller, WRITE, request.getAck().getQueue());
-      case NACK -> checkQueue(caller, WRITE, request.getNack().getQueue());
-      case EXTEND -> checkQueue(caller, WRITE, request.getExtend().getQueue());
-      case COMPLETE -> {
-        checkQueue(caller, WRITE, request.getComplete().getQueue());
-        for (FollowUp followUp : request.getComplete().getFollowUpsList()) {
-          checkQueue(caller, WRITE, followUp.getQueue());
-          checkTaskKey(caller, followUp.getKey());
-        }
-      }
-      case CONFIGURE_QUEUE -> checkQueue(caller, ADMIN, request.getConfigureQueue().getQueue());
-      case GET_QUEUE -> checkQueue(caller, READ, request.getGetQueue().getQueue());
-      case PURGE_QUEUE -> checkQueue(caller, ADMIN, request.getPurgeQueue().getQueue());
-      case REDRIVE_QUEUE -> checkQueue(caller, ADMIN, request.getRedriveQueue().getQueue());
-      case DELETE_QUEUE -> checkQueue(caller, ADMIN, request.getDeleteQueue().getQueue());
-      case GET_CLUSTER_TIME -> {}
-      // The results of the first two are filtered, and the core refuses the third.
-      case LIST_QUEUES, GET_CLUSTER_STATUS, OPERATION_NOT_SET -> {}
-    }
-  }
-
-  public static void checkKey(Principal caller, Rights required, String key)
+  /**
+   * Throws unless {@code caller} has {@code required} on every field named {@code key} or {@code
+   * queue} in {@code request}, at any depth. That includes a task's key, because a task gives its
+   * key's lease and state to its consumer.
+   */
+  public static void checkRequest(Principal caller, Rights required, Message request)
       throws RefusedException {
-    if (caller.rights().compareTo(required) < 0 || !caller.coversKey(key)) {
-      throw createDenial(caller, required, "key", key);
+    if (caller.equals(Principal.UNRESTRICTED)) {
+      return;
+    }
+    checkNames(caller, required, request, false);
+    if (caller.rights().compareTo(required) < 0) {
+      throw new RefusedException(
+          FailureCode.PERMISSION_DENIED,
+          "The bearer token named '%s' has no %s right.".formatted(caller.name(), required));
     }
   }
 
@@ -80,17 +49,30 @@ public final class Authorization {
     return filtered.build();
   }
 
-  /** A task gives its key's lease and state to the consumer, so its producer needs the key. */
-  private static void checkTaskKey(Principal caller, String key) throws RefusedException {
-    if (!key.isEmpty()) {
-      checkKey(caller, WRITE, key);
-    }
-  }
-
-  private static void checkQueue(Principal caller, Rights required, String queue)
+  private static void checkNames(
+      Principal caller, Rights required, Message message, boolean isKeyOptional)
       throws RefusedException {
-    if (caller.rights().compareTo(required) < 0 || !caller.coversQueue(queue)) {
-      throw createDenial(caller, required, "queue", queue);
+    boolean hasRights = caller.rights().compareTo(required) >= 0;
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+        if (field.isRepeated()) {
+          for (Object element : (List<?>) message.getField(field)) {
+            checkNames(caller, required, (Message) element, true);
+          }
+        } else if (message.hasField(field)) {
+          checkNames(caller, required, (Message) message.getField(field), true);
+        }
+      } else if (field.getName().equals("queue")) {
+        String queue = (String) message.getField(field);
+        if (!hasRights || !caller.coversQueue(queue)) {
+          throw createDenial(caller, required, "queue", queue);
+        }
+      } else if (field.getName().equals("key") && !(message instanceof MapEntry)) {
+        String key = (String) message.getField(field);
+        if (!(isKeyOptional && key.isEmpty()) && !(hasRights && caller.coversKey(key))) {
+          throw createDenial(caller, required, "key", key);
+        }
+      }
     }
   }
 

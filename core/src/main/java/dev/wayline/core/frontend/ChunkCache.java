@@ -1,0 +1,136 @@
+package dev.wayline.core.frontend;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verified chunks that all readers of a server share. A chunk's memory is reserved before it is
+ * fetched, and its readers share one fetch. Thread-safe.
+ *
+ * <p>A reader subscribes to the chunks that it needs, and keeps no reference to their bytes.
+ * Subscribers protect a chunk only for {@link #PROTECTION_MILLIS}, so slow readers cannot block the
+ * others: when memory is short, they fetch their chunk again.
+ */
+public final class ChunkCache {
+  static final long PROTECTION_MILLIS = 1000;
+
+  private final long capacityBytes;
+  private final Map<String, Chunk> chunksByName = new LinkedHashMap<>(16, 0.75f, true);
+  private long usedBytes;
+
+  /** A reader of chunks. */
+  interface Subscriber {
+    /** Runs on the loop that fetched a chunk. {@code failure} is null on success. */
+    void onFetched(@Nullable Failure failure);
+  }
+
+  enum Subscription {
+    /** The chunk is cached, or another reader is fetching it. */
+    SHARED,
+    /** The caller must fetch the chunk, and report the result. */
+    MUST_FETCH,
+    NO_MEMORY
+  }
+
+  private static final class Chunk {
+    final String name;
+    final Set<Subscriber> subscribers = new LinkedHashSet<>();
+    int reservedBytes;
+    @Nullable ByteString data;
+    long fetchedMillis;
+
+    Chunk(String name, int reservedBytes) {
+      this.name = name;
+      this.reservedBytes = reservedBytes;
+    }
+  }
+
+  public ChunkCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Subscribes to a chunk. A read-ahead evicts only chunks that have no subscriber. */
+  synchronized Subscription subscribe(
+      String name, int maxBytes, boolean isReadAhead, long nowMillis, Subscriber subscriber) {
+    Chunk chunk = chunksByName.get(name);
+    if (chunk != null) {
+      chunk.subscribers.add(subscriber);
+      return Subscription.SHARED;
+    }
+    if (!evictChunks(Math.min(maxBytes, capacityBytes), isReadAhead, nowMillis)) {
+      return Subscription.NO_MEMORY;
+    }
+    chunk = new Chunk(name, maxBytes);
+    chunk.subscribers.add(subscriber);
+    chunksByName.put(name, chunk);
+    usedBytes += maxBytes;
+    return Subscription.MUST_FETCH;
+  }
+
+  synchronized void unsubscribe(String name, Subscriber subscriber) {
+    Chunk chunk = chunksByName.get(name);
+    if (chunk != null) {
+      chunk.subscribers.remove(subscriber);
+    }
+  }
+
+  synchronized @Nullable ByteString getData(String name) {
+    Chunk chunk = chunksByName.get(name);
+    return chunk == null ? null : chunk.data;
+  }
+
+  /** Ends a fetch, whose {@code data} is null if it failed, and returns whom to notify. */
+  synchronized List<Subscriber> finishFetch(
+      String name, @Nullable ByteString data, long nowMillis) {
+    Chunk chunk = requireNonNull(chunksByName.get(name));
+    if (data == null) {
+      removeChunk(chunk);
+    } else {
+      usedBytes += data.size() - chunk.reservedBytes;
+      chunk.reservedBytes = data.size();
+      chunk.data = data;
+      chunk.fetchedMillis = nowMillis;
+    }
+    return List.copyOf(chunk.subscribers);
+  }
+
+  /** Frees {@code neededBytes}, least recently used first, or evicts nothing and returns false. */
+  private boolean evictChunks(long neededBytes, boolean isReadAhead, long nowMillis) {
+    long missingBytes = usedBytes + neededBytes - capacityBytes;
+    List<Chunk> victims = new ArrayList<>();
+    for (int pass = 0; pass < (isReadAhead ? 1 : 2); pass++) {
+      for (Chunk chunk : chunksByName.values()) {
+        if (missingBytes <= 0) {
+          break;
+        }
+        boolean isCandidate =
+            chunk.subscribers.isEmpty()
+                ? pass == 0
+                : pass == 1 && nowMillis - chunk.fetchedMillis >= PROTECTION_MILLIS;
+        if (isCandidate && chunk.data != null) {
+          victims.add(chunk);
+          missingBytes -= chunk.reservedBytes;
+        }
+      }
+    }
+    if (missingBytes > 0) {
+      return false;
+    }
+    victims.forEach(this::removeChunk);
+    return true;
+  }
+
+  private void removeChunk(Chunk chunk) {
+    chunksByName.remove(chunk.name);
+    usedBytes -= chunk.reservedBytes;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.wayline.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.wayline.server.connection.ClientConnection;
+import dev.wayline.server.connection.ConnectionManager;
+import dev.wayline.server.gateway.Gateway;
+import dev.wayline.server.metrics.Metrics;
+import dev.wayline.server.security.Tls;
+import dev.wayline.store.NettyTransport;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Accepts the connections on the server's port, and sets up their sockets and TLS. */
+final class Listener extends ChannelInitializer<Channel> {
+  private static final int KEEPALIVE_IDLE_SECONDS = 30;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+  private static final int KEEPALIVE_PROBE_COUNT = 4;
+  private static final long MAX_UNSENT_KERNEL_BYTES = 128 << 10;
+
+  private final ServerConfig config;
+  private final ImmutableMap<EventLoop, ConnectionManager> managers;
+  private final Function<ClientConnection, ChannelHandler> createHandler;
+
+  Listener(
+      ServerConfig config,
+      ImmutableMap<EventLoop, Gateway> gateways,
+      Metrics metrics,
+      Function<ClientConnection, ChannelHandler> createHandler) {
+    this.config = config;
+    this.createHandler = createHandler;
+    Semaphore permits = new Semaphore(config.maxConnectionCount());
+    this.managers =
+        ImmutableMap.copyOf(
+            Maps.transformValues(
+                gateways,
+                gateway ->
+                    new ConnectionManager(
+                        gateway.getLoop(),
+                        gateways.size(),
+                        permits,
+                        config.meanConnectionAgeMillis(),
+                        metrics)));
+  }
+
+  Channel bindPort(EventLoopGroup group) throws IOException {
+    ChannelFuture result =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NettyTransport.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            // One read empties the backlog, so no connection outlasts a stall in it.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1 << 16))
+            .handler(new StallFilter())
+            .childHandler(this)
+            .bind(config.listenAddress())
+            .awaitUninterruptibly();
+    if (!result.isSuccess()) {
+      throw new IOException(result.cause());
+    }
+    return result.channel();
+  }
+
+  @Override
+  protected void initChannel(Channel channel) {
+    ConnectionManager manager = getManager(channel);
+    ClientConnection connection = manager.addConnection(channel);
+    if (manager.detectStall()) {
+      connection.abort();
+      return;
+    }
+    configureSocket(channel.config());
+    Tls tls = config.security().tls();
+    if (tls != null) {
+      manager.queueHandshake(channel);
+      channel.pipeline().addLast(tls.createServerHandler(channel));
+    }
+    channel.pipeline().addLast(createHandler.apply(connection));
+  }
+
+  private static void configureSocket(ChannelConfig socket) {
+    // Ends the waits of a client whose host has vanished.
+    socket.setOption(ChannelOption.SO_KEEPALIVE, true);
+    socket.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+    socket.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+    socket.setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT);
+    // Otherwise the kernel buffers 4 MiB for each slow reader.
+    socket.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
+  }
+
+  private ConnectionManager getManager(Channel channel) {
+    return requireNonNull(managers.get(channel.eventLoop()));
+  }
+
+  /** Closes the connections that the kernel accepted while the accepting loop was stalled. */
+  private final class StallFilter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      if (getManager(context.channel()).detectStall()) {
+        ((Channel) accepted).unsafe().closeForcibly();
+      } else {
+        context.fireChannelRead(accepted);
+      }
+    }
+  }
+}

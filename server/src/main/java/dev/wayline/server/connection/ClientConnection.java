@@ -1,0 +1,126 @@
+package dev.wayline.server.connection;
+
+import io.netty.channel.Channel;
+
+/** One inbound connection's activity and standing. It is used only on its loop. */
+public final class ClientConnection {
+  /** The time for a TLS handshake and for the bytes that select a protocol. */
+  private static final long HANDSHAKE_TIMEOUT_MILLIS = 30_000;
+
+  private static final long EXCESS_IDLE_TIMEOUT_MILLIS = 5_000;
+  private static final long MIN_IDLE_MILLIS_IF_UNUSED = 2_000;
+  private static final long MIN_IDLE_MILLIS_IF_USED = 10_000;
+
+  /** Less than this is within the resolution of the {@link PauseDetector}. */
+  private static final long MIN_HELD_MILLIS = 4 * PauseDetector.TICK_MILLIS;
+
+  private final ConnectionManager manager;
+  private final Channel channel;
+  private final long retirementMillis;
+  private long idleTimeoutMillis = HANDSHAKE_TIMEOUT_MILLIS;
+  private long idleSinceMillis;
+  private long inputHeldSinceMillis = Long.MAX_VALUE;
+  private Runnable onRetired = () -> {};
+  private int openCallCount;
+  private boolean hasProtocol;
+  private boolean wasUsed;
+  private boolean isRetired;
+  private boolean isAborted;
+
+  /** Whether the connection counts toward the limit. Otherwise it is an excess connection. */
+  boolean isAdmitted;
+
+  ClientConnection(ConnectionManager manager, Channel channel, long nowMillis, long maxAgeMillis) {
+    this.manager = manager;
+    this.channel = channel;
+    this.idleSinceMillis = nowMillis;
+    this.retirementMillis = nowMillis + maxAgeMillis;
+  }
+
+  public Channel getChannel() {
+    return channel;
+  }
+
+  /** Ends the handshake. {@code onRetired} must ask the client to use a new connection. */
+  public void setProtocol(long idleTimeoutMillis, Runnable onRetired) {
+    this.hasProtocol = true;
+    this.idleSinceMillis = manager.getMonotonicMillis();
+    this.idleTimeoutMillis = idleTimeoutMillis;
+    this.onRetired = onRetired;
+  }
+
+  /** Exempts another server's connection from every rule. Its protocol has its own deadlines. */
+  public void markAsPeer() {
+    manager.removeConnection(this);
+  }
+
+  public void beginCall() {
+    openCallCount++;
+    wasUsed = true;
+  }
+
+  public void endCall() {
+    openCallCount--;
+    idleSinceMillis = manager.getNextSweepMillis();
+  }
+
+  /** Returns whether the connection is within the server's limit, or could be brought within. */
+  public boolean tryAdmit() {
+    return isAdmitted || manager.tryAdmit(this);
+  }
+
+  public boolean isRetired() {
+    return isRetired;
+  }
+
+  /** Asks the client to use a new connection. Open calls continue. */
+  public void retire() {
+    if (!isRetired) {
+      isRetired = true;
+      onRetired.run();
+    }
+  }
+
+  /** Declares since when the transport has held the input that it is handling now. */
+  public void setInputHeldSinceMillis(long monotonicMillis) {
+    inputHeldSinceMillis = monotonicMillis;
+  }
+
+  /** Returns how long the input that is being handled may have waited in this server. */
+  public long getHeldMillis(long nowMillis) {
+    long earliestMillis = Math.min(inputHeldSinceMillis, manager.getEarliestInputMillis(nowMillis));
+    long heldMillis = isAborted ? Integer.MAX_VALUE : nowMillis - earliestMillis;
+    return heldMillis < MIN_HELD_MILLIS ? 0 : heldMillis;
+  }
+
+  /** Closes the socket at once, and discards its unread and unsent bytes. */
+  public void abort() {
+    isAborted = true;
+    if (channel.isOpen()) {
+      // HTTP/2 and TLS would wait for their streams and their last bytes.
+      channel.unsafe().close(channel.voidPromise());
+    }
+  }
+
+  void enforceTimeouts(long nowMillis) {
+    long timeoutMillis = isAdmitted ? idleTimeoutMillis : EXCESS_IDLE_TIMEOUT_MILLIS;
+    if (openCallCount == 0 && nowMillis - idleSinceMillis >= timeoutMillis) {
+      abort();
+    } else if (nowMillis >= retirementMillis) {
+      retire();
+    }
+  }
+
+  boolean isEvictable(long nowMillis) {
+    long minIdleMillis = wasUsed ? MIN_IDLE_MILLIS_IF_USED : MIN_IDLE_MILLIS_IF_UNUSED;
+    return isAdmitted
+        && hasProtocol
+        && openCallCount == 0
+        && nowMillis - idleSinceMillis >= minIdleMillis;
+  }
+
+  /** Standby connections, which have never carried a call, have the lowest rank. */
+  long getEvictionRank() {
+    return wasUsed ? idleSinceMillis : Long.MIN_VALUE;
+  }
+}

@@ -1,0 +1,192 @@
+package dev.wayline.server.connection;
+
+import dev.wayline.core.port.Loop;
+import dev.wayline.server.metrics.Metrics;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The client connections of one loop. It is used only on that loop.
+ *
+ * <p>At the server's limit, a new connection replaces an idle one. If none is idle, it becomes an
+ * excess connection, which serves only operators, peers and urgent calls. The newest excess
+ * connection replaces the oldest, so no number of clients can lock an operator out.
+ */
+public final class ConnectionManager {
+  /** The most excess connections of a server. */
+  public static final int MAX_EXCESS_COUNT = 512;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionManager.class);
+  private static final long SWEEP_INTERVAL_MILLIS = 1000;
+
+  /** A handshake takes up to a millisecond, for which the loop's other connections wait. */
+  private static final int HANDSHAKES_PER_ITERATION = 16;
+
+  private final Loop loop;
+  private final Semaphore permits;
+  private final int maxExcessCount;
+  private final long meanMaxAgeMillis;
+  private final Metrics metrics;
+  private final PauseDetector pauseDetector;
+  private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private final SequencedSet<ClientConnection> excessConnections = new LinkedHashSet<>();
+  private final Queue<Channel> pendingHandshakes = new ArrayDeque<>();
+  private @Nullable Iterator<ClientConnection> evictionCandidates;
+  private long nextSweepMillis;
+
+  /** {@code permits} has one permit for each connection that all loops together may admit. */
+  public ConnectionManager(
+      Loop loop, int loopCount, Semaphore permits, long meanMaxAgeMillis, Metrics metrics) {
+    this.loop = loop;
+    this.permits = permits;
+    this.maxExcessCount = Math.ceilDiv(MAX_EXCESS_COUNT, loopCount);
+    this.meanMaxAgeMillis = meanMaxAgeMillis;
+    this.metrics = metrics;
+    this.pauseDetector = new PauseDetector(loop, this::abortConnections);
+    loop.execute(this::sweepConnections);
+  }
+
+  /** Returns whether a connection that arrives now may have waited through a stall. */
+  public boolean detectStall() {
+    return pauseDetector.detectStall(loop.getMonotonicMillis());
+  }
+
+  /** Manages {@code channel} until it closes. */
+  public ClientConnection addConnection(Channel channel) {
+    // The jitter keeps clients that connected together from reconnecting together.
+    long maxAgeMillis = meanMaxAgeMillis / 2 + loop.getRandom().nextLong(meanMaxAgeMillis);
+    ClientConnection connection =
+        new ClientConnection(this, channel, loop.getMonotonicMillis(), maxAgeMillis);
+    connections.add(connection);
+    metrics.addConnections(1);
+    if (!tryAdmit(connection)) {
+      if (excessConnections.size() == maxExcessCount) {
+        metrics.recordDisconnections("excess", 1);
+        excessConnections.removeFirst().abort();
+      }
+      excessConnections.add(connection);
+    }
+    EventLoop eventLoop = channel.eventLoop();
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              metrics.addConnections(-1);
+              releasePermit(connection);
+              // Only a peer's channel moves to another loop, and it has been removed before.
+              if (eventLoop.inEventLoop()) {
+                removeConnection(connection);
+              }
+            });
+    return connection;
+  }
+
+  /** Reads {@code channel} only in its turn, so that a reconnect storm delays no open call. */
+  public void queueHandshake(Channel channel) {
+    channel.config().setAutoRead(false);
+    pendingHandshakes.add(channel);
+    if (pendingHandshakes.size() == 1) {
+      loop.schedule(0, this::startHandshakes);
+    }
+  }
+
+  long getMonotonicMillis() {
+    return loop.getMonotonicMillis();
+  }
+
+  /** Returns an upper bound of the time that costs no clock reading. */
+  long getNextSweepMillis() {
+    return nextSweepMillis;
+  }
+
+  long getEarliestInputMillis(long nowMillis) {
+    pauseDetector.detectStall(nowMillis);
+    return pauseDetector.getEarliestInputMillis();
+  }
+
+  boolean tryAdmit(ClientConnection connection) {
+    if (connection.getChannel().isOpen()
+        && (permits.tryAcquire() || (evictIdleConnection() && permits.tryAcquire()))) {
+      connection.isAdmitted = true;
+      excessConnections.remove(connection);
+    }
+    return connection.isAdmitted;
+  }
+
+  void removeConnection(ClientConnection connection) {
+    connections.remove(connection);
+    excessConnections.remove(connection);
+  }
+
+  private void releasePermit(ClientConnection connection) {
+    if (connection.isAdmitted) {
+      connection.isAdmitted = false;
+      permits.release();
+    }
+  }
+
+  private boolean evictIdleConnection() {
+    long nowMillis = loop.getMonotonicMillis();
+    if (evictionCandidates == null) {
+      evictionCandidates =
+          connections.stream()
+              .filter(connection -> connection.isEvictable(nowMillis))
+              .sorted(Comparator.comparingLong(ClientConnection::getEvictionRank))
+              .toList()
+              .iterator();
+    }
+    while (evictionCandidates.hasNext()) {
+      ClientConnection candidate = evictionCandidates.next();
+      if (candidate.isEvictable(nowMillis)) {
+        metrics.recordDisconnections("evicted", 1);
+        releasePermit(candidate);
+        candidate.abort();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void startHandshakes() {
+    for (int count = 0; count < HANDSHAKES_PER_ITERATION && !pendingHandshakes.isEmpty(); ) {
+      Channel channel = pendingHandshakes.remove();
+      if (channel.isOpen()) {
+        channel.config().setAutoRead(true);
+        count++;
+      }
+    }
+    if (!pendingHandshakes.isEmpty()) {
+      loop.schedule(0, this::startHandshakes);
+    }
+  }
+
+  private void sweepConnections() {
+    long nowMillis = loop.getMonotonicMillis();
+    nextSweepMillis = nowMillis + SWEEP_INTERVAL_MILLIS;
+    loop.schedule(SWEEP_INTERVAL_MILLIS, this::sweepConnections);
+    evictionCandidates = null;
+    List.copyOf(connections).forEach(connection -> connection.enforceTimeouts(nowMillis));
+  }
+
+  private void abortConnections(long stallMillis) {
+    LOGGER
+        .atWarn()
+        .addKeyValue("stall_ms", stallMillis)
+        .addKeyValue("connections", connections.size())
+        .log("An event loop has stalled; closing its client connections");
+    metrics.recordDisconnections("stall", connections.size());
+    List.copyOf(connections).forEach(ClientConnection::abort);
+  }
+}

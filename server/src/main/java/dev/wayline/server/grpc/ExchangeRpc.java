@@ -1,0 +1,204 @@
+package dev.wayline.server.grpc;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ResponseBatch;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.server.gateway.Caller;
+import dev.wayline.server.gateway.Gateway;
+import dev.wayline.server.gateway.RequestMemory;
+import dev.wayline.server.security.RefusedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code Exchange} stream. The responses of one loop iteration share a message.
+ *
+ * <p>It never stops reading: a call that waited behind flow control would delay renewals, and would
+ * start with a fresh timeout. Calls that do not fit in memory are refused instead.
+ */
+final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
+  private static final int MAX_OPEN_CALL_COUNT = 100_000;
+
+  /** A batch exceeds this size only when one response does. */
+  private static final int BATCH_BYTES = 1 << 20;
+
+  private final GrpcStream stream;
+  private final Gateway gateway;
+  private final Caller caller;
+  private final BatchDecoder decoder;
+  private final Map<Long, Cancellable> waitingCalls = new HashMap<>();
+  private ResponseBatch.@Nullable Builder batch;
+  private int batchBytes;
+  private int openCallCount;
+  private boolean isFlushScheduled;
+  private boolean hasInputEnded;
+
+  ExchangeRpc(GrpcStream stream, Caller caller) {
+    this.stream = stream;
+    this.gateway = stream.gateway;
+    this.caller = caller;
+    this.decoder = new BatchDecoder(gateway, this);
+  }
+
+  @Override
+  public void onMessageStart(int byteCount) {
+    decoder.startBatch(byteCount);
+  }
+
+  @Override
+  public void onMessageData(ByteBuf data) throws RefusedException {
+    decoder.decodeBytes(data);
+  }
+
+  @Override
+  public void onMessageEnd() throws RefusedException {
+    // An empty batch is a client's ping.
+    if (decoder.finishBatch() == 0) {
+      openBatch();
+    }
+  }
+
+  @Override
+  public void onRequest(Request request, RequestMemory memory) {
+    long callId = request.getCallId();
+    boolean isWaiting = Gateway.getWaitMillis(request) > 0;
+    if (openCallCount == MAX_OPEN_CALL_COUNT || stream.hasEnded()) {
+      memory.release();
+      String message =
+          "The stream has the maximum of %d open calls. Open another stream."
+              .formatted(MAX_OPEN_CALL_COUNT);
+      onRefusal(callId, Failures.create(FailureCode.OVERLOADED, message));
+    } else if (isWaiting && waitingCalls.putIfAbsent(callId, Cancellable.NONE) != null) {
+      memory.release();
+      String message =
+          "call_id " + Long.toUnsignedString(callId) + " belongs to an open call on this stream.";
+      onRefusal(callId, Failures.create(FailureCode.INVALID_ARGUMENT, message));
+    } else {
+      openCallCount++;
+      Cancellable call =
+          gateway.handleRequest(
+              caller,
+              request,
+              memory,
+              response -> {
+                openCallCount--;
+                if (isWaiting) {
+                  waitingCalls.remove(callId);
+                }
+                addResponse(callId, response.toBuilder());
+              });
+      if (isWaiting) {
+        waitingCalls.replace(callId, call);
+      }
+    }
+  }
+
+  @Override
+  public void onRefusal(long callId, Failure failure) {
+    gateway.recordRefusal(failure);
+    addResponse(callId, Response.newBuilder().setFailure(failure));
+  }
+
+  @Override
+  public void onCancellation(long callId) {
+    waitingCalls.getOrDefault(callId, Cancellable.NONE).cancel();
+  }
+
+  @Override
+  public void onInputEnd() {
+    hasInputEnded = true;
+    scheduleFlush();
+  }
+
+  @Override
+  public boolean allowsIdleInput() {
+    return true;
+  }
+
+  @Override
+  public Failure translateFailure(Failure cause) {
+    return Failures.create(
+        FailureCode.OUTCOME_UNKNOWN,
+        cause.getMessage() + " The stream's open calls may have been applied.");
+  }
+
+  @Override
+  public void onDrainStarted() {
+    openBatch();
+    sendBatch();
+  }
+
+  @Override
+  public void onDrainFinished() {
+    onInputEnd();
+  }
+
+  @Override
+  public void onClosed() {
+    decoder.releaseMemory();
+    List.copyOf(waitingCalls.values()).forEach(Cancellable::cancel);
+  }
+
+  private void addResponse(long callId, Response.Builder result) {
+    if (stream.hasEnded()) {
+      return;
+    }
+    Response response = result.setCallId(callId).build();
+    int byteCount = response.getSerializedSize();
+    if (batchBytes + byteCount > BATCH_BYTES) {
+      sendBatch();
+    }
+    openBatch().addResponses(response);
+    batchBytes += byteCount;
+    stream.sendBuffer.addBytes(byteCount);
+  }
+
+  private ResponseBatch.Builder openBatch() {
+    if (batch == null) {
+      batch = ResponseBatch.newBuilder();
+      scheduleFlush();
+    }
+    return batch;
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      gateway.getLoop().execute(this::flushResponses);
+    }
+  }
+
+  private void flushResponses() {
+    isFlushScheduled = false;
+    sendBatch();
+    if (hasInputEnded && openCallCount == 0) {
+      stream.sendSuccess();
+    }
+  }
+
+  private void sendBatch() {
+    if (batch == null) {
+      return;
+    }
+    ResponseBatch message = batch.setDraining(stream.connection.isDraining()).build();
+    batch = null;
+    stream.sendBuffer.addBytes(-batchBytes);
+    batchBytes = 0;
+    stream.sendBuffer.writeBytes(
+        stream.encodeMessage(message.getSerializedSize(), message::writeTo), this::writeAndFlush);
+  }
+
+  private ChannelFuture writeAndFlush(ByteBuf data) {
+    ChannelFuture result = stream.writeData(data);
+    stream.connection.flushFrames();
+    return result;
+  }
+}

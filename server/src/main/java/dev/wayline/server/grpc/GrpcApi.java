@@ -1,0 +1,110 @@
+package dev.wayline.server.grpc;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.wayline.api.v1.WaylineGrpc;
+import dev.wayline.server.connection.ClientConnection;
+import dev.wayline.server.gateway.Caller;
+import dev.wayline.server.gateway.Gateway;
+import dev.wayline.server.gateway.Operation;
+import dev.wayline.server.metrics.Metrics;
+import dev.wayline.server.security.Authenticator;
+import dev.wayline.server.security.RefusedException;
+import io.grpc.Status;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Authenticates RPCs and dispatches them. One instance serves every loop.
+ *
+ * <p>gRPC is served directly on Netty's HTTP/2 codec, because grpc-java buffers a whole message
+ * before the application can reserve memory for it. See journal/server-memory.md.
+ */
+public final class GrpcApi {
+  private static final String SERVICE_PATH = "/" + WaylineGrpc.SERVICE_NAME + "/";
+  private static final ImmutableMap<String, Operation> OPERATIONS_BY_PATH =
+      Maps.uniqueIndex(Operation.ALL, operation -> SERVICE_PATH + operation.rpc().getName());
+
+  private final Authenticator authenticator;
+  private final Metrics metrics;
+  private final BooleanSupplier readiness;
+  private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+
+  public GrpcApi(Authenticator authenticator, Metrics metrics, BooleanSupplier readiness) {
+    this.authenticator = authenticator;
+    this.metrics = metrics;
+    this.readiness = readiness;
+  }
+
+  public void serveConnection(ClientConnection connection, Gateway gateway) throws Http2Exception {
+    channels.add(connection.getChannel());
+    new GrpcConnection(this, connection, gateway).start();
+  }
+
+  /** Waits until the drained connections have sent their last frames and closed. */
+  public void awaitClosedConnections(Duration timeout) throws InterruptedException {
+    channels.newCloseFuture().await(timeout.toMillis());
+  }
+
+  void startRpc(GrpcStream stream, Http2Headers headers) {
+    String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE, "").toString();
+    try {
+      // A browser cannot send this content type to another origin without a preflight.
+      if (!contentType.startsWith(GrpcHeaders.CONTENT_TYPE)) {
+        stream.sendTrailers(
+            GrpcHeaders.createTrailers(Status.INTERNAL, "HTTP/2 serves only gRPC. Use HTTP/1.1.")
+                .status("415"));
+        return;
+      }
+      stream.reserveMemory();
+      stream.setHandler(createHandler(stream, headers));
+      if (stream.connection.isDraining()) {
+        stream.getHandler().onDrainStarted();
+      }
+    } catch (RefusedException exception) {
+      metrics.recordRefusal(exception.getFailure().getCode());
+      stream.sendFailure(exception.getFailure());
+    }
+  }
+
+  private RpcHandler createHandler(GrpcStream stream, Http2Headers headers)
+      throws RefusedException {
+    String path = String.valueOf(headers.path());
+    if (HealthRpc.PATHS.contains(path)) {
+      return new HealthRpc(stream, path, readiness);
+    }
+    ClientConnection connection = stream.connection.client;
+    Caller caller =
+        new Caller(
+            authenticator.authenticateCaller(
+                Objects.toString(headers.get(HttpHeaderNames.AUTHORIZATION), null),
+                stream.connection.hasCertificate),
+            connection);
+    Operation operation = OPERATIONS_BY_PATH.get(path);
+    if (operation != null) {
+      if (operation.rpc().isClientStreaming()) {
+        return new UploadRpc(stream, caller);
+      }
+      return operation.rpc().isServerStreaming()
+          ? new DownloadRpc(stream, caller)
+          : new UnaryRpc(stream, caller, operation, GrpcHeaders.parseTimeoutMillis(headers));
+    }
+    if (path.equals(SERVICE_PATH + "Exchange")) {
+      return new ExchangeRpc(stream, caller);
+    }
+    if (path.equals(ReflectionRpc.PATH)) {
+      return new ReflectionRpc(stream);
+    }
+    stream.sendTrailers(
+        GrpcHeaders.createTrailers(
+            Status.UNIMPLEMENTED, RefusedException.abbreviateText(path) + " is not a method."));
+    return RpcHandler.NONE;
+  }
+}

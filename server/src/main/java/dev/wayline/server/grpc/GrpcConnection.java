@@ -1,0 +1,214 @@
+package dev.wayline.server.grpc;
+
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.server.connection.ClientConnection;
+import dev.wayline.server.gateway.DrainListener;
+import dev.wayline.server.gateway.Gateway;
+import dev.wayline.server.security.Tls;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2LocalFlowController;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionEncoder;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One HTTP/2 connection. Netty does the framing and flow control; each stream is an RPC. */
+final class GrpcConnection extends Http2EventAdapter implements DrainListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GrpcConnection.class);
+  private static final int WINDOW_BYTES = 2 << 20;
+  private static final int MAX_STREAM_COUNT = 10_000;
+
+  /** The time for a client to leave a connection that has reached its maximum age. */
+  private static final long RETIREMENT_GRACE_MILLIS = 30_000;
+
+  final ClientConnection client;
+  final Gateway gateway;
+  final boolean hasCertificate;
+  final ChannelHandlerContext context;
+  final Http2ConnectionEncoder encoder;
+  private final GrpcApi api;
+  private final Http2ConnectionHandler handler;
+  private final IntObjectMap<GrpcStream> streams = new IntObjectHashMap<>(2);
+  private Cancellable retirementTimer = Cancellable.NONE;
+  private boolean isFlushScheduled;
+  private boolean isDraining;
+
+  GrpcConnection(GrpcApi api, ClientConnection client, Gateway gateway) {
+    this.api = api;
+    this.client = client;
+    this.gateway = gateway;
+    this.hasCertificate = Tls.hasVerifiedCertificate(client.getChannel());
+    Http2Connection connection = new DefaultHttp2Connection(true);
+    // The connection's window refills by itself, so a paused upload blocks no other stream.
+    connection.local().flowController(new DefaultHttp2LocalFlowController(connection, 0.5f, true));
+    UniformStreamByteDistributor distributor = new UniformStreamByteDistributor(connection);
+    distributor.minAllocationChunk(16 << 10);
+    connection
+        .remote()
+        .flowController(new DefaultHttp2RemoteFlowController(connection, distributor));
+    connection.addListener(this);
+    this.handler =
+        new Http2ConnectionHandlerBuilder()
+            .connection(connection)
+            .frameListener(this)
+            .initialSettings(
+                Http2Settings.defaultSettings()
+                    .initialWindowSize(WINDOW_BYTES)
+                    .maxConcurrentStreams(MAX_STREAM_COUNT))
+            // A client may cancel thousands of waits at once. Request memory bounds their work.
+            .decoderEnforceMaxRstFramesPerWindow(0, 0)
+            .encoderEnforceMaxRstFramesPerWindow(0, 0)
+            .gracefulShutdownTimeoutMillis(-1)
+            .build();
+    this.encoder = handler.encoder();
+    this.context =
+        client.getChannel().pipeline().addLast(handler, new ErrorHandler()).context(handler);
+  }
+
+  void start() throws Http2Exception {
+    Http2Connection connection = handler.connection();
+    connection
+        .local()
+        .flowController()
+        .incrementWindowSize(connection.connectionStream(), WINDOW_BYTES);
+    client.setProtocol(
+        Long.MAX_VALUE,
+        () -> {
+          onDrainStarted();
+          retirementTimer =
+              gateway.getLoop().schedule(RETIREMENT_GRACE_MILLIS, this::onDrainFinished);
+        });
+    gateway.addDrainListener(this);
+    client
+        .getChannel()
+        .closeFuture()
+        .addListener(
+            _ -> {
+              gateway.removeDrainListener(this);
+              retirementTimer.cancel();
+            });
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  /** Flushes after the loop's queued tasks, so that their frames share a system call. */
+  void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      context
+          .executor()
+          .execute(
+              () -> {
+                isFlushScheduled = false;
+                flushFrames();
+              });
+    }
+  }
+
+  void flushFrames() {
+    handler.flush(context);
+  }
+
+  /** Lets the client send {@code byteCount} more bytes on a stream. */
+  void returnWindow(int streamId, int byteCount) {
+    Http2Connection connection = handler.connection();
+    try {
+      if (connection
+          .local()
+          .flowController()
+          .consumeBytes(connection.stream(streamId), byteCount)) {
+        scheduleFlush();
+      }
+    } catch (Http2Exception exception) {
+      handler.onError(context, true, exception);
+    }
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext context,
+      int streamId,
+      Http2Headers headers,
+      int streamDependency,
+      short weight,
+      boolean exclusive,
+      int padding,
+      boolean endOfStream) {
+    GrpcStream stream = streams.get(streamId);
+    if (stream == null) {
+      stream = new GrpcStream(this, streamId);
+      streams.put(streamId, stream);
+      api.startRpc(stream, headers);
+    }
+    stream.receiveData(Unpooled.EMPTY_BUFFER, endOfStream);
+  }
+
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) {
+    return streams.get(streamId).receiveData(data, endOfStream) + padding;
+  }
+
+  @Override
+  public void onStreamClosed(Http2Stream closedStream) {
+    GrpcStream stream = streams.remove(closedStream.id());
+    if (stream != null) {
+      stream.releaseResources();
+    }
+  }
+
+  @Override
+  public void onDrainStarted() {
+    if (!isDraining) {
+      isDraining = true;
+      // The highest stream ID accepts the RPCs that are already on their way.
+      var _ =
+          handler.goAway(
+              context,
+              Integer.MAX_VALUE,
+              Http2Error.NO_ERROR.code(),
+              Unpooled.EMPTY_BUFFER,
+              context.newPromise());
+      List.copyOf(streams.values()).forEach(stream -> stream.getHandler().onDrainStarted());
+      scheduleFlush();
+    }
+  }
+
+  @Override
+  public void onDrainFinished() {
+    List.copyOf(streams.values()).forEach(stream -> stream.getHandler().onDrainFinished());
+    // Netty closes the socket once the last stream has ended.
+    var _ = client.getChannel().close();
+  }
+
+  private final class ErrorHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+        LOGGER.error("Handling a gRPC connection failed", cause);
+      }
+      client.abort();
+    }
+  }
+}

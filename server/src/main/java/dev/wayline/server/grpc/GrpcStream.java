@@ -1,0 +1,251 @@
+package dev.wayline.server.grpc;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.MessageLite;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Response;
+import dev.wayline.server.gateway.Gateway;
+import dev.wayline.server.gateway.RequestMemory;
+import dev.wayline.server.gateway.SendBuffer;
+import dev.wayline.server.gateway.StallTimer;
+import dev.wayline.server.security.RefusedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** The gRPC protocol on one HTTP/2 stream. Output after the end of the RPC is discarded. */
+final class GrpcStream {
+  final GrpcConnection connection;
+  final Gateway gateway;
+  final SendBuffer sendBuffer;
+  private final ChannelHandlerContext context;
+  private final int streamId;
+  private final RequestMemory ownMemory;
+  private final MessageDeframer deframer;
+  private final StallTimer inputTimer;
+  private RpcHandler handler = RpcHandler.NONE;
+  private Http2Error discardError = Http2Error.CANCEL;
+  private int withheldWindowBytes;
+  private boolean isInputPaused;
+  private boolean hasInputEnded;
+  private boolean hasSentHeaders;
+  private boolean hasEnded;
+  private boolean isReleased;
+
+  /** Writes the fields of one message. */
+  interface MessageWriter {
+    void writeTo(CodedOutputStream output) throws IOException;
+  }
+
+  GrpcStream(GrpcConnection connection, int streamId) {
+    this.connection = connection;
+    this.gateway = connection.gateway;
+    this.context = connection.context;
+    this.streamId = streamId;
+    this.ownMemory = gateway.openRequestMemory(true);
+    this.deframer = new MessageDeframer(gateway.openRequestMemory(true));
+    this.sendBuffer = gateway.createSendBuffer(this::discardOutput);
+    this.inputTimer = gateway.createStallTimer(this::sendFailure);
+  }
+
+  /** Reserves the memory of the stream's own objects. */
+  void reserveMemory() throws RefusedException {
+    ownMemory.reserveFor(0, 0);
+  }
+
+  RpcHandler getHandler() {
+    return handler;
+  }
+
+  void setHandler(RpcHandler handler) {
+    this.handler = handler;
+  }
+
+  /** Declares that the RPC has no effect, so a discarded one ends as UNAVAILABLE. */
+  void markAsRepeatable() {
+    discardError = Http2Error.REFUSED_STREAM;
+  }
+
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  /** Passes {@code data} to the handler, and returns how much of the window is free again. */
+  int receiveData(ByteBuf data, boolean endOfStream) {
+    int byteCount = data.readableBytes();
+    hasInputEnded = endOfStream;
+    inputTimer.stop(deframer.isInsideMessage() ? byteCount : getBoundaryProgress(byteCount));
+    try {
+      while (data.isReadable() && !hasEnded) {
+        deframer.readMessage(data, handler);
+      }
+      if (endOfStream && !hasEnded) {
+        if (deframer.isInsideMessage()) {
+          throw new RefusedException(
+              FailureCode.INVALID_ARGUMENT, "The stream ended inside a message.");
+        }
+        handler.onInputEnd();
+      }
+    } catch (RefusedException exception) {
+      sendFailure(exception.getFailure());
+    }
+    startInputTimer();
+    withheldWindowBytes += isInputPaused ? byteCount : 0;
+    return isInputPaused ? 0 : byteCount;
+  }
+
+  /** Stops returning window. The bytes that the client may already send still arrive. */
+  void pauseInput() {
+    isInputPaused = true;
+    inputTimer.stop(0);
+  }
+
+  void resumeInput() {
+    isInputPaused = false;
+    connection.returnWindow(streamId, withheldWindowBytes);
+    withheldWindowBytes = 0;
+    startInputTimer();
+  }
+
+  ByteBuf encodeMessage(int byteCount, MessageWriter writer) {
+    ByteBuf frame = context.alloc().ioBuffer(MessageDeframer.HEADER_BYTES + byteCount);
+    frame.writeByte(0).writeInt(byteCount);
+    try {
+      CodedOutputStream output =
+          CodedOutputStream.newInstance(frame.internalNioBuffer(frame.writerIndex(), byteCount));
+      writer.writeTo(output);
+      output.flush();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return frame.writerIndex(frame.writerIndex() + byteCount);
+  }
+
+  /** Sends a message, which counts as an unsent response until the socket has taken it. */
+  void sendMessage(MessageLite message) {
+    sendBuffer.writeBytes(
+        encodeMessage(message.getSerializedSize(), message::writeTo), this::writeData);
+    connection.scheduleFlush();
+  }
+
+  /** Queues {@code data}. The caller accounts for its memory, and flushes the connection. */
+  ChannelFuture writeData(ByteBuf data) {
+    if (hasEnded) {
+      data.release();
+      return context.newSucceededFuture();
+    }
+    if (!hasSentHeaders) {
+      hasSentHeaders = true;
+      var _ = writeHeaders(GrpcHeaders.RESPONSE, false);
+    }
+    return connection.encoder.writeData(context, streamId, data, 0, false, context.newPromise());
+  }
+
+  /** Ends the RPC with the failure of {@code response}, or with its {@code resultField}. */
+  void sendResult(Response response, FieldDescriptor resultField) {
+    if (response.hasFailure()) {
+      sendFailure(response.getFailure());
+    } else {
+      sendMessage((MessageLite) response.getField(resultField));
+      sendSuccess();
+    }
+  }
+
+  void sendSuccess() {
+    sendTrailers(GrpcHeaders.SUCCESS);
+  }
+
+  void sendFailure(Failure failure) {
+    sendTrailers(GrpcHeaders.createTrailers(handler.translateFailure(failure)));
+  }
+
+  void sendTrailers(Http2Headers trailers) {
+    if (hasEnded) {
+      return;
+    }
+    endRpc();
+    writeHeaders(
+            hasSentHeaders
+                ? trailers
+                : new DefaultHttp2Headers().add(GrpcHeaders.RESPONSE).setAll(trailers),
+            true)
+        .addListener(
+            _ -> {
+              if (!hasInputEnded) {
+                resetStream(Http2Error.NO_ERROR);
+              }
+            });
+    connection.scheduleFlush();
+  }
+
+  /** Frees what a client does not read. Only a close frees the bytes that are framed already. */
+  void discardOutput() {
+    endRpc();
+    if (context.channel().isWritable()) {
+      resetStream(discardError);
+    } else {
+      connection.client.abort();
+    }
+  }
+
+  /** Runs when the HTTP/2 stream has closed. */
+  void releaseResources() {
+    isReleased = true;
+    ownMemory.release();
+    endRpc();
+  }
+
+  /** The time that one message of a long-lived stream took must not count against the next. */
+  private int getBoundaryProgress(int byteCount) {
+    return handler.allowsIdleInput() ? StallTimer.PROGRESS_BYTES : byteCount;
+  }
+
+  private void startInputTimer() {
+    if ((deframer.isInsideMessage() || !handler.allowsIdleInput())
+        && !(hasInputEnded || isInputPaused || hasEnded)) {
+      inputTimer.start();
+    }
+  }
+
+  private ChannelFuture writeHeaders(Http2Headers headers, boolean endOfStream) {
+    return connection.encoder.writeHeaders(
+        context, streamId, headers, 0, endOfStream, context.newPromise());
+  }
+
+  /** Deferred, because Netty's flow controller may be in the middle of a write. */
+  private void resetStream(Http2Error error) {
+    context
+        .executor()
+        .execute(
+            () -> {
+              if (!isReleased) {
+                var _ =
+                    connection.encoder.writeRstStream(
+                        context, streamId, error.code(), context.newPromise());
+                connection.flushFrames();
+              }
+            });
+  }
+
+  private void endRpc() {
+    if (!hasEnded) {
+      hasEnded = true;
+      inputTimer.stop(0);
+      // Deferred, because this may run inside a callback of the core or of the handler.
+      context
+          .executor()
+          .execute(
+              () -> {
+                deframer.releaseMemory();
+                handler.onClosed();
+              });
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.wayline.server.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
+import dev.wayline.server.gateway.Operation;
+import dev.wayline.server.gateway.RequestMemory;
+import dev.wayline.server.http.FieldValues.InvalidFieldException;
+import dev.wayline.server.security.RefusedException;
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * Turns an HTTP request's body, query and path into a {@link Request}. It reads JSON in one pass,
+ * builds no tree, and reserves memory as the values come.
+ */
+final class RequestParser {
+  static final String TIMEOUT_PARAMETER = "timeout_ms";
+
+  /** Above the base64 of the largest value, so that the core can name the limit of most values. */
+  private static final int MAX_STRING_LENGTH = Limits.MAX_UNSTREAMED_STATE_BYTES * 3 / 2;
+
+  private static final int FIELDS_PER_RESERVATION = 16;
+  private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
+  private static final JsonFactory FACTORY =
+      new JsonFactoryBuilder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(MAX_STRING_LENGTH)
+                  .maxNameLength(Limits.MAX_KEY_BYTES)
+                  .build())
+          .build();
+
+  private final JsonParser input;
+  private final RequestMemory memory;
+  private final int reservedBytes;
+  private int fieldCount;
+
+  private RequestParser(JsonParser input, RequestMemory memory, int bodyBytes) {
+    this.input = input;
+    this.memory = memory;
+    // The string that is being read also exists as UTF-16.
+    this.reservedBytes = bodyBytes + Math.min(bodyBytes, MAX_STRING_LENGTH);
+  }
+
+  /** Combines the fields of {@code body}, which may be empty, with those of the URI. */
+  static Request parseRequest(
+      Operation operation, RequestTarget target, ByteString body, RequestMemory memory)
+      throws RefusedException {
+    Message.Builder message = operation.requestPrototype().newBuilderForType();
+    if (!body.isEmpty()) {
+      mergeBody(
+          body.startsWith(BYTE_ORDER_MARK) ? body.substring(BYTE_ORDER_MARK.size()) : body,
+          message,
+          memory);
+    }
+    return mergeTarget(operation, target, message);
+  }
+
+  static Request parseTarget(Operation operation, RequestTarget target) throws RefusedException {
+    return mergeTarget(operation, target, operation.requestPrototype().newBuilderForType());
+  }
+
+  private static Request mergeTarget(
+      Operation operation, RequestTarget target, Message.Builder message) throws RefusedException {
+    Request.Builder request = Request.newBuilder();
+    for (Map.Entry<String, String> parameter : target.parameters().entrySet()) {
+      String name = parameter.getKey();
+      mergeParameter(
+          name, parameter.getValue(), name.equals(TIMEOUT_PARAMETER) ? request : message);
+    }
+    if (target.queue() != null) {
+      FieldDescriptor queueField = message.getDescriptorForType().findFieldByName("queue");
+      if (message.hasField(queueField) && !message.getField(queueField).equals(target.queue())) {
+        throw new RefusedException(
+            FailureCode.INVALID_ARGUMENT,
+            "The field 'queue' differs from the queue in the path. Omit the field.");
+      }
+      message.setField(queueField, target.queue());
+    }
+    return request.setField(operation.requestField(), message.build()).build();
+  }
+
+  private static void mergeParameter(String name, String text, Message.Builder message)
+      throws RefusedException {
+    try {
+      FieldDescriptor field = FieldValues.findUnsetField(message, name);
+      if (field.isRepeated()) {
+        throw new InvalidFieldException("it has several values, so it belongs in the body");
+      }
+      message.setField(field, FieldValues.parseScalar(field, text));
+    } catch (InvalidFieldException exception) {
+      throw new RefusedException(
+          FailureCode.INVALID_ARGUMENT,
+          "Cannot parse the query parameter '%s': %s."
+              .formatted(RefusedException.abbreviateText(name), exception.getMessage()));
+    }
+  }
+
+  private static void mergeBody(ByteString body, Message.Builder message, RequestMemory memory)
+      throws RefusedException {
+    // Jackson accepts overlong encodings.
+    if (!body.isValidUtf8()) {
+      throw new RefusedException(FailureCode.INVALID_ARGUMENT, "The body is not valid UTF-8.");
+    }
+    try (JsonParser input = FACTORY.createParser(body.newInput())) {
+      if (input.nextToken() != JsonToken.START_OBJECT) {
+        throw new InvalidFieldException("it must be a JSON object");
+      }
+      new RequestParser(input, memory, body.size()).readFields(message);
+      if (input.nextToken() != null) {
+        throw new JsonParseException(input, "text follows the object");
+      }
+    } catch (InvalidFieldException exception) {
+      throw new RefusedException(
+          FailureCode.INVALID_ARGUMENT, "Cannot parse the body: " + exception.getMessage() + ".");
+    } catch (StreamConstraintsException exception) {
+      throw new RefusedException(
+          FailureCode.TOO_LARGE, "The body has a name or a value that is longer than any field's.");
+    } catch (IOException exception) {
+      JsonLocation location =
+          exception instanceof JsonProcessingException error ? error.getLocation() : null;
+      String position =
+          location == null
+              ? ""
+              : " at line " + location.getLineNr() + " column " + location.getColumnNr();
+      throw new RefusedException(
+          FailureCode.INVALID_ARGUMENT, "The body is not valid JSON" + position + ".");
+    }
+  }
+
+  private void readFields(Message.Builder message)
+      throws IOException, InvalidFieldException, RefusedException {
+    for (String name = input.nextFieldName(); name != null; name = input.nextFieldName()) {
+      FieldDescriptor field = FieldValues.findUnsetField(message, name);
+      if (input.nextToken() == JsonToken.VALUE_NULL) {
+        countField();
+      } else if (field.isMapField()) {
+        readMap(message, field);
+      } else if (field.isRepeated()) {
+        checkToken(field, JsonToken.START_ARRAY, "a JSON array");
+        while (input.nextToken() != JsonToken.END_ARRAY) {
+          message.addRepeatedField(field, readValue(message, field));
+        }
+      } else {
+        message.setField(field, readValue(message, field));
+      }
+    }
+  }
+
+  private void readMap(Message.Builder message, FieldDescriptor field)
+      throws IOException, InvalidFieldException, RefusedException {
+    checkToken(field, JsonToken.START_OBJECT, "a JSON object");
+    FieldDescriptor keyField = field.getMessageType().findFieldByName("key");
+    FieldDescriptor valueField = field.getMessageType().findFieldByName("value");
+    for (String name = input.nextFieldName(); name != null; name = input.nextFieldName()) {
+      input.nextToken();
+      Message.Builder entry = message.newBuilderForField(field);
+      entry.setField(keyField, FieldValues.parseScalar(keyField, name));
+      message.addRepeatedField(
+          field, entry.setField(valueField, readValue(entry, valueField)).build());
+    }
+  }
+
+  private Object readValue(Message.Builder message, FieldDescriptor field)
+      throws IOException, InvalidFieldException, RefusedException {
+    countField();
+    if (field.getType() == FieldDescriptor.Type.MESSAGE) {
+      checkToken(field, JsonToken.START_OBJECT, "a JSON object");
+      Message.Builder child = message.newBuilderForField(field);
+      readFields(child);
+      return child.build();
+    }
+    if (!input.currentToken().isScalarValue() || input.hasToken(JsonToken.VALUE_NULL)) {
+      throw new InvalidFieldException(field, "a single value", input.getText());
+    }
+    return FieldValues.parseScalar(field, input.getText());
+  }
+
+  private void checkToken(FieldDescriptor field, JsonToken expectedToken, String description)
+      throws IOException, InvalidFieldException {
+    if (!input.hasToken(expectedToken)) {
+      throw new InvalidFieldException(field, description, input.getText());
+    }
+  }
+
+  private void countField() throws RefusedException {
+    if (fieldCount++ % FIELDS_PER_RESERVATION == 0) {
+      memory.reserveFor(reservedBytes, fieldCount + FIELDS_PER_RESERVATION);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.wayline.server;
+
+import static dev.wayline.server.TestServer.createRandomBytes;
+import static dev.wayline.server.TestServer.waitUntil;
+import static dev.wayline.server.TestServer.waitUntilStable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.RequestBatch;
+import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ResponseBatch;
+import dev.wayline.api.v1.WaylineGrpc;
+import dev.wayline.core.port.MemoryPool;
+import dev.wayline.core.port.TransferMemory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The transports' use of memory, with the pools of a heap of 1 GiB. */
+class MemoryTest {
+  private static final Request RENEW =
+      Request.newBuilder().setRenew(RenewRequest.getDefaultInstance()).build();
+  private static final Request DEQUEUE =
+      Request.newBuilder().setDequeue(DequeueRequest.getDefaultInstance()).build();
+
+  @AutoClose private final TestServer server = new TestServer();
+  private final List<AutoCloseable> clients = new ArrayList<>();
+
+  MemoryTest() throws IOException {}
+
+  @AfterEach
+  void checkThatAllMemoryIsReleased() throws Exception {
+    for (AutoCloseable client : clients) {
+      client.close();
+    }
+    waitUntil(() -> server.getReservedBytes() == 0);
+  }
+
+  @Test
+  void millionsOfEmptyMessagesAreRefusedBeforeTheyAreParsed() throws Exception {
+    ByteString messages = ByteString.copyFromUtf8("\u0012\0".repeat(16_000_000));
+    Request enqueue =
+        Request.newBuilder()
+            .setUnknownFields(
+                UnknownFieldSet.newBuilder()
+                    .mergeLengthDelimitedField(Request.ENQUEUE_FIELD_NUMBER, messages)
+                    .build())
+            .build();
+    long startBytes = server.getAllocatedBytes();
+    assertThat(getOutcomes(sendBatch(List.of(enqueue, RENEW)))).containsExactly("TOO_LARGE", "OK");
+    assertThat(server.getAllocatedBytes() - startBytes).isLessThan(3L * messages.size());
+  }
+
+  @Test
+  void batchOfMillionsOfEmptyRequestsEndsItsStream() throws Exception {
+    var exchange = sendBatch(Collections.nCopies(2_000_000, Request.getDefaultInstance()));
+    assertThat(exchange.awaitFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    assertThat(exchange.awaitFailure().getMessage()).contains("Split the batch");
+  }
+
+  @Test
+  void urgentCallsOvertakeThoseThatDoNotFit() throws Exception {
+    MemoryPool pool = server.memory.requests();
+    MemoryPool.Reservation otherRequests = pool.openReservation();
+    otherRequests.addBytes((long) (pool.getCapacityBytes() * TransferMemory.NORMAL_FRACTION));
+    clients.add(otherRequests::releaseAll);
+    Request enqueue =
+        Request.newBuilder()
+            .setEnqueue(
+                EnqueueRequest.newBuilder()
+                    .addMessages(NewMessage.newBuilder().setBody(createRandomBytes(5 << 20))))
+            .build();
+    assertThat(getOutcomes(sendBatch(List.of(enqueue, DEQUEUE, RENEW))))
+        .containsExactly("OVERLOADED", "OVERLOADED", "OK");
+    assertThat(server.callHttp("POST /v1/queues/q/enqueue", "{}").status()).isEqualTo(429);
+    for (String action : List.of("complete", "ack", "purge")) {
+      assertThat(server.callHttp("POST /v1/queues/q/" + action, "{}").status()).isEqualTo(200);
+    }
+    assertThat(server.callHttp("GET /metrics", "").getText()).contains("wayline_reserved_bytes");
+  }
+
+  @Test
+  void announcedBodiesAreReservedBeforeTheyArrive() throws Exception {
+    List<Integer> statuses = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      RawHttp http = openHttp();
+      http.sendHeaders(
+          "POST /v1/queues/q/enqueue", "Content-Length: 20000000", "Expect: 100-continue");
+      statuses.add(http.readReply().status());
+    }
+    assertThat(statuses).containsExactly(100, 100, 429, 429);
+    assertThat(server.callHttp("POST /v1/queues/q/enqueue", "{}").status()).isEqualTo(200);
+  }
+
+  @Test
+  void responsesThatDoNotFitBecomeUnknownOutcomes() throws Exception {
+    respondWithDelivery(8 << 20);
+    List<String> outcomes = getOutcomes(sendBatch(Collections.nCopies(100, DEQUEUE)));
+    assertThat(outcomes).hasSize(100).startsWith("OK").containsOnly("OK", "OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void clientsThatDoNotReadAreBoundedAndLoseTheirMemory() throws Exception {
+    respondWithDelivery(8 << 20);
+    for (int index = 0; index < 40; index++) {
+      var _ = sendBatch(List.of(DEQUEUE));
+      openHttp().sendHeaders("POST /v1/queues/q/dequeue");
+    }
+    MemoryPool pool = server.memory.responses();
+    waitUntil(
+        () -> {
+          assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(pool.getCapacityBytes());
+          return server.node.requests.size() == 80;
+        });
+    // The stall timeout of this server is ten minutes.
+    waitUntil(() -> pool.hasSpace(0, 0.4));
+    assertThat(getOutcomes(sendBatch(List.of(DEQUEUE)))).containsExactly("OK");
+  }
+
+  @Test
+  void slowDownloadsBlockNoWritesAndNoOtherReads() throws Exception {
+    server.node.states.put("large", createRandomBytes(50 << 20));
+    for (int index = 0; index < 200; index++) {
+      openHttp().sendHeaders("GET /v1/state?key=large");
+    }
+    waitUntil(() -> server.node.requests.size() == 200);
+    waitUntilStable(server.node.transferredBytes::get);
+    RawHttp http = openHttp();
+    http.sendRequest("PUT /v1/state?key=k&token=1", createRandomBytes(50 << 20));
+    assertThat(http.readReply().status()).isEqualTo(200);
+    http.sendHeaders("GET /v1/state?key=k");
+    assertThat(http.readReply().body().size()).isEqualTo(50 << 20);
+  }
+
+  private RawHttp openHttp() throws IOException {
+    RawHttp http = server.openHttp();
+    clients.add(http);
+    return http;
+  }
+
+  private GrpcCall<RequestBatch, ResponseBatch> sendBatch(List<Request> requests) {
+    var channel = server.openChannel();
+    clients.add(channel::shutdownNow);
+    return new GrpcCall<>(channel, WaylineGrpc.getExchangeMethod())
+        .sendLast(RequestBatch.newBuilder().addAllRequests(requests).build());
+  }
+
+  private static List<String> getOutcomes(GrpcCall<RequestBatch, ResponseBatch> exchange)
+      throws Exception {
+    return exchange.readRemainingResponses().stream()
+        .flatMap(batch -> batch.getResponsesList().stream())
+        .map(response -> response.hasFailure() ? response.getFailure().getCode().name() : "OK")
+        .toList();
+  }
+
+  private void respondWithDelivery(int bodyBytes) {
+    Delivery delivery = Delivery.newBuilder().setBody(createRandomBytes(bodyBytes)).build();
+    Response response =
+        Response.newBuilder()
+            .setDequeue(DequeueResponse.newBuilder().addMessages(delivery))
+            .build();
+    server.node.responder = _ -> response;
+  }
+}
