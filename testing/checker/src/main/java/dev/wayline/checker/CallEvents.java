@@ -143,6 +143,7 @@ final class CallEvents {
               .setVersion(response.getPutState().getVersion())
               .setDigest(Digests.hashText(sha256))
               .setSequence(put.getSequence())
+              .setIsUnordered(put.getSequence() == 0 && !put.hasExpectedVersion())
               .setEndsLease(put.getRelease()),
           put.getExpectedVersion());
     }
@@ -152,7 +153,8 @@ final class CallEvents {
     addWrite(
         newKeyEvent(Kind.DELETE, delete.getKey(), delete.getToken())
             .setVersion(response.getDeleteState().getVersion())
-            .setSequence(delete.getSequence()),
+            .setSequence(delete.getSequence())
+            .setIsUnordered(delete.getSequence() == 0 && !delete.hasExpectedVersion()),
         delete.getExpectedVersion());
   }
 
@@ -165,7 +167,7 @@ final class CallEvents {
           "key %s: a write with expected_version %d created version %d"
               .formatted(write.getKey(), expectedVersion, write.getVersion()));
     }
-    addEffect(write);
+    addEffect(write.getIsUnordered() ? write.setSequence(1) : write);
   }
 
   private void addEnqueue(EnqueueRequest enqueue) {
@@ -254,11 +256,7 @@ final class CallEvents {
   }
 
   private void addPurge(String queue) {
-    // A purge spans partitions, so each attempt counts, also after an earlier one has succeeded.
-    Event purge = newEvent(Kind.PURGE).setQueueHash((int) Digests.hashText(queue)).build();
-    if (Events.mayBeApplied(purge)) {
-      observations.add(purge);
-    }
+    addEffect(newEvent(Kind.PURGE).setQueueHash((int) Digests.hashText(queue)));
   }
 
   /** Returns whether the response is a success with one result for each element. */
@@ -300,7 +298,7 @@ final class CallEvents {
     event.setOutcome(
         switch (failure.getCode()) {
           // The refusal of a first attempt is not recorded, so another attempt may still apply.
-          case LEASE_HELD, FENCED, VERSION_MISMATCH, SUPERSEDED ->
+          case LEASE_HELD, FENCED, VERSION_MISMATCH, SUPERSEDED, INVALID_ARGUMENT ->
               isFirstAttempt ? Outcome.NOT_APPLIED : Outcome.REFUSED;
           default -> Outcome.NOT_APPLIED;
         });

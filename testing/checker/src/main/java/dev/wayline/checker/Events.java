@@ -22,6 +22,14 @@ final class Events {
     return event.getSendMicros() - event.getRetryDelayMicros();
   }
 
+  /** Returns the latest time at which the event's attempt can have taken effect. */
+  static long getLatestEffectMicros(Event event) {
+    if (!isUnknown(event)) {
+      return getReceiveMicros(event);
+    }
+    return event.getDeadlineMicros() == 0 ? Long.MAX_VALUE : event.getDeadlineMicros();
+  }
+
   static long getValidUntilMicros(Event event) {
     return event.getSendMicros() + event.getValidityMicros();
   }

@@ -4,9 +4,10 @@ import dev.wayline.checker.proto.Event;
 import dev.wayline.checker.proto.Violation.Check;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.ListIterator;
+import java.util.Map;
 
 /**
  * The retained events of one key or message, during one pass of the checks.
@@ -34,20 +35,34 @@ final class History {
     this.findings = findings;
     events.sort(Comparator.comparingLong(Events::getReceiveMicros));
     if (events.stream().anyMatch(Events::isUnknown)) {
-      removeRedundantUnknownEvents();
+      mergeUnknownEvents();
     }
   }
 
-  /** Leaves one unknown event for each request that has no final result. */
-  private void removeRedundantUnknownEvents() {
-    Set<Long> coveredRequests = new HashSet<>();
+  /** Leaves one unknown event, with the last deadline, for each request without a final result. */
+  private void mergeUnknownEvents() {
+    Map<Long, Long> deadlinesByRequest = new HashMap<>();
     for (Event event : events) {
-      if (Events.isFinal(event)) {
-        coveredRequests.add(event.getRequestNumber());
+      if (Events.isUnknown(event)) {
+        deadlinesByRequest.merge(
+            event.getRequestNumber(), Events.getLatestEffectMicros(event), Math::max);
       }
     }
-    events.removeIf(
-        event -> Events.isUnknown(event) && !coveredRequests.add(event.getRequestNumber()));
+    events.stream()
+        .filter(Events::isFinal)
+        .map(Event::getRequestNumber)
+        .forEach(deadlinesByRequest::remove);
+    for (ListIterator<Event> iterator = events.listIterator(); iterator.hasNext(); ) {
+      Event event = iterator.next();
+      if (Events.isUnknown(event)) {
+        Long deadlineMicros = deadlinesByRequest.remove(event.getRequestNumber());
+        if (deadlineMicros == null) {
+          iterator.remove();
+        } else if (deadlineMicros != Events.getLatestEffectMicros(event)) {
+          iterator.set(event.toBuilder().setDeadlineMicros(deadlineMicros).build());
+        }
+      }
+    }
   }
 
   /** Returns the events in the order of their receive times. */

@@ -46,7 +46,15 @@ public final class HistoryChecker implements Consumer<Event> {
     eventCount.increment();
     switch (event.getKind()) {
       case VIOLATION -> findings.addViolation(event.getViolation());
-      case PURGE -> purges.add(event);
+      case PURGE -> {
+        purges.add(event);
+        if (Events.isApplied(event)) {
+          // The request is settled, so its other attempts must remove nothing more.
+          purges.removeIf(
+              other ->
+                  Events.isUnknown(other) && other.getRequestNumber() == event.getRequestNumber());
+        }
+      }
       default -> {
         if (event.getSendMicros() < watermarkMicros) {
           throw new IllegalStateException(

@@ -125,6 +125,11 @@ public final class HistoryRecorder {
 
     /** Ends the attempt. Every attempt must end exactly once, or the watermark stops. */
     public void end(Response response) {
+      end(response, 0);
+    }
+
+    /** Ends an attempt whose deadline on the server is known, as it is in a simulation. */
+    public void end(Response response, long deadlineMicros) {
       if (!openAttempts.contains(this)) {
         throw new IllegalStateException("The attempt has already ended: " + request);
       }
@@ -133,6 +138,7 @@ public final class HistoryRecorder {
               .setRequestNumber(requestNumber)
               .setSendMicros(sendMicros)
               .setDurationMicros(clockMicros.getAsLong() + maxClockOffsetMicros - sendMicros)
+              .setDeadlineMicros(deadlineMicros)
               .setRetryDelayMicros(sendMicros - first.sendMicros)
               .build();
       CallEvents events = new CallEvents(template, request, response, deliveries, stagedSha256);

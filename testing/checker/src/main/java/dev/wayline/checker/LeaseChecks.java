@@ -40,7 +40,9 @@ final class LeaseChecks {
       if (event.getEndsLease() && getFirstSendMicros(event) < getStartMicros(firstRelease)) {
         firstRelease = event;
       }
-      if (isRevoke && getFirstSendMicros(event) < getStartMicros(firstRevoke)) {
+      if (isRevoke
+          && Events.mayBeApplied(event)
+          && getFirstSendMicros(event) < getStartMicros(firstRevoke)) {
         firstRevoke = event;
       }
       if ((isRevoke || event.getEndsLease()) && Events.isApplied(event) && confirmedEnd == null) {
@@ -141,6 +143,7 @@ final class LeaseChecks {
     for (Event event : history.getEvents()) {
       if (event.getToken() == refusal.getToken()
           && mayHaveEndedLease(event)
+          && Events.getLatestEffectMicros(event) >= validity.getSendMicros()
           && getFirstSendMicros(event) <= receiveMicros) {
         return;
       }

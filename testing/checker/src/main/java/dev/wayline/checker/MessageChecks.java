@@ -1,6 +1,7 @@
 package dev.wayline.checker;
 
 import static dev.wayline.checker.Events.getFirstSendMicros;
+import static dev.wayline.checker.Events.getLatestEffectMicros;
 import static dev.wayline.checker.Events.getReceiveMicros;
 
 import dev.wayline.checker.proto.Event;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks that one message is enqueued once, delivered until it is done, and done once. */
 final class MessageChecks {
   private final History history;
+  private final Collection<Event> purges;
   private final List<Event> enqueues = new ArrayList<>();
   private final List<Event> deliveries = new ArrayList<>();
   private final List<Event> acks = new ArrayList<>();
@@ -23,6 +25,7 @@ final class MessageChecks {
 
   MessageChecks(History history, Collection<Event> purges) {
     this.history = history;
+    this.purges = purges;
     for (Event event : history.getEvents()) {
       if (Events.mayBeApplied(event)) {
         switch (event.getKind()) {
@@ -77,6 +80,7 @@ final class MessageChecks {
           history.reportViolation(
               Check.WRONG_CONTENT, "its queue, key or body changed", enqueue, delivery);
         }
+        checkPurges(enqueue, delivery);
         return;
       }
     }
@@ -84,6 +88,27 @@ final class MessageChecks {
         Check.UNEXPLAINED_EFFECT,
         "delivered, but it is already done, or no enqueue of it can have applied",
         delivery);
+  }
+
+  private void checkPurges(Event enqueue, Event delivery) {
+    // A follow-up may arrive at any time, and a purge can spare a task, which has no validity here.
+    if (enqueue.getIsCompletion() || delivery.getValidityMicros() == 0) {
+      return;
+    }
+    for (Event purge : purges) {
+      if (purge.getQueueHash() == enqueue.getQueueHash()
+          && Events.isApplied(purge)
+          && getLatestEffectMicros(enqueue) < getFirstSendMicros(purge)
+          && getReceiveMicros(purge) < delivery.getSendMicros()) {
+        history.reportViolation(
+            Events.isUnknown(enqueue) ? Check.APPLIED_AFTER_DEADLINE : Check.DELIVERED_AFTER_PURGE,
+            "delivered after a purge that must have followed its enqueue",
+            enqueue,
+            purge,
+            delivery);
+        return;
+      }
+    }
   }
 
   private void checkAfterAck(Event ack) {
@@ -157,8 +182,8 @@ final class MessageChecks {
     for (Event purge : purges) {
       for (Event enqueue : enqueues) {
         if (purge.getQueueHash() == enqueue.getQueueHash()
-            && (Events.isUnknown(purge)
-                || getReceiveMicros(purge) >= getFirstSendMicros(enqueue))) {
+            && Events.mayBeApplied(purge)
+            && getLatestEffectMicros(purge) >= getFirstSendMicros(enqueue)) {
           purgeMicros = Math.min(purgeMicros, getFirstSendMicros(purge));
         }
       }

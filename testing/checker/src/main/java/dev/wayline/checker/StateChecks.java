@@ -121,8 +121,27 @@ final class StateChecks {
       history.reportViolation(
           Check.UNEXPLAINED_EFFECT, "no write that may have applied explains this version", read);
     } else if (candidates.size() == 1) {
-      originsByVersion.put(read.getVersion(), new Origin(candidates.getFirst(), read));
-      history.reportCompletionEvidence(candidates.getFirst(), true, "the checkpoint was read");
+      Event write = candidates.getFirst();
+      originsByVersion.put(read.getVersion(), new Origin(write, read));
+      history.reportCompletionEvidence(write, true, "the checkpoint was read");
+      checkDeadline(write, read);
+    }
+  }
+
+  /** A request that was sent after the deadline of {@code write} cannot precede that write. */
+  private void checkDeadline(Event write, Event read) {
+    for (Event event : history.getEvents()) {
+      if (event.getVersion() > 0
+          && event.getVersion() < read.getVersion()
+          && getFirstSendMicros(event) > Events.getLatestEffectMicros(write)) {
+        history.reportViolation(
+            Check.APPLIED_AFTER_DEADLINE,
+            "a write replaced a version that was the newest after its deadline",
+            write,
+            event,
+            read);
+        return;
+      }
     }
   }
 
@@ -175,6 +194,7 @@ final class StateChecks {
       return write.getToken() > previous.getToken();
     }
     return !previous.getEndsLease()
-        && (write.getSequence() == 0 || write.getSequence() >= previous.getSequence());
+        && !write.getIsUnordered()
+        && (write.getSequence() == 0 || write.getSequence() > previous.getSequence());
   }
 }

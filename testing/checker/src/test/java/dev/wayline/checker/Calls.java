@@ -3,7 +3,10 @@ package dev.wayline.checker;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.checker.proto.Violation;
@@ -48,6 +51,13 @@ final class Calls {
 
   Response recordCall(String request, String response, Delivery... deliveries) {
     return endCall(beginCall(request, deliveries), response);
+  }
+
+  /** Records a call that gets no response, and whose deadline passes before the next call. */
+  void recordExpiredCall(String request) {
+    Failure failure = Failures.create(FailureCode.OUTCOME_UNKNOWN, "");
+    beginCall(request).end(Response.newBuilder().setFailure(failure).build(), nowMicros + 1);
+    advanceMillis(1);
   }
 
   /** Records one request with an attempt for each of {@code responses}. */

@@ -17,6 +17,7 @@ final class KeyChecksTest {
   private static final String NOT_FOUND = "failure { code: NOT_FOUND }";
 
   private Calls calls;
+  private long lastSequence;
 
   KeyChecksTest(boolean isOnline) {
     calls = new Calls(isOnline, 0);
@@ -136,18 +137,50 @@ final class KeyChecksTest {
 
   @Test
   void detectsUnknownWriteThatLandsOverLaterOne() {
-    calls.recordCall(formatPut(1, "a").replace("}", "sequence: 1 }"), UNKNOWN);
-    calls.recordCall(formatPut(1, "b").replace("}", "sequence: 2 }"), formatWritten(1, "b"));
+    calls.recordCall(formatPut(1, "a"), UNKNOWN);
+    calls.recordCall(formatPut(1, "b"), formatWritten(1, "b"));
     calls.recordCall(READ, formatState(2, "a"));
     assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER);
+  }
+
+  @Test
+  void detectsUnorderedWriteThatIsNotFirstOfItsLease() {
+    calls.recordCall(formatPut(1, "a", ""), formatWritten(1, "a"));
+    calls.recordCall(formatPut(2, "b", "expected_version: 1"), formatWritten(2, "b"));
+    calls.recordCall(formatPut(2, "c", ""), formatWritten(3, "c"));
+    assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER);
+  }
+
+  @Test
+  void detectsSequenceOneAfterUnorderedWrite() {
+    calls.recordCall(formatPut(1, "a", ""), formatWritten(1, "a"));
+    recordWrite(1, "b", 2);
+    assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER);
+  }
+
+  @Test
+  void detectsWriteAfterItsDeadline() {
+    calls.recordExpiredCall(formatPut(1, "z", "sequence: 9"));
+    recordWrite(1, "a", 1);
+    calls.recordCall(READ, formatState(2, "z"));
+    assertThat(calls.findViolations()).containsExactly(Check.APPLIED_AFTER_DEADLINE);
+  }
+
+  @Test
+  void detectsFencingByLateReleaseOrByRevokeReportedAsNotApplied() {
+    recordGrant(1);
+    calls.recordExpiredCall("release { key: 'k' token: 1 }");
+    calls.recordCall("renew { key: 'k' token: 1 }", "renew { valid_for_ms: 5000 }");
+    calls.recordCall("revoke { key: 'k' token: 1 }", "failure { code: UNAVAILABLE }");
+    calls.recordCall(formatPut(1, "a"), FENCED);
+    assertThat(calls.findViolations()).containsExactly(Check.FENCED_WHILE_VALID);
   }
 
   @Test
   void detectsReusedVersionAndIgnoredPrecondition() {
     recordWrite(1, "a", 5);
     recordWrite(1, "b", 5);
-    calls.recordCall(
-        formatPut(1, "c").replace("}", "expected_version: 2 }"), formatWritten(6, "c"));
+    calls.recordCall(formatPut(1, "c", "expected_version: 2"), formatWritten(6, "c"));
     assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER, Check.VERSION_ORDER);
   }
 
@@ -178,8 +211,12 @@ final class KeyChecksTest {
     calls.recordCall(formatPut(token, data), formatWritten(version, data));
   }
 
-  private static String formatPut(long token, String data) {
-    return "put_state { key: 'k' token: %d data: '%s' }".formatted(token, data);
+  private String formatPut(long token, String data) {
+    return formatPut(token, data, "sequence: " + ++lastSequence);
+  }
+
+  private static String formatPut(long token, String data, String fields) {
+    return "put_state { key: 'k' token: %d data: '%s' %s }".formatted(token, data, fields);
   }
 
   private static String formatWritten(long version, String data) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(booleans = {false, true})
 final class MessageChecksTest {
   private static final String DEQUEUE = "dequeue { queue: 'q' }";
+  private static final String PURGE = "purge_queue { queue: 'q' }";
   private static final String ENQUEUED = "enqueue { message_ids: 'm' }";
   private static final String UNKNOWN = "failure { code: OUTCOME_UNKNOWN }";
   private static final String COMPLETE =
@@ -47,7 +48,7 @@ final class MessageChecksTest {
 
   @Test
   void detectsLossDespiteEarlierPurge() {
-    calls.recordCall("purge_queue { queue: 'q' }", "purge_queue {}");
+    calls.recordCall(PURGE, "purge_queue {}");
     recordEnqueue("", ENQUEUED);
     calls.recordCall("purge_queue { queue: 'other' }", "purge_queue {}");
     assertThat(calls.findViolations()).containsExactly(Check.MESSAGE_LOST);
@@ -56,8 +57,45 @@ final class MessageChecksTest {
   @Test
   void acceptsLossByPurge() {
     recordEnqueue("", ENQUEUED);
-    calls.recordCall("purge_queue { queue: 'q' }", UNKNOWN);
+    calls.recordCall(PURGE, UNKNOWN);
     assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsLossAfterDeadlineOfUnknownPurge() {
+    calls.recordExpiredCall(PURGE);
+    recordEnqueue("", ENQUEUED);
+    assertThat(calls.findViolations()).containsExactly(Check.MESSAGE_LOST);
+  }
+
+  @Test
+  void detectsLossByUnknownAttemptOfSettledPurge() {
+    calls.recordAttempts(PURGE, UNKNOWN, "purge_queue {}", UNKNOWN);
+    recordEnqueue("", ENQUEUED);
+    assertThat(calls.findViolations()).containsExactly(Check.MESSAGE_LOST);
+  }
+
+  @Test
+  void detectsLossByPurgeReportedAsNotApplied() {
+    recordEnqueue("", ENQUEUED);
+    calls.recordCall(PURGE, "failure { code: UNAVAILABLE }");
+    assertThat(calls.findViolations()).containsExactly(Check.MESSAGE_LOST);
+  }
+
+  @Test
+  void detectsDeliveryAfterPurge() {
+    recordEnqueue("", ENQUEUED);
+    calls.recordCall(PURGE, "purge_queue {}");
+    recordAck(recordDelivery(1, "attempt: 1 valid_for_ms: 1000"));
+    assertThat(calls.findViolations()).containsExactly(Check.DELIVERED_AFTER_PURGE);
+  }
+
+  @Test
+  void detectsEnqueueAfterItsDeadline() {
+    calls.recordExpiredCall(formatEnqueue(""));
+    calls.recordCall(PURGE, "purge_queue {}");
+    recordAck(recordDelivery(1, "attempt: 1 valid_for_ms: 1000"));
+    assertThat(calls.findViolations()).containsExactly(Check.APPLIED_AFTER_DEADLINE);
   }
 
   @Test
