@@ -10,30 +10,49 @@ import dev.wayline.api.v1.AcquireResponse;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.GetClusterTimeRequest;
+import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.api.v1.Response;
 import dev.wayline.checker.HistoryRecorder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Verifies, once faults have stopped, that the cluster makes progress and has lost nothing. */
 final class Audit {
   private static final long PROGRESS_TIMEOUT_MILLIS = 180_000;
   private static final int MAX_CLEANUP_INTERVAL_COUNT = 10;
+  private static final int MAX_HINT_COUNT = 1_000;
 
   private final VirtualScheduler scheduler;
   private final Cluster cluster;
   private final Clients clients;
+  // Either kind of consumer must reach every partition by itself.
+  private final boolean namesPartitions;
 
   Audit(VirtualScheduler scheduler, Cluster cluster, Clients clients) {
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.clients = clients;
+    this.namesPartitions = scheduler.getRandom().nextBoolean();
+  }
+
+  /** Waits for the leases that would outlast the other checks' timeouts. */
+  void awaitLongLeases(Set<String> keys) {
+    long remainingMillis = 0;
+    for (String key : keys) {
+      Response lease = clients.createCall(GetLeaseRequest.newBuilder().setKey(key)).awaitSuccess();
+      remainingMillis = Math.max(remainingMillis, lease.getGetLease().getRemainingMs());
+    }
+    scheduler.runForMillis(Math.max(0, remainingMillis - Limits.DEFAULT_TTL_MILLIS));
   }
 
   /** Consumes only {@code queue}: follow-ups must arrive although nobody polls their source. */
@@ -45,7 +64,7 @@ final class Audit {
           scheduler.getMillis() < deadlineMillis,
           "No progress: follow-up %s does not arrive while its source queue has no consumer",
           missingBodies.iterator().next().substring(0, 8).toStringUtf8());
-      consumeMessages(queue, 0, 10_000).forEach(missingBodies::remove);
+      consumeMessages(queue, 10_000).forEach(missingBodies::remove);
     }
   }
 
@@ -84,17 +103,26 @@ final class Audit {
     scheduler.scheduleMillis(
         scheduler.getRandom().nextInt(1_000), () -> clients.createCall(release).start(_ -> {}));
     verify(
-        consumeMessages(queue, 0, 5_000).contains(body),
+        consumeMessages(queue, 5_000).contains(body),
         "No progress: a waiting consumer of %s did not get the task of the released key %s",
         queue,
         key);
   }
 
-  /** Acquires each key, and reads its state. */
+  /** Acquires each key, and reads its state. No wrong clock may have locked generated IDs out. */
   void readKeys(List<String> keys) {
+    clients.createCall(GetClusterTimeRequest.newBuilder()).awaitSuccess();
     for (String key : keys) {
       var acquire = AcquireRequest.newBuilder().setKey(key).setWaitMs(Limits.MAX_WAIT_MILLIS);
-      AcquireResponse grant = clients.createCall(acquire).awaitSuccess().getAcquire();
+      Supplier<ClientCall> call =
+          () -> clients.createCall(acquire).withIdKind(ClientCall.IdKind.GENERATED);
+      Response response = call.get().awaitResponse();
+      // The first call can meet a root that knows a later time than the servers do.
+      if (response.getFailure().hasClusterTimeMs()) {
+        response = call.get().awaitResponse();
+      }
+      verify(response.hasAcquire(), "No progress: acquiring %s failed with %s", key, response);
+      AcquireResponse grant = response.getAcquire();
       if (grant.hasState()) {
         clients
             .createCall(GetStateRequest.newBuilder().setKey(key))
@@ -119,16 +147,22 @@ final class Audit {
     }
   }
 
-  /** Dequeues once, acknowledges what arrives, and returns the bodies. */
-  List<ByteString> consumeMessages(String queue, int partition, int waitMillis) {
-    DequeueRequest.Builder dequeue =
-        DequeueRequest.newBuilder()
-            .setQueue(queue)
-            .setPartition(partition)
-            .setMaxMessages(100)
-            .setWaitMs(waitMillis);
-    List<Delivery> deliveries =
-        clients.createCall(dequeue).awaitSuccess().getDequeue().getMessagesList();
+  /** Dequeues from partition 0 or where its hints lead, acknowledges, and returns the bodies. */
+  List<ByteString> consumeMessages(String queue, int waitMillis) {
+    return consumeMessages(
+        DequeueRequest.newBuilder().setQueue(queue).setPartition(0).setWaitMs(waitMillis));
+  }
+
+  private List<ByteString> consumeMessages(DequeueRequest.Builder dequeue) {
+    String queue = dequeue.getQueue();
+    DequeueResponse result =
+        clients.createCall(dequeue.setMaxMessages(100)).awaitSuccess().getDequeue();
+    for (int hintCount = 0; dequeue.hasPartition() && result.hasHintPartition(); hintCount++) {
+      verify(hintCount < MAX_HINT_COUNT, "No progress: the hints of %s form a cycle", queue);
+      dequeue.setPartition(result.getHintPartition());
+      result = clients.createCall(dequeue).awaitSuccess().getDequeue();
+    }
+    List<Delivery> deliveries = result.getMessagesList();
     if (!deliveries.isEmpty()) {
       AckRequest.Builder ack = AckRequest.newBuilder().setQueue(queue);
       deliveries.forEach(delivery -> ack.addReceipts(delivery.getReceipt()));
@@ -143,12 +177,13 @@ final class Audit {
       clients.createCall(RedriveQueueRequest.newBuilder().setQueue(queue)).awaitSuccess();
     }
     boolean hasConsumed = false;
-    for (int index = 0; index < Math.max(1, status.getSettings().getPartitions()); index++) {
-      while (!consumeMessages(queue, index, 500).isEmpty()) {
-        hasConsumed = true;
-      }
+    DequeueRequest.Builder dequeue = DequeueRequest.newBuilder().setQueue(queue).setWaitMs(2_000);
+    if (namesPartitions) {
+      dequeue.setPartition(0);
     }
-    scheduler.runForMillis(hasConsumed ? 0 : 2_000);
+    while (!consumeMessages(dequeue).isEmpty()) {
+      hasConsumed = true;
+    }
     return hasConsumed;
   }
 

@@ -7,29 +7,22 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.wayline.api.Failures;
-import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
-import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.checker.HistoryRecorder;
-import dev.wayline.core.port.Cancellable;
-import dev.wayline.core.port.Service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a client. Each of its attempts goes to a random server and is recorded. */
 final class ClientCall {
-  /** P4 covers attempts that arrive inside the deduplication window, so later ones are dropped. */
-  static final long MAX_ARRIVAL_MILLIS = 200_000;
-
   private static final int MAX_RETRY_MILLIS = 120_000;
-  private static final String ADDRESS = "client";
-  private static final Response NO_RESPONSE = createFailure(FailureCode.OUTCOME_UNKNOWN);
   private static final Map<Descriptor, FieldDescriptor> OPERATION_FIELDS =
       Maps.uniqueIndex(
           Request.getDescriptor().getOneofs().getFirst().getFields(),
@@ -39,9 +32,10 @@ final class ClientCall {
   private final RandomSource random;
   private final Cluster cluster;
   private final Clients clients;
-  private final String requestId;
-  private final Request retryRequest;
-  private final Request firstRequest;
+  private final String name;
+  private final Message.Builder operation;
+  private Request retryRequest = Request.getDefaultInstance();
+  private IdKind idKind = IdKind.CHOSEN;
   private List<Delivery> deliveries = List.of();
   private String stagedSha256 = "";
   private boolean isStreamed;
@@ -51,22 +45,32 @@ final class ClientCall {
   private HistoryRecorder.@Nullable Attempt firstAttempt;
   private Consumer<Response> callback = _ -> {};
 
+  /** The origin of the request ID. */
+  enum IdKind {
+    /** As in a client library. Its attempts may arrive at any time. */
+    GENERATED,
+    CHOSEN,
+    /** Sent only once, because a second attempt would be another request. */
+    NONE
+  }
+
   ClientCall(
       VirtualScheduler scheduler,
       Cluster cluster,
       Clients clients,
       Message.Builder operation,
-      String requestId) {
+      String name) {
     this.scheduler = scheduler;
     this.random = scheduler.getRandom();
     this.cluster = cluster;
     this.clients = clients;
-    this.requestId = requestId;
-    this.retryRequest = buildRequest(operation, "request_id", requestId).build();
-    this.firstRequest =
-        buildRequest(operation, "first_attempt", random.drawBoolean(0.8))
-            .setTimeoutMs(clients.drawEarlyRetry() ? random.drawLogUniform(10, 3_000) : 0)
-            .build();
+    this.name = name;
+    this.operation = operation.clone();
+  }
+
+  ClientCall withIdKind(IdKind idKind) {
+    this.idKind = idKind;
+    return this;
   }
 
   /** Names the deliveries of the request's receipts. */
@@ -92,8 +96,11 @@ final class ClientCall {
 
   void start(Consumer<Response> callback) {
     this.callback = callback;
-    startMillis = scheduler.getMillis();
-    sendWithRetry(firstRequest);
+    switch (idKind) {
+      case GENERATED -> clients.getIdGenerator().generateId(this::sendFirstAttempt, callback);
+      case CHOSEN -> sendFirstAttempt(name);
+      case NONE -> sendFirstAttempt("");
+    }
   }
 
   /** Runs the simulation until the call has ended. */
@@ -110,6 +117,15 @@ final class ClientCall {
     return response;
   }
 
+  private void sendFirstAttempt(String requestId) {
+    startMillis = scheduler.getMillis();
+    retryRequest = buildRequest(operation, "request_id", requestId).build();
+    sendWithRetry(
+        buildRequest(operation, "first_attempt", random.drawBoolean(0.8))
+            .setTimeoutMs(clients.drawEarlyRetry() ? random.drawLogUniform(10, 3_000) : 0)
+            .build());
+  }
+
   private void sendWithRetry(Request request) {
     AtomicBoolean isHandled = new AtomicBoolean();
     Consumer<Response> handler =
@@ -122,22 +138,23 @@ final class ClientCall {
     long timeoutMillis =
         clients.drawEarlyRetry()
             ? random.drawLogUniform(1, 2_000)
-            : getTimeoutMillis(request) + 2_000;
-    scheduler.scheduleMillis(timeoutMillis, () -> handler.accept(NO_RESPONSE));
+            : ClientConnection.getTimeoutMillis(request) + 2_000;
+    scheduler.scheduleMillis(timeoutMillis, () -> handler.accept(ClientConnection.NO_RESPONSE));
     sendAttempt(request, handler);
-    if (cluster.getNetwork().drawDuplication()) {
+    if (idKind != IdKind.NONE && cluster.getNetwork().drawDuplication()) {
       scheduleAttempt(random.drawLogUniform(1, 10_000), () -> sendAttempt(request, _ -> {}));
     }
   }
 
   private void handleResponse(Response response) {
-    boolean isRetryable = Failures.isRetryable(response.getFailure().getCode());
+    boolean isRetryable =
+        idKind != IdKind.NONE && Failures.isRetryable(response.getFailure().getCode());
     if (isRetryable && scheduler.getMillis() - startMillis < retryMillis) {
       backoffMillis = Math.min(2 * backoffMillis, 5_000);
       scheduleAttempt(random.nextInt(backoffMillis), () -> sendWithRetry(retryRequest));
       return;
     }
-    if (clients.drawReplay()) {
+    if (idKind != IdKind.NONE && clients.drawReplay()) {
       scheduleAttempt(random.drawLogUniform(10, 60_000), () -> sendAttempt(retryRequest, _ -> {}));
     }
     callback.accept(response);
@@ -155,77 +172,41 @@ final class ClientCall {
 
   private void sendAttempt(Request request, Consumer<Response> handler) {
     HistoryRecorder.Attempt attempt = beginAttempt(request);
-    // Like a client library, it tries another server at once when the connection is refused.
-    ServerProcess firstChoice = cluster.drawProcess();
-    ServerProcess server = firstChoice.isAlive() ? firstChoice : cluster.drawProcess();
     long sendMicros = scheduler.getMicros();
     clients.addOpenAttempts(1);
-    scheduler.traceEvent(requestId, "sends to", server.getAddress(), request);
-    Consumer<Response> onEnd =
-        response -> {
-          scheduler.traceEvent(requestId, "sent at", sendMicros / 1e6, "receives", response);
+    ObjLongConsumer<Response> onEnd =
+        (response, deadlineMicros) -> {
+          scheduler.traceEvent(name, "sent at", sendMicros / 1e6, "receives", response);
           scheduler.incrementCounter(
               request.getOperationCase()
                   + (response.hasFailure() ? " " + response.getFailure().getCode() : " OK"));
           clients.addOpenAttempts(-1);
           verify(isPlausible(response), "A valid request was refused: %s %s", request, response);
-          attempt.end(response);
+          clients.getIdGenerator().observeResponse(response);
+          attempt.end(response, deadlineMicros);
           clients.checkHistory();
           handler.accept(response);
         };
-    Runnable onArrival =
-        server.isAlive()
-            ? () -> serveAttempt(server, request, onEnd)
-            : () -> onEnd.accept(createFailure(FailureCode.UNAVAILABLE));
-    cluster
-        .getNetwork()
-        .sendMessage(ADDRESS, server.getAddress(), onArrival, () -> onEnd.accept(NO_RESPONSE));
-  }
-
-  private void serveAttempt(ServerProcess server, Request request, Consumer<Response> onEnd) {
-    VirtualLoop loop = server.drawLoop();
-    Runnable onLoss = () -> onEnd.accept(NO_RESPONSE);
-    server.<Response>serveCall(
-        loop,
-        request,
-        isStreamed
-            ? StateStreams.TIMEOUT
-            : new ServerProcess.Timeout(getTimeoutMillis(request), /* excludesPauses= */ false),
-        (service, respond) -> invokeService(loop, service, request, respond),
-        response ->
-            cluster
-                .getNetwork()
-                .sendMessage(server.getAddress(), ADDRESS, () -> onEnd.accept(response), onLoss),
-        onLoss);
-  }
-
-  private void invokeService(
-      VirtualLoop loop, Service service, Request request, Consumer<Response> respond) {
-    if (scheduler.getMillis() - startMillis > MAX_ARRIVAL_MILLIS) {
-      respond.accept(NO_RESPONSE);
-      return;
-    }
-    boolean isCancelled = clients.drawCancellation();
-    scheduler.traceEvent(loop, "serves", requestId, isCancelled ? "(to be cancelled)" : "");
-    if (isStreamed && request.hasPutState()) {
-      StateStreams.uploadState(loop, service, request.getPutState(), isCancelled, respond);
-    } else if (isStreamed) {
-      StateStreams.downloadState(loop, service, request.getGetState(), respond);
-    } else {
-      Cancellable handle = service.call(request, respond);
-      if (isCancelled) {
-        loop.schedule(random.drawLogUniform(1, 2_000), handle::cancel);
-      }
-    }
+    new ClientConnection(scheduler, cluster, request, isStreamed, clients.drawCancellation(), onEnd)
+        .sendRequest(
+            name,
+            idKind == IdKind.CHOSEN ? Network.Traffic.CHOSEN_ID_REQUEST : Network.Traffic.OTHER);
   }
 
   private boolean isPlausible(Response response) {
     return switch (response.getFailure().getCode()) {
-      case INVALID_ARGUMENT -> retryRequest.hasConfigureQueue();
-      case DATA_CORRUPTED -> scheduler.getCounters().contains(StoreConnection.CORRUPT_READ_COUNTER);
+      case INVALID_ARGUMENT -> retryRequest.hasConfigureQueue() || isUnorderedWrite();
+      case DATA_CORRUPTED -> FaultInjector.hasFrequentDamage(scheduler);
       case REQUEST_ID_CONFLICT, TOO_LARGE -> false;
       default -> true;
     };
+  }
+
+  private boolean isUnorderedWrite() {
+    PutStateRequest put = retryRequest.getPutState();
+    return retryRequest.hasPutState()
+        ? put.getSequence() == 0 && !put.hasExpectedVersion() && !put.getStage()
+        : retryRequest.hasDeleteState() && retryRequest.getDeleteState().getSequence() == 0;
   }
 
   private HistoryRecorder.Attempt beginAttempt(Request request) {
@@ -249,18 +230,5 @@ final class ClientCall {
       operation.setField(field, value);
     }
     return Request.newBuilder().setField(OPERATION_FIELDS.get(type), operation.build());
-  }
-
-  private static long getTimeoutMillis(Request request) {
-    if (request.getTimeoutMs() > 0) {
-      return request.getTimeoutMs();
-    }
-    return (long) Limits.ATTEMPT_TIMEOUT_MILLIS
-        + request.getAcquire().getWaitMs()
-        + request.getDequeue().getWaitMs();
-  }
-
-  private static Response createFailure(FailureCode code) {
-    return Response.newBuilder().setFailure(Failures.create(code, "Connection failed.")).build();
   }
 }

@@ -21,6 +21,7 @@ final class Clients {
   private final HistoryChecker onlineChecker = new HistoryChecker();
   private final HistoryChecker finalChecker = new HistoryChecker();
   private final HistoryRecorder recorder;
+  private final RequestIdGenerator idGenerator;
   private long lastId;
   private int openAttemptCount;
   private double earlyRetryFraction;
@@ -30,6 +31,7 @@ final class Clients {
   Clients(VirtualScheduler scheduler, Cluster cluster) {
     this.scheduler = scheduler;
     this.cluster = cluster;
+    this.idGenerator = new RequestIdGenerator(scheduler, this);
     this.recorder =
         new HistoryRecorder(scheduler::getMicros, 0, List.of(onlineChecker.andThen(finalChecker)));
   }
@@ -64,6 +66,10 @@ final class Clients {
 
   boolean drawCancellation() {
     return scheduler.getRandom().drawBoolean(cancelFraction);
+  }
+
+  RequestIdGenerator getIdGenerator() {
+    return idGenerator;
   }
 
   HistoryRecorder getRecorder() {

@@ -32,10 +32,10 @@ final class Cluster {
   private final BucketInvariants bucket;
   private final SimulatedStore store;
   private final Map<String, ServerProcess> processesByAddress = new HashMap<>();
+  private final Map<String, Long> wallOffsetsByAddress = new HashMap<>();
   private BiPredicate<ServerProcess, StoreRequest> storeRequestFilter = (_, _) -> true;
   private BiFunction<NodeConfig, List<Node.LoopResources>, Node> nodeFactory = WaylineNode::new;
   private double wrongListingFraction;
-  private double corruptReadFraction;
 
   Cluster(VirtualScheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -99,8 +99,12 @@ final class Cluster {
 
   void submitStoreRequest(
       ServerProcess caller, StoreRequest request, Consumer<StoreReply> callback) {
+    // Before the filter, so that a pause which the filter injects follows the request.
+    long delayMicros = caller.getLocalMicros() - scheduler.getMicros() + network.drawHoldMicros();
     if (caller.isAlive() && storeRequestFilter.test(caller, request)) {
-      store.submitRequest(caller.getAddress(), request, scheduler, callback);
+      scheduler.runAfterMicros(
+          delayMicros,
+          () -> store.submitRequest(caller.getAddress(), request, scheduler, callback));
     }
   }
 
@@ -117,12 +121,14 @@ final class Cluster {
     this.wrongListingFraction = wrongListingFraction;
   }
 
-  double getCorruptReadFraction() {
-    return corruptReadFraction;
+  long getWallOffsetMillis(String address) {
+    return wallOffsetsByAddress.getOrDefault(address, 0L);
   }
 
-  void setCorruptReadFraction(double corruptReadFraction) {
-    this.corruptReadFraction = corruptReadFraction;
+  /** Sets the wall clock of a machine, which outlasts its processes. */
+  void setWallOffsetMillis(String address, long offsetMillis) {
+    scheduler.traceEvent(address, "has a wall clock offset of", offsetMillis, "ms");
+    wallOffsetsByAddress.put(address, offsetMillis);
   }
 
   /** Lets a directed test choose the release that later processes run. */

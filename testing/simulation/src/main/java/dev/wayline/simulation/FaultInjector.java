@@ -15,14 +15,18 @@ final class FaultInjector {
   static final long BEYOND_WINDOW_MILLIS = 2L * Limits.DEDUPLICATION_WINDOW_MILLIS;
 
   private static final int MAX_FAULT_MILLIS = 20_000;
-  private static final int MAX_WALL_OFFSET_MILLIS = 60_000;
+  private static final String FREQUENT_DAMAGE_COUNTER = "fault FREQUENT_DAMAGE";
 
   private enum Fault {
     CRASH,
+    HOST_FAILURE,
+    RULE_EXCEPTION,
     HAND_OVER,
     PAUSE,
+    PAUSE_INSIDE_TASK,
     LOOP_STALL,
-    LONG_PAUSE,
+    /** A pause, or a wait in buffers, that outlasts the request records. */
+    LONG_DELAY,
     ONE_WAY_PARTITION,
     /** The server still reaches clients and the store, so its roots have two owners. */
     PEER_ISOLATION,
@@ -35,23 +39,26 @@ final class FaultInjector {
   private final VirtualScheduler scheduler;
   private final RandomSource random;
   private final Cluster cluster;
+  private final Workload workload;
   private final List<Fault> enabledFaults;
   private final int meanIntervalMillis;
   private final int lateWriteMillis;
   private final Set<ServerProcess> stoppingProcesses = new HashSet<>();
   private long lastRecoveryMillis;
 
-  FaultInjector(VirtualScheduler scheduler, Cluster cluster) {
+  FaultInjector(VirtualScheduler scheduler, Cluster cluster, Workload workload) {
     this.scheduler = scheduler;
     this.random = scheduler.getRandom();
     this.cluster = cluster;
+    this.workload = workload;
     this.enabledFaults = new ArrayList<>(random.drawSubset(Fault.values()));
     this.meanIntervalMillis = random.drawLogUniform(700, 10_000);
     this.lateWriteMillis = random.drawLogUniform(1_000, 60_000);
-    // Idle minutes are the most expensive part of a run.
-    if (random.drawBoolean(0.8)) {
-      enabledFaults.remove(Fault.LONG_PAUSE);
-    }
+  }
+
+  /** Returns whether so many reads are damaged that a server may take an object for corrupt. */
+  static boolean hasFrequentDamage(VirtualScheduler scheduler) {
+    return scheduler.getCounters().contains(FREQUENT_DAMAGE_COUNTER);
   }
 
   /** Runs with faults for {@code durationMillis}, not counting downtime of the whole cluster. */
@@ -64,7 +71,6 @@ final class FaultInjector {
             random.drawOptionalFraction(0.1),
             random.drawOptionalFraction(0.4),
             random.drawOptionalFraction(0.3));
-    cluster.setCorruptReadFraction(random.drawBoolean(0.1) ? random.drawOptionalFraction(0.2) : 0);
     double writeFaultFraction = random.drawOptionalFraction(0.03);
     cluster.setStoreRequestFilter(
         (writer, request) -> {
@@ -91,10 +97,12 @@ final class FaultInjector {
   void runUntilRecovered() {
     cluster.getStore().setFaults(Faults.NONE);
     cluster.setWrongListingFraction(0);
-    cluster.setCorruptReadFraction(0);
     cluster.setStoreRequestFilter((_, _) -> true);
     cluster.getNetwork().setFaults(0, 0, 0);
-    cluster.getProcesses().forEach(process -> process.setWallOffsetMillis(0));
+    for (ServerProcess process : cluster.getProcesses()) {
+      cluster.setWallOffsetMillis(process.getAddress(), 0);
+      TaskFaults.cancelPendingFault(process);
+    }
     long delayMillis = Math.max(lateWriteMillis, Network.MAX_DELAY_MILLIS);
     scheduler.runForMillis(Math.max(delayMillis, lastRecoveryMillis - scheduler.getMillis()));
     verify(
@@ -113,6 +121,11 @@ final class FaultInjector {
     lastRecoveryMillis = Math.max(lastRecoveryMillis, scheduler.getMillis() + durationMillis);
     switch (fault) {
       case CRASH -> restartServer(process, durationMillis / 4);
+      case HOST_FAILURE -> {
+        process.killHost();
+        restartServer(process, durationMillis / 4);
+      }
+      case RULE_EXCEPTION -> TaskFaults.injectException(process, random);
       case HAND_OVER -> {
         if (stoppingProcesses.add(process)) {
           Runnable exit = () -> restartServer(process, durationMillis / 4);
@@ -120,11 +133,11 @@ final class FaultInjector {
         }
       }
       case PAUSE -> process.pauseForMillis(durationMillis);
+      case PAUSE_INSIDE_TASK -> TaskFaults.injectPause(process, random, durationMillis);
       case LOOP_STALL -> process.pauseLoops(List.of(process.drawLoop()), durationMillis);
-      case LONG_PAUSE -> {
+      case LONG_DELAY -> {
         enabledFaults.remove(fault);
-        process.pauseForMillis(BEYOND_WINDOW_MILLIS);
-        lastRecoveryMillis = scheduler.getMillis() + BEYOND_WINDOW_MILLIS;
+        runLongDelay(process);
       }
       case ONE_WAY_PARTITION -> blockLink(process, cluster.drawProcess(), durationMillis);
       case PEER_ISOLATION -> isolateFromPeers(process, random.nextInt(MAX_FAULT_MILLIS));
@@ -137,9 +150,12 @@ final class FaultInjector {
         scheduler.scheduleMillis(
             durationMillis / 2, () -> store.setFaults(store.getFaults().withOutage(false)));
       }
-      case WALL_CLOCK_JUMP ->
-          process.setWallOffsetMillis(
-              random.nextLong(-MAX_WALL_OFFSET_MILLIS, MAX_WALL_OFFSET_MILLIS));
+      case WALL_CLOCK_JUMP -> {
+        // A message's delay is in wall time, and the audit has to wait for it.
+        int maxMillis =
+            workload.hasDelayedMessages() ? 60_000 : random.drawLogUniform(60_000, 1 << 30);
+        cluster.setWallOffsetMillis(address, random.nextLong(-maxMillis, maxMillis));
+      }
       case CLUSTER_DOWNTIME -> {
         enabledFaults.remove(fault);
         // Lets pending restarts happen first, or they would end the downtime.
@@ -149,6 +165,31 @@ final class FaultInjector {
         cluster.startAllServers();
       }
     }
+  }
+
+  /**
+   * Holds a server or some messages while the clients work, idle until the request records have
+   * expired, and work again.
+   */
+  private void runLongDelay(ServerProcess process) {
+    int workMillis = random.nextInt(2_000, 12_000);
+    long idleStartMillis = scheduler.getMillis() + workMillis;
+    long holdMillis = 2L * workMillis + BEYOND_WINDOW_MILLIS;
+    workload.setIdlePeriod(idleStartMillis, idleStartMillis + BEYOND_WINDOW_MILLIS);
+    boolean isPaused = random.nextBoolean();
+    if (isPaused) {
+      TaskFaults.injectPause(process, random, holdMillis);
+    }
+    double holdFraction = isPaused ? random.drawOptionalFraction(0.3) : random.nextDouble(0.3);
+    cluster.getNetwork().holdMessages(holdFraction, workMillis, scheduler.getMillis() + holdMillis);
+    scheduler.runForMillis(workMillis);
+    TaskFaults.cancelPendingFault(process);
+    // The heartbeats of ten idle minutes cost more than the rest of a run.
+    if (random.drawBoolean(0.95)) {
+      cluster.startAllServers();
+      cluster.getProcesses().forEach(other -> other.pauseForMillis(BEYOND_WINDOW_MILLIS));
+    }
+    scheduler.runForMillis(holdMillis - workMillis + 2_000);
   }
 
   private void restartServer(ServerProcess process, long downtimeMillis) {
@@ -174,7 +215,14 @@ final class FaultInjector {
         random.nextBoolean()
             ? Faults.NONE.withUnboundedReadLag(staleFraction)
             : Faults.NONE.withStaleReads(staleFraction, random.drawLogUniform(100, 30_000));
+    if (random.drawBoolean(0.1)) {
+      scheduler.incrementCounter(FREQUENT_DAMAGE_COUNTER);
+      faults = faults.withDamagedReads(random.nextDouble(0.2));
+    } else {
+      faults = faults.withDamagedReads(random.drawOptionalFraction(0.01));
+    }
     return faults
+        .withRepeatedWrites(random.drawOptionalFraction(0.2))
         .withNotFoundCache((long) random.drawOptionalFraction(5_000))
         .withDeleteLag((long) random.drawOptionalFraction(30_000))
         .withListLag((long) random.drawOptionalFraction(30_000))

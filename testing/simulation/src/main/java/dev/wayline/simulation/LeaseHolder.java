@@ -26,7 +26,7 @@ final class LeaseHolder {
         .createCall(
             AcquireRequest.newBuilder()
                 .setKey(key)
-                .setTtlMs(workload.drawTtlMillis())
+                .setTtlMs(workload.drawKeyTtlMillis(key))
                 .setWaitMs(workload.drawWaitMillis())
                 .setWaiterId(waiterId))
         .start(
@@ -62,7 +62,7 @@ final class LeaseHolder {
                   RenewRequest.newBuilder()
                       .setKey(key)
                       .setToken(token)
-                      .setTtlMs(random.nextBoolean() ? 0 : workload.drawTtlMillis()))
+                      .setTtlMs(random.nextBoolean() ? 0 : workload.drawKeyTtlMillis(key)))
               .start(onStep);
       case 10 -> {
         writer.putState(false, _ -> {});

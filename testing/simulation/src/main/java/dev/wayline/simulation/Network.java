@@ -20,6 +20,16 @@ final class Network {
   private double delayFraction;
   private double duplicateFraction;
   private boolean sparesHeartbeats;
+  private double holdFraction;
+  private long releaseMicros;
+
+  /** The kinds of messages whose faults differ. */
+  enum Traffic {
+    HEARTBEAT,
+    /** A caller that chooses its request IDs must repeat them inside the deduplication window. */
+    CHOSEN_ID_REQUEST,
+    OTHER
+  }
 
   /** One direction between two addresses. */
   record Link(String source, String destination) {}
@@ -43,19 +53,39 @@ final class Network {
     scheduler.scheduleMillis(durationMillis, () -> blockedLinks.remove(link));
   }
 
+  /**
+   * For {@code durationMillis}, a {@code fraction} of messages and store requests stay in a buffer
+   * until {@code releaseMillis}.
+   */
+  void holdMessages(double fraction, long durationMillis, long releaseMillis) {
+    holdFraction = fraction;
+    releaseMicros = 1000 * releaseMillis;
+    scheduler.scheduleMillis(durationMillis, () -> holdFraction = 0);
+  }
+
+  long drawHoldMicros() {
+    return holdFraction > 0 && random.drawBoolean(holdFraction)
+        ? releaseMicros - scheduler.getMicros() + random.nextInt(1_000_000)
+        : 0;
+  }
+
   /** Runs one of the two tasks, after a delay. */
   void sendMessage(String source, String destination, Runnable onArrival, Runnable onLoss) {
-    sendMessage(source, destination, false, onArrival, onLoss);
+    sendMessage(source, destination, Traffic.OTHER, onArrival, onLoss);
   }
 
   void sendMessage(
-      String source, String destination, boolean isHeartbeat, Runnable onArrival, Runnable onLoss) {
-    boolean hasFaults = !(isHeartbeat && sparesHeartbeats);
+      String source, String destination, Traffic traffic, Runnable onArrival, Runnable onLoss) {
+    boolean hasFaults = !(traffic == Traffic.HEARTBEAT && sparesHeartbeats);
     long delayMicros = random.nextInt(100, 1000);
     if (hasFaults && random.drawBoolean(delayFraction)) {
       delayMicros += 1000L * random.drawLogUniform(10, MAX_DELAY_MILLIS);
     }
-    boolean isBlocked = blockedLinks.contains(new Link(source, destination));
+    if (hasFaults && traffic != Traffic.CHOSEN_ID_REQUEST) {
+      delayMicros += drawHoldMicros();
+    }
+    boolean isBlocked =
+        !blockedLinks.isEmpty() && blockedLinks.contains(new Link(source, destination));
     scheduler.schedule(
         delayMicros,
         isBlocked || (hasFaults && random.drawBoolean(lossFraction)) ? onLoss : onArrival);

@@ -5,16 +5,11 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
-import java.util.Optional;
 
 /** One loop's calls to other servers, over the simulated {@link Network}. */
 final class PeerConnection implements PeerTransport {
   private static final long MAX_CALL_MILLIS =
       Limits.MAX_WAIT_MILLIS + Limits.ATTEMPT_TIMEOUT_MILLIS;
-
-  /** What the deduplication window leaves for a forwarded request to reach a paused owner. */
-  private static final long MAX_TRANSIT_MILLIS =
-      Limits.DEDUPLICATION_WINDOW_MILLIS - ClientCall.MAX_ARRIVAL_MILLIS - 10_000;
 
   private final VirtualScheduler scheduler;
   private final Cluster cluster;
@@ -29,25 +24,25 @@ final class PeerConnection implements PeerTransport {
   @Override
   public Cancellable call(String address, PeerRequest request, Callback callback) {
     loop.verifyCurrentLoop();
-    Call call = new Call(cluster.getProcess(address), request, callback);
-    call.sendRequest();
+    Call call = new Call(address, request, callback);
+    loop.sendOutput(call::sendRequest);
     return call;
   }
 
   private final class Call implements Cancellable {
     private final String source = loop.getProcess().getAddress();
     private final Network network = cluster.getNetwork();
-    private final long sendMillis = scheduler.getMillis();
-    private final ServerProcess peer;
-    private final VirtualLoop peerLoop;
+    private final String address;
+    private final Network.Traffic traffic;
     private final PeerRequest request;
     private final Callback callback;
     private Cancellable peerHandle = Cancellable.NONE;
+    private Runnable cancelOnPeer = () -> {};
     private boolean isFinished;
 
-    Call(ServerProcess peer, PeerRequest request, Callback callback) {
-      this.peer = peer;
-      this.peerLoop = peer.drawLoop();
+    Call(String address, PeerRequest request, Callback callback) {
+      this.address = address;
+      this.traffic = request.hasHeartbeat() ? Network.Traffic.HEARTBEAT : Network.Traffic.OTHER;
       this.request = request;
       this.callback = callback;
     }
@@ -56,41 +51,39 @@ final class PeerConnection implements PeerTransport {
       if (request.getForward().getCommand().hasRequest()) {
         network.countForward(request.getForward().getCommand().getRequest().getHigh());
       }
-      Runnable onArrival = peer.isAlive() ? this::serveRequest : () -> failConnection(false);
+      boolean isConnected = cluster.getProcess(address).isAlive();
       network.sendMessage(
-          source, peer.getAddress(), request.hasHeartbeat(), onArrival, this::loseMessage);
+          source, address, traffic, () -> serveRequest(isConnected), this::loseMessage);
     }
 
-    private void serveRequest() {
-      peer.<Optional<PeerResponse>>serveCall(
+    private void serveRequest(boolean isConnected) {
+      // Through a proxy, a request can reach the successor of the process that it was meant for.
+      ServerProcess peer = cluster.getProcess(address);
+      if (!isConnected && peer.refusesConnections()) {
+        failConnection(false);
+        return;
+      }
+      VirtualLoop peerLoop = peer.drawLoop();
+      cancelOnPeer = () -> peerLoop.execute(() -> peerHandle.cancel());
+      peer.<PeerResponse>serveCall(
           peerLoop,
           request,
           new ServerProcess.Timeout(MAX_CALL_MILLIS, /* excludesPauses= */ false),
           (service, respond) -> {
-            if (scheduler.getMillis() - sendMillis > MAX_TRANSIT_MILLIS) {
-              respond.accept(Optional.empty());
-            } else {
-              traceForward(peerLoop, "request from", source, request);
-              peerHandle =
-                  service.callFromPeer(request, response -> respond.accept(Optional.of(response)));
-            }
+            traceForward(peerLoop, "request from", source, request);
+            peerHandle = service.callFromPeer(request, respond);
           },
-          response -> response.ifPresent(this::sendResponse),
+          this::sendResponse,
           this::loseMessage);
     }
 
     private void sendResponse(PeerResponse response) {
       Runnable delivery =
           () -> {
-            traceForward(loop, "response from", peer.getAddress(), response);
+            traceForward(loop, "response from", address, response);
             callback.onResponse(response);
           };
-      network.sendMessage(
-          peer.getAddress(),
-          source,
-          request.hasHeartbeat(),
-          () -> finishCall(delivery),
-          this::loseMessage);
+      network.sendMessage(address, source, traffic, () -> finishCall(delivery), this::loseMessage);
     }
 
     /** The caller gets a connection reset, or nothing at all. */
@@ -103,7 +96,7 @@ final class PeerConnection implements PeerTransport {
     private void failConnection(boolean mayBeDelivered) {
       finishCall(
           () -> {
-            traceForward(loop, "connection failure to", peer.getAddress(), request);
+            traceForward(loop, "connection failure to", address, request);
             callback.onConnectionFailure(mayBeDelivered);
           });
     }
@@ -129,8 +122,8 @@ final class PeerConnection implements PeerTransport {
       loop.verifyCurrentLoop();
       if (!isFinished) {
         isFinished = true;
-        network.sendMessage(
-            source, peer.getAddress(), () -> peerLoop.execute(() -> peerHandle.cancel()), () -> {});
+        loop.sendOutput(
+            () -> network.sendMessage(source, address, () -> cancelOnPeer.run(), () -> {}));
       }
     }
   }

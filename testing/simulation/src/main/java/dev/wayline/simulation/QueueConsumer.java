@@ -8,32 +8,49 @@ import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.PutStateResponse;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A client that receives messages and tasks, and extends, returns, finishes or abandons them. */
 final class QueueConsumer {
   private final Workload workload;
   private final RandomSource random;
+  private final boolean namesPartitions;
+  private final double nextFraction;
+  private final List<Delivery> nextDeliveries = new ArrayList<>();
   private String queue;
   private DequeueResponse lastResponse = DequeueResponse.getDefaultInstance();
 
   QueueConsumer(Workload workload) {
     this.workload = workload;
     this.random = workload.getRandom();
+    this.namesPartitions = random.nextBoolean();
+    this.nextFraction = random.drawElement(List.of(0.0, 0.3, 1.0));
     this.queue = workload.drawQueue();
   }
 
   void dequeueMessages() {
+    if (!nextDeliveries.isEmpty()) {
+      List<Delivery> deliveries = List.copyOf(nextDeliveries);
+      nextDeliveries.clear();
+      sendNextCall(deliveries);
+      return;
+    }
     DequeueRequest.Builder request =
         DequeueRequest.newBuilder()
             .setMaxMessages(random.drawLogUniform(1, 6))
             .setVisibilityMs(workload.drawTtlMillis())
             .setWaitMs(workload.drawWaitMillis());
-    if (lastResponse.hasHintPartition()) {
+    if (namesPartitions && lastResponse.hasHintPartition()) {
       request.setPartition(lastResponse.getHintPartition());
     } else {
       queue = workload.drawQueue();
+      if (namesPartitions) {
+        request.setPartition(workload.drawPartition());
+      }
     }
     workload
         .createCall(request.setQueue(queue))
@@ -75,14 +92,33 @@ final class QueueConsumer {
                   .setQueue(queue)
                   .addAllReceipts(receipts)
                   .setDelayMs(workload.drawDelayMillis());
-          default -> AckRequest.newBuilder().setQueue(queue).addAllReceipts(receipts);
+          default -> {
+            AckRequest.Builder ack = AckRequest.newBuilder();
+            drawNext().ifPresent(ack::setNext);
+            yield ack.setQueue(queue).addAllReceipts(receipts);
+          }
         };
     // Sometimes the client goes on to use receipts that it has given up.
     boolean keepsReceipts = request instanceof ExtendRequest.Builder || random.drawBoolean(0.1);
     workload
         .createCall(request)
         .withDeliveries(batch)
-        .start(_ -> scheduleWork(keepsReceipts ? deliveries : rest));
+        .start(
+            response -> {
+              nextDeliveries.addAll(response.getAck().getNext().getMessagesList());
+              scheduleWork(keepsReceipts ? deliveries : rest);
+            });
+  }
+
+  private Optional<NextMessages> drawNext() {
+    if (!random.drawBoolean(nextFraction)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        NextMessages.newBuilder()
+            .setMaxMessages(random.drawLogUniform(1, 3))
+            .setVisibilityMs(workload.drawTtlMillis())
+            .build());
   }
 
   private void runTask(Delivery task, StateWriter writer, Runnable onDone) {
@@ -118,6 +154,7 @@ final class QueueConsumer {
           .setBody(workload.drawMessageBody())
           .setDelayMs(workload.drawDelayMillis());
     }
+    drawNext().ifPresent(request::setNext);
     workload
         .createCall(request)
         .withDeliveries(List.of(task))
@@ -127,6 +164,7 @@ final class QueueConsumer {
               if (response.hasComplete()) {
                 request.getFollowUpsList().forEach(workload::addConfirmedFollowUp);
               }
+              nextDeliveries.addAll(response.getComplete().getNext().getMessagesList());
               onDone.run();
             });
   }

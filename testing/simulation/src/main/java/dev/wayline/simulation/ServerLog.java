@@ -34,10 +34,13 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
   protected void append(ILoggingEvent event) {
     VirtualScheduler scheduler = Objects.requireNonNull(SCHEDULER.get());
     scheduler.traceEvent("log", event);
-    boolean isExpected = scheduler.getCounters().contains(StoreConnection.CORRUPT_READ_COUNTER);
+    Throwable cause =
+        event.getThrowableProxy() instanceof ThrowableProxy proxy ? proxy.getThrowable() : null;
+    boolean isExpected =
+        cause == null
+            ? FaultInjector.hasFrequentDamage(scheduler)
+            : cause instanceof TaskFaults.InjectedException;
     if (event.getLevel().equals(Level.ERROR) && !isExpected) {
-      Throwable cause =
-          event.getThrowableProxy() instanceof ThrowableProxy proxy ? proxy.getThrowable() : null;
       // As an event of its own, because the logging library swallows an appender's exceptions.
       scheduler.schedule(
           0,

@@ -23,13 +23,16 @@ final class ServerProcess {
   private static final long DEADLINE_SLACK_MILLIS = 1_000;
 
   private final VirtualScheduler scheduler;
+  private final Cluster cluster;
   private final String address;
   private final List<VirtualLoop> loops = new ArrayList<>();
   private final Set<Runnable> connectionResets = new LinkedHashSet<>();
   private final double clockRate;
   private final long clockOriginMillis;
   private final Node node;
-  private long wallOffsetMillis;
+  private Runnable clockReadListener = () -> {};
+  private long taskResumeMicros;
+  private boolean isHostDown;
   private long pausedUntilMicros;
   private long totalPauseMicros;
   private boolean isAlive = true;
@@ -41,6 +44,7 @@ final class ServerProcess {
   ServerProcess(VirtualScheduler scheduler, NodeConfig config, Cluster cluster) {
     RandomSource random = scheduler.getRandom();
     this.scheduler = scheduler;
+    this.cluster = cluster;
     this.address = config.address();
     this.clockRate = 1 + MAX_CLOCK_RATE_ERROR * random.nextInt(-1, 2);
     this.clockOriginMillis = random.nextLong(1L << 32);
@@ -70,8 +74,22 @@ final class ServerProcess {
     }
   }
 
+  /** Terminates the process with its machine, so that nothing refuses new connections. */
+  void killHost() {
+    isHostDown = true;
+    kill();
+  }
+
+  boolean refusesConnections() {
+    return !isAlive && !isHostDown;
+  }
+
+  /** Pauses the process. The rest of a running task happens at the end of the pause. */
   void pauseForMillis(long durationMillis) {
     pauseLoops(loops, durationMillis);
+    if (runningLoop != null) {
+      taskResumeMicros = Math.max(taskResumeMicros, scheduler.getMicros() + 1000 * durationMillis);
+    }
   }
 
   void pauseLoops(List<VirtualLoop> pausedLoops, long durationMillis) {
@@ -113,7 +131,7 @@ final class ServerProcess {
                 verify(connectionResets.remove(onReset), "%s answered twice: %s", loop, request);
                 // A fault can kill the process in the middle of a task.
                 if (isAlive) {
-                  onResponse.accept(response);
+                  loop.sendOutput(() -> onResponse.accept(response));
                 }
               });
           verifyDeadline(request, timeout, onReset);
@@ -165,7 +183,18 @@ final class ServerProcess {
   }
 
   long getMonotonicMillis() {
-    return clockOriginMillis + (long) (scheduler.getMicros() * clockRate / 1000);
+    clockReadListener.run();
+    return clockOriginMillis + (long) (getLocalMicros() * clockRate / 1000);
+  }
+
+  /** Lets a fault strike inside a task, wherever the core reads its clock. */
+  void setClockReadListener(Runnable clockReadListener) {
+    this.clockReadListener = clockReadListener;
+  }
+
+  /** Returns the time of the running task, which is ahead once that task has been paused. */
+  long getLocalMicros() {
+    return Math.max(scheduler.getMicros(), taskResumeMicros);
   }
 
   long toRealMicros(long monotonicMillis) {
@@ -173,11 +202,8 @@ final class ServerProcess {
   }
 
   long getWallMillis() {
-    return Cluster.WALL_ORIGIN_MILLIS + scheduler.getMillis() + wallOffsetMillis;
-  }
-
-  void setWallOffsetMillis(long wallOffsetMillis) {
-    scheduler.traceEvent(address, "has a wall clock offset of", wallOffsetMillis, "ms");
-    this.wallOffsetMillis = wallOffsetMillis;
+    return Cluster.WALL_ORIGIN_MILLIS
+        + getLocalMicros() / 1000
+        + cluster.getWallOffsetMillis(address);
   }
 }

@@ -50,7 +50,7 @@ final class Simulation {
   private void runRandomWorkload() {
     RandomSource random = scheduler.getRandom();
     Workload workload = new Workload(scheduler, clients);
-    FaultInjector faults = new FaultInjector(scheduler, cluster);
+    FaultInjector faults = new FaultInjector(scheduler, cluster, workload);
     workload.start();
     // A few runs outlast the deduplication window, so that request records expire under load.
     faults.runWithFaults(
@@ -69,6 +69,7 @@ final class Simulation {
       cluster.startAllServers();
     }
     audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
+    audit.awaitLongLeases(workload.getLongLeaseKeys());
     finishAudit(workload.getKeys(), workload.getQueues());
   }
 

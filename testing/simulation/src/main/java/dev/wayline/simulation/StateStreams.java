@@ -25,14 +25,13 @@ final class StateStreams {
       Loop loop,
       Service service,
       PutStateRequest request,
-      boolean isAborted,
+      Consumer<Service.Upload> onWritten,
       Consumer<Response> callback) {
     ByteString data = request.getData();
     int headerSize = loop.getRandom().nextInt(data.size() + 1);
     PutStateRequest header = request.toBuilder().setData(data.substring(0, headerSize)).build();
     Service.Upload upload = service.openUpload(header, callback);
-    writePieces(
-        loop, upload, data.substring(headerSize), isAborted ? upload::abort : upload::finish);
+    writePieces(loop, upload, data.substring(headerSize), () -> onWritten.accept(upload));
   }
 
   private static void writePieces(

@@ -28,9 +28,8 @@ final class StateWriter {
   }
 
   void putState(boolean isRelease, Consumer<Response> callback) {
-    PutStateRequest.Builder request =
-        createPut().setRelease(isRelease).setSequence(allocateSequence());
-    if (random.drawBoolean(0.2)) {
+    PutStateRequest.Builder request = createPut().setRelease(isRelease).setSequence(drawSequence());
+    if (random.drawBoolean(hasSequence ? 0.2 : 0.6)) {
       request.setExpectedVersion(knownVersion + (random.drawBoolean(0.2) ? 1 : 0));
     }
     sendPut(
@@ -49,15 +48,12 @@ final class StateWriter {
     knownVersion = 0;
     workload
         .createCall(
-            DeleteStateRequest.newBuilder()
-                .setKey(key)
-                .setToken(token)
-                .setSequence(allocateSequence()))
+            DeleteStateRequest.newBuilder().setKey(key).setToken(token).setSequence(drawSequence()))
         .start(callback);
   }
 
-  private long allocateSequence() {
-    return ++lastSequence > 1 || hasSequence ? lastSequence : 0;
+  private long drawSequence() {
+    return random.drawBoolean(hasSequence ? 0.95 : 0.1) ? ++lastSequence : 0;
   }
 
   private PutStateRequest.Builder createPut() {

@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's requests to the {@link SimulatedStore}, with the timeout that a real adapter has. */
 final class StoreConnection implements ObjectStore {
-  static final String CORRUPT_READ_COUNTER = "fault CORRUPT_READ";
-
   private static final long TIMEOUT_MILLIS = 3_000;
 
   private final VirtualScheduler scheduler;
@@ -58,7 +56,8 @@ final class StoreConnection implements ObjectStore {
         new StoreRequest.Get(name, storeRange),
         reply ->
             switch (reply) {
-              case StoreReply.Found found -> toFound(name, found);
+              case StoreReply.Found found ->
+                  new Found(UnsafeByteOperations.unsafeWrap(found.readBytes()), found.tag());
               case StoreReply.Failure.NOT_FOUND -> new NotFound();
               default -> toFailed(reply);
             },
@@ -106,17 +105,6 @@ final class StoreConnection implements ObjectStore {
         new StoreRequest.ListPage(prefix, pageToken, pageSize),
         reply -> reply instanceof StoreReply.Page page ? toPage(page) : toFailed(reply),
         callback);
-  }
-
-  /** Spares the format object, because a server refuses to start when that is corrupt. */
-  private Found toFound(String name, StoreReply.Found found) {
-    RandomSource random = scheduler.getRandom();
-    byte[] bytes = found.readBytes();
-    if (random.drawBoolean(cluster.getCorruptReadFraction()) && !name.equals(ObjectNames.FORMAT)) {
-      scheduler.incrementCounter(CORRUPT_READ_COUNTER);
-      bytes[random.nextInt(bytes.length)] ^= 1;
-    }
-    return new Found(UnsafeByteOperations.unsafeWrap(bytes), found.tag());
   }
 
   /** A wrong listing omits and repeats objects, and reports any modification time. */

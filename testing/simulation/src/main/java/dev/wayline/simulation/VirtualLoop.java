@@ -2,24 +2,33 @@ package dev.wayline.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import dev.wayline.api.Limits;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /** An event loop whose tasks interleave at random with those of all other loops. */
 final class VirtualLoop implements Loop {
   private static final int MAX_TASK_DELAY_MICROS = 100;
 
+  /** The shortest pause that the server's PauseDetector reports, on the slowest clock. */
+  private static final long STALL_MICROS = 1010L * Limits.ATTEMPT_TIMEOUT_MILLIS;
+
   private final VirtualScheduler scheduler;
   private final ServerProcess process;
   private final int index;
   private final RandomGenerator random;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Set<ClientConnection> clientConnections = new LinkedHashSet<>();
+  private long pauseStartMicros;
   private long pausedUntilMicros;
+  private boolean defersTimers;
 
   VirtualLoop(VirtualScheduler scheduler, ServerProcess process, int index) {
     this.scheduler = scheduler;
@@ -37,7 +46,25 @@ final class VirtualLoop implements Loop {
   }
 
   void pauseUntil(long endMicros) {
+    if (!isStalled() && getRemainingPauseMicros() == 0) {
+      pauseStartMicros = scheduler.getMicros();
+    }
     pausedUntilMicros = Math.max(pausedUntilMicros, endMicros);
+    defersTimers = scheduler.getRandom().nextBoolean();
+  }
+
+  /** Returns the open client connections, which the loop closes after a stall. */
+  Set<ClientConnection> getClientConnections() {
+    return clientConnections;
+  }
+
+  private boolean isStalled() {
+    return pausedUntilMicros - pauseStartMicros > STALL_MICROS;
+  }
+
+  /** Runs {@code output} of the running task, which may have been paused in the middle. */
+  void sendOutput(Runnable output) {
+    scheduler.runAfterMicros(process.getLocalMicros() - scheduler.getMicros(), output);
   }
 
   private long getRemainingPauseMicros() {
@@ -54,6 +81,13 @@ final class VirtualLoop implements Loop {
       return;
     }
     if (getRemainingPauseMicros() == 0) {
+      if (isStalled()) {
+        pauseStartMicros = pausedUntilMicros;
+        process.runTask(
+            this, () -> List.copyOf(clientConnections).forEach(ClientConnection::close));
+        scheduleNextTask();
+        return;
+      }
       // The task stays queued while it runs, so that execute does not schedule a second event.
       process.runTask(this, tasks.element());
       tasks.remove();
@@ -66,24 +100,10 @@ final class VirtualLoop implements Loop {
   @Override
   public Cancellable schedule(long delayMillis, Runnable task) {
     verifyCurrentLoop();
-    AtomicBoolean isCancelled = new AtomicBoolean();
-    Runnable guardedTask =
-        () -> {
-          if (!isCancelled.get()) {
-            task.run();
-          }
-        };
-    scheduler.schedule(
-        process.toRealMicros(Math.max(0, delayMillis)),
-        () -> {
-          if (!isCancelled.get()) {
-            execute(guardedTask);
-          }
-        });
-    return () -> {
-      verifyCurrentLoop();
-      isCancelled.set(true);
-    };
+    Timer timer = new Timer(task);
+    long dueMicros = process.getLocalMicros() + process.toRealMicros(Math.max(0, delayMillis));
+    scheduler.schedule(dueMicros - scheduler.getMicros(), timer::enqueueTask);
+    return timer;
   }
 
   @Override
@@ -117,5 +137,38 @@ final class VirtualLoop implements Loop {
   @Override
   public String toString() {
     return process.getAddress() + "/" + index;
+  }
+
+  private final class Timer implements Cancellable {
+    private final Runnable task;
+    private boolean isCancelled;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    void enqueueTask() {
+      if (isCancelled) {
+        return;
+      }
+      // After a pause, a real loop reads its sockets before or after it runs the overdue timers.
+      if (defersTimers && getRemainingPauseMicros() > 0) {
+        scheduler.schedule(getRemainingPauseMicros(), this::enqueueTask);
+      } else {
+        execute(this::runTask);
+      }
+    }
+
+    private void runTask() {
+      if (!isCancelled) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      verifyCurrentLoop();
+      isCancelled = true;
+    }
   }
 }

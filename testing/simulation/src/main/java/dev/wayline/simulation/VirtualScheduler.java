@@ -55,6 +55,15 @@ final class VirtualScheduler implements Scheduler {
     events.add(new Event(nowMicros + delayMicros, eventCount, task));
   }
 
+  /** Like {@link #schedule}, but runs {@code task} at once if {@code delayMicros} is 0. */
+  void runAfterMicros(long delayMicros, Runnable task) {
+    if (delayMicros == 0) {
+      task.run();
+    } else {
+      schedule(delayMicros, task);
+    }
+  }
+
   void scheduleMillis(long delayMillis, Runnable task) {
     schedule(1000 * delayMillis, task);
   }

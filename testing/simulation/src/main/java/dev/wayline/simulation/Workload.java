@@ -3,12 +3,13 @@ package dev.wayline.simulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.wayline.api.Limits;
-import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FollowUp;
+import dev.wayline.simulation.ClientCall.IdKind;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One run's keys, queues and clients. Few keys and queues make every operation contend. */
 final class Workload {
@@ -16,6 +17,9 @@ final class Workload {
   static final String SINK_QUEUE = "sink";
 
   static final int MAX_PARTITION_COUNT = 3;
+
+  private static final List<IdKind> ID_KINDS =
+      List.of(IdKind.GENERATED, IdKind.GENERATED, IdKind.CHOSEN, IdKind.NONE);
 
   private final VirtualScheduler scheduler;
   private final RandomSource random;
@@ -30,6 +34,10 @@ final class Workload {
   private final double stallFraction;
   private final double singleAttemptFraction;
   private final Set<ByteString> confirmedSinkBodies = new LinkedHashSet<>();
+  private final Set<String> longLeaseKeys = new LinkedHashSet<>();
+  private final List<IdKind> idKinds;
+  private long idleStartMillis;
+  private long idleEndMillis;
   private boolean isStopped;
 
   Workload(VirtualScheduler scheduler, Clients clients) {
@@ -45,6 +53,7 @@ final class Workload {
     this.largePayloadFraction = random.drawOptionalFraction(1);
     this.stallFraction = random.drawOptionalFraction(0.2);
     this.singleAttemptFraction = random.drawOptionalFraction(1);
+    this.idKinds = Stream.generate(() -> random.drawElement(ID_KINDS)).limit(3).toList();
   }
 
   void start() {
@@ -57,7 +66,7 @@ final class Workload {
     startClients(random.nextInt(3), administrator::sendNextCall);
     startClients(random.nextInt(6), () -> new LeaseHolder(this).acquireKey());
     if (random.drawBoolean(0.85)) {
-      startClients(random.nextInt(1, 3), this::enqueueMessages);
+      startClients(random.nextInt(1, 3), () -> new QueueProducer(this).enqueueMessages());
       startClients(random.nextInt(1, 7), () -> new QueueConsumer(this).dequeueMessages());
     }
   }
@@ -68,42 +77,49 @@ final class Workload {
     clients.setFaults(0, 0, 0);
   }
 
+  /** Clients take no step in this period. Until then, they take some leases that outlast it. */
+  void setIdlePeriod(long startMillis, long endMillis) {
+    idleStartMillis = startMillis;
+    idleEndMillis = endMillis;
+  }
+
+  boolean hasDelayedMessages() {
+    return delayFraction > 0;
+  }
+
   private void startClients(int count, Runnable client) {
     for (int index = 0; index < count; index++) {
       scheduler.scheduleMillis(random.nextInt(3_000), client);
     }
   }
 
-  private void enqueueMessages() {
-    EnqueueRequest.Builder request = EnqueueRequest.newBuilder().setQueue(drawQueue());
-    for (int count = random.drawLogUniform(1, 5); count > 0; count--) {
-      request
-          .addMessagesBuilder()
-          .setBody(drawMessageBody())
-          .setKey(drawMessageKey())
-          .setDelayMs(drawDelayMillis());
-    }
-    Runnable next = () -> scheduleStep(this::enqueueMessages);
-    createCall(request).start(_ -> scheduler.scheduleMillis(random.nextInt(1_500), next));
-  }
-
   /** Runs a client's next step after some work, or after a stall that outlasts its lease. */
   void scheduleStep(Runnable step) {
+    scheduleStep(0, step);
+  }
+
+  void scheduleStep(long extraDelayMillis, Runnable step) {
     int delayMillis =
         random.drawBoolean(stallFraction)
             ? random.nextInt(2 * maxTtlMillis)
             : random.drawLogUniform(1, maxIdleMillis);
     scheduler.scheduleMillis(
-        delayMillis,
+        delayMillis + extraDelayMillis,
         () -> {
-          if (!isStopped) {
+          long nowMillis = scheduler.getMillis();
+          if (nowMillis >= idleStartMillis && nowMillis < idleEndMillis) {
+            scheduleStep(idleEndMillis - nowMillis, step);
+          } else if (!isStopped) {
             step.run();
           }
         });
   }
 
   ClientCall createCall(Message.Builder operation) {
-    return clients.createCall(operation).withRetries(!random.drawBoolean(singleAttemptFraction));
+    return clients
+        .createCall(operation)
+        .withIdKind(random.drawElement(idKinds))
+        .withRetries(!random.drawBoolean(singleAttemptFraction));
   }
 
   String drawKey() {
@@ -114,9 +130,21 @@ final class Workload {
     return random.drawElement(queues);
   }
 
+  int drawPartition() {
+    return random.nextInt(MAX_PARTITION_COUNT + 1);
+  }
+
   /** Returns the empty key for a plain message. */
   String drawMessageKey() {
     return random.drawBoolean(taskFraction) ? drawKey() : "";
+  }
+
+  int drawKeyTtlMillis(String key) {
+    if (scheduler.getMillis() < idleStartMillis && random.nextBoolean()) {
+      longLeaseKeys.add(key);
+      return Math.toIntExact(idleEndMillis - scheduler.getMillis()) + random.nextInt(20_000);
+    }
+    return drawTtlMillis();
   }
 
   int drawTtlMillis() {
@@ -154,6 +182,10 @@ final class Workload {
 
   Set<ByteString> getConfirmedSinkBodies() {
     return confirmedSinkBodies;
+  }
+
+  Set<String> getLongLeaseKeys() {
+    return longLeaseKeys;
   }
 
   List<String> getKeys() {

@@ -106,7 +106,7 @@ final class TaskCrashTest {
       scheduler.runForMillis(120_000);
       List<ByteString> deliveredBodies = new ArrayList<>();
       for (String queue : DESTINATIONS) {
-        deliveredBodies.addAll(simulation.audit.consumeMessages(queue, 0, 2_000));
+        deliveredBodies.addAll(simulation.audit.consumeMessages(queue, 2_000));
       }
       Response checkpoint =
           clients.createCall(GetStateRequest.newBuilder().setKey(KEY)).awaitResponse();
