@@ -9,6 +9,7 @@ import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.Format;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.simulator.model.Persistence;
 import dev.wayline.simulator.model.SimulatedStore;
 import dev.wayline.simulator.model.StoreReply;
 import dev.wayline.simulator.model.StoreRequest;
@@ -25,12 +26,15 @@ final class Cluster {
   /** The Unix time at which a run starts. */
   static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
 
+  private static final String COPY_ADDRESS = "copy:1";
+
   private final VirtualScheduler scheduler;
   private final Scenario scenario;
   private final List<String> addresses;
   private final Network network;
   private final BucketInvariants bucket;
   private final SimulatedStore store;
+  private final SimulatedStore copiedStore;
   private final Map<String, ServerProcess> processesByAddress = new HashMap<>();
   private final Map<String, Long> wallOffsetsByAddress = new HashMap<>();
   private BiPredicate<ServerProcess, StoreRequest> storeRequestFilter = (_, _) -> true;
@@ -43,9 +47,8 @@ final class Cluster {
     this.addresses = scenario.getAddresses();
     this.network = new Network(scheduler);
     this.bucket = new BucketInvariants(scheduler);
-    this.store =
-        new SimulatedStore(
-            scenario.storeProfile(), scenario.tagKind(), scheduler.getRandom(), "", 1, bucket);
+    this.store = createStore(bucket);
+    this.copiedStore = createStore(Persistence.NONE);
     initializeBucket();
   }
 
@@ -71,6 +74,23 @@ final class Cluster {
 
   void startAllServers() {
     addresses.forEach(this::startServer);
+  }
+
+  /**
+   * Copies the bucket and starts a server on the copy, as in a restore drill. No client calls it.
+   */
+  ServerProcess startServerOnCopy() {
+    for (ObjectSummary object : store.listObjects("")) {
+      Body body = Body.of(Objects.requireNonNull(store.readObject(object.name())));
+      copiedStore.restoreObject(object, body, scheduler.getMicros());
+    }
+    startServer(COPY_ADDRESS);
+    return getProcess(COPY_ADDRESS);
+  }
+
+  private SimulatedStore createStore(Persistence persistence) {
+    return new SimulatedStore(
+        scenario.storeProfile(), scenario.tagKind(), scheduler.getRandom(), "", 1, persistence);
   }
 
   void killAllServers() {
@@ -102,9 +122,10 @@ final class Cluster {
     // Before the filter, so that a pause which the filter injects follows the request.
     long delayMicros = caller.getLocalMicros() - scheduler.getMicros() + network.drawHoldMicros();
     if (caller.isAlive() && storeRequestFilter.test(caller, request)) {
+      SimulatedStore target = caller.getAddress().equals(COPY_ADDRESS) ? copiedStore : store;
       scheduler.runAfterMicros(
           delayMicros,
-          () -> store.submitRequest(caller.getAddress(), request, scheduler, callback));
+          () -> target.submitRequest(caller.getAddress(), request, scheduler, callback));
     }
   }
 

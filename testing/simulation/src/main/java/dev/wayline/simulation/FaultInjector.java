@@ -32,6 +32,7 @@ final class FaultInjector {
     PEER_ISOLATION,
     STORE_DISCONNECTION,
     STORE_OUTAGE,
+    SERVER_ON_COPIED_BUCKET,
     WALL_CLOCK_JUMP,
     CLUSTER_DOWNTIME
   }
@@ -149,6 +150,11 @@ final class FaultInjector {
         store.setFaults(store.getFaults().withOutage(true));
         scheduler.scheduleMillis(
             durationMillis / 2, () -> store.setFaults(store.getFaults().withOutage(false)));
+      }
+      case SERVER_ON_COPIED_BUCKET -> {
+        enabledFaults.remove(fault);
+        scheduler.scheduleMillis(
+            random.nextInt(MAX_FAULT_MILLIS), cluster.startServerOnCopy()::kill);
       }
       case WALL_CLOCK_JUMP -> {
         // A message's delay is in wall time, and the audit has to wait for it.
