@@ -72,7 +72,12 @@ final class Claimer {
     queryKeys(
         messages,
         (task, callback) -> acquireKey(call, task, callback),
-        candidates -> onKeysAcquired(call, candidates));
+        candidates -> {
+          if (root.isClosed()) {
+            candidates.forEach(this::abandonKey);
+          }
+          root.runIfOpen(() -> onKeysAcquired(call, candidates));
+        });
   }
 
   /** Returns those messages of a recorded request whose deliveries are still current. */
@@ -153,10 +158,6 @@ final class Claimer {
   }
 
   private void onKeysAcquired(Call call, List<Candidate> candidates) {
-    if (root.isClosed()) {
-      candidates.forEach(this::abandonKey);
-      return;
-    }
     boolean canClaim = call.isLive() && !root.hasRecord(call);
     List<Candidate> claimable = new ArrayList<>(candidates.size());
     Failure failure = null;

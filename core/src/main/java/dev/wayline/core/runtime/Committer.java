@@ -270,7 +270,7 @@ final class Committer {
     failureCount = 0;
     requireNonNull(root).markConfirmed();
     expectedReleaseKey = null;
-    for (Batch batch : unconfirmedBatches) {
+    for (Batch batch : List.copyOf(unconfirmedBatches)) {
       if (!batch.calls.isEmpty()) {
         lastReplyMillis = loop.getMonotonicMillis();
       }
@@ -278,7 +278,17 @@ final class Committer {
         expectedReleaseKey = batch.expectedReleaseKey;
       }
       batch.calls.forEach(openCalls::remove);
-      batch.actions.forEach(Runnable::run);
+      for (Runnable action : batch.actions) {
+        try {
+          action.run();
+        } catch (RuntimeException e) {
+          recoverFromException(e);
+        }
+      }
+    }
+    if (root == null) {
+      // An action threw, and the root is being loaded again.
+      return;
     }
     unconfirmedBatches.clear();
     // A release that just misses a write would halve the rate at which a hot key changes hands.

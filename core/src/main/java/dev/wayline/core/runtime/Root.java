@@ -204,7 +204,7 @@ public final class Root {
             storage.deleter().deleteObject(name);
           } else {
             storage.reader().addToCache(object, body);
-            onWritten.run();
+            runIfOpen(onWritten);
           }
         };
     storage.store().putData(name, body, finish, guardCallback(onFailure));
@@ -347,7 +347,8 @@ public final class Root {
     expiryTimer.cancel();
   }
 
-  private void runIfOpen(Runnable action) {
+  /** Runs {@code action} unless the root has been closed. An exception in it reloads the root. */
+  public void runIfOpen(Runnable action) {
     if (isClosed) {
       return;
     }
