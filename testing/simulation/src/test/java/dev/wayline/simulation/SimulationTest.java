@@ -38,6 +38,9 @@ final class SimulationTest {
             "PUT_STATE VERSION_MISMATCH",
             "COMPLETE FENCED",
             "COMPLETE OUTCOME_UNKNOWN",
+            "PUT_STATE INVALID_ARGUMENT",
+            "request time OUTCOME_UNKNOWN",
+            "request time UNAVAILABLE",
             "object deleted");
   }
 }
