@@ -3,7 +3,7 @@
 set -euo pipefail
 
 usage() {
-  echo "usage: $0 etcd|etcd-hot-lock|postgres|nats|nats-sync-always|zookeeper|fsync" >&2
+  echo "usage: $0 etcd|etcd-hot-lock|postgres|postgres-batched|nats|nats-sync-always|zookeeper|fsync" >&2
   exit 2
 }
 [[ $# == 1 ]] || usage
@@ -66,6 +66,7 @@ start_server() {
 
 start_etcd() {
   local etcd members=() port
+  ports=("${ports[@]:0:${ETCD_MEMBERS:-1}}") # One copy by default, as Wayline's store has.
   if [[ ${ETCD_SOURCE:-debian} == debian ]]; then
     install_debian etcd-server
     etcd=$root/install/etcd-server/usr/bin/etcd
@@ -107,6 +108,7 @@ shared_buffers = 8GB
 wal_buffers = 64MB
 min_wal_size = 16GB
 max_wal_size = 16GB
+checkpoint_timeout = 1h
 autovacuum_naptime = 1s
 autovacuum_vacuum_cost_delay = 0
 # Queue statistics are always out of date, so pin the index plans.
@@ -164,7 +166,7 @@ EOF
 }
 
 run_driver() {
-  timeout --foreground 540 taskset -c "$driver_cpus" "$java" -Xms4g -Xmx4g -XX:+UseParallelGC \
+  timeout --foreground 900 taskset -c "$driver_cpus" "$java" -Xms4g -Xmx4g -XX:+UseParallelGC \
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$classpath" "$@"
 }
@@ -184,6 +186,7 @@ case $1 in
   etcd) start_etcd; measure etcd-lease 64,256,1024,4096 ;;
   etcd-hot-lock) start_etcd; measure etcd-hot-lock 3000 -Dwarmup=70 ;; # The queue fills slowly.
   postgres) start_postgres; measure postgres-cycle 32,64,128,256 ;;
+  postgres-batched) start_postgres; measure postgres-cycle 8,16,32 "-Dbatch=${BATCH:-100}" ;;
   nats) start_nats 2m; measure nats-queue 64,256,1024,4096 "-Dstreams=${STREAMS:-3}" ;;
   nats-sync-always) start_nats always; measure nats-queue 192 "-Dstreams=${STREAMS:-48}" ;;
   zookeeper) start_zookeeper; measure zookeeper-lease 64,256,1024,4096 ;;

@@ -32,7 +32,7 @@ final class EtcdHotLock implements Workload {
       long revision = grant.getHeader().getRevision();
       Support.check(lastGrant.getAndSet(revision) < revision, "grants out of order");
       locks.unlock(UnlockRequest.newBuilder().setKey(grant.getKey()).build());
-      return true;
+      return 1;
     };
   }
 

@@ -43,7 +43,7 @@ final class EtcdLease implements Workload {
     return () -> runCycle(kv, session, Checkpoints.drawKey());
   }
 
-  private boolean runCycle(KVGrpc.KVBlockingStub kv, long session, int key) {
+  private int runCycle(KVGrpc.KVBlockingStub kv, long session, int key) {
     ByteString lock = ByteString.copyFromUtf8("lock/" + key);
     var acquired =
         kv.txn(
@@ -55,7 +55,7 @@ final class EtcdLease implements Workload {
                 .addSuccess(RequestOp.newBuilder().setRequestRange(getCheckpoint(key)))
                 .build());
     if (!acquired.getSucceeded()) {
-      return false;
+      return 0;
     }
     long token = acquired.getHeader().getRevision();
     byte[] next = checkpoints.advance(key, readValue(acquired.getResponses(1).getResponseRange()));
@@ -69,7 +69,7 @@ final class EtcdLease implements Workload {
                         .setRequestDeleteRange(DeleteRangeRequest.newBuilder().setKey(lock)))
                 .build());
     Support.check(written.getSucceeded(), "the holder's write was fenced");
-    return true;
+    return 1;
   }
 
   @Override

@@ -16,6 +16,9 @@ import org.HdrHistogram.Recorder;
 final class LoadGenerator {
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
   private static final double CLOCK_TICKS_PER_SECOND = 100;
+  private static final int WARMUP_WINDOW_SECONDS = 5;
+  private static final int PLATEAU_WINDOW_COUNT = 3;
+  private static final double MIN_WARMUP_GAIN = 1.02;
 
   private final Workload workload;
   private final List<Integer> serverPids;
@@ -60,8 +63,13 @@ final class LoadGenerator {
     return totalCycles.sum();
   }
 
-  /** Warms up, measures consecutive windows, then waits for the cycles in flight. */
-  List<Sample> run(int workerCount, int warmupSeconds, int windows, int windowSeconds)
+  /**
+   * Warms up, measures consecutive windows, then waits for the cycles in flight.
+   *
+   * @param awaitsPlateau extends the warm-up until the rate stops rising
+   */
+  List<Sample> run(
+      int workerCount, int warmupSeconds, boolean awaitsPlateau, int windows, int windowSeconds)
       throws Exception {
     var workers = new Workload.Worker[workerCount];
     Support.runInParallel(workerCount, 32, i -> workers[i] = workload.newWorker(i));
@@ -69,6 +77,9 @@ final class LoadGenerator {
     var threads =
         Stream.of(workers).map(w -> Thread.startVirtualThread(() -> runWorker(w))).toList();
     Thread.sleep(Duration.ofSeconds(warmupSeconds));
+    if (awaitsPlateau) {
+      awaitPlateau(workerCount);
+    }
     var samples = new ArrayList<Sample>();
     for (int i = 0; i < windows; i++) {
       samples.add(measureWindow(workerCount, windowSeconds));
@@ -81,13 +92,28 @@ final class LoadGenerator {
     return samples;
   }
 
+  private void awaitPlateau(int workerCount) throws InterruptedException, IOException {
+    double plateauRate = 0;
+    for (int flatCount = 0; flatCount < PLATEAU_WINDOW_COUNT; ) {
+      Sample sample = measureWindow(workerCount, WARMUP_WINDOW_SECONDS);
+      System.out.println("warmup " + sample);
+      if (sample.getRate() > plateauRate * MIN_WARMUP_GAIN) {
+        plateauRate = sample.getRate();
+        flatCount = 0;
+      } else {
+        flatCount++;
+      }
+    }
+  }
+
   private void runWorker(Workload.Worker worker) {
     try (worker) {
       while (running) {
         long start = System.nanoTime();
-        if (worker.runCycle()) {
-          latencies.recordValue(System.nanoTime() - start);
-          totalCycles.increment();
+        int cycleCount = worker.runCycles();
+        if (cycleCount > 0) {
+          latencies.recordValueWithCount(System.nanoTime() - start, cycleCount);
+          totalCycles.add(cycleCount);
         }
       }
     } catch (Exception e) {

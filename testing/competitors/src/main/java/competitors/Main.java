@@ -36,7 +36,7 @@ public final class Main {
     return switch (name) {
       case "etcd-lease" -> new EtcdLease(new EtcdClient(ports));
       case "etcd-hot-lock" -> new EtcdHotLock(new EtcdClient(ports));
-      case "postgres-cycle" -> new PostgresCycle(ports.getFirst());
+      case "postgres-cycle" -> new PostgresCycle(ports.getFirst(), Integer.getInteger("batch", 1));
       case "nats-queue" -> new NatsQueue(ports, Integer.getInteger("streams", 1));
       case "zookeeper-lease" -> new ZooKeeperLease(ports);
       default -> throw new IllegalArgumentException("unknown workload: " + name);
@@ -48,7 +48,7 @@ public final class Main {
     var load = new LoadGenerator(workload, pids);
     int workers =
         workerCounts.size() == 1 ? workerCounts.getFirst() : sweepWorkerCounts(load, workerCounts);
-    for (var sample : load.run(workers, WARMUP_SECONDS, RUNS, RUN_SECONDS)) {
+    for (var sample : load.run(workers, WARMUP_SECONDS, true, RUNS, RUN_SECONDS)) {
       System.out.println("run    " + sample);
     }
     System.out.println("verified: " + workload.verify(load.getTotalCycles()));
@@ -57,9 +57,11 @@ public final class Main {
   /** Tries each worker count briefly and returns the one with the highest throughput. */
   private static int sweepWorkerCounts(LoadGenerator load, List<Integer> workerCounts)
       throws Exception {
+    // On a cold server, a sweep would favor the count that it tries last.
+    load.run(workerCounts.get(workerCounts.size() / 2), 0, true, 0, 0);
     LoadGenerator.Sample best = null;
     for (int workers : workerCounts) {
-      var sample = load.run(workers, SWEEP_WARMUP_SECONDS, 1, SWEEP_SECONDS).getFirst();
+      var sample = load.run(workers, SWEEP_WARMUP_SECONDS, false, 1, SWEEP_SECONDS).getFirst();
       System.out.println("sweep  " + sample);
       if (best == null || sample.getRate() > best.getRate()) {
         best = sample;

@@ -83,7 +83,7 @@ final class NatsQueue implements Workload {
         confirmations.add(acked);
       }
       CompletableFuture.allOf(confirmations.toArray(CompletableFuture[]::new)).get();
-      return true;
+      return 1;
     };
   }
 

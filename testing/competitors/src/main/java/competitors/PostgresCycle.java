@@ -12,7 +12,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The whole cycle in two commits (see schema.sql), with batching consumers in the background. */
+/**
+ * Two commits for each cycle or batch of cycles (see schema.sql), with batching consumers in the
+ * background.
+ */
 final class PostgresCycle implements Workload {
   private static final int TASKS = 30_000;
   private static final int TASK_SHARDS = 256;
@@ -20,15 +23,23 @@ final class PostgresCycle implements Workload {
   private static final int CONSUMER_BATCH = 500;
   private static final int PLAIN_MESSAGES = MESSAGES_PER_CYCLE - 1;
   private static final int MAX_BACKLOG = 10_000;
+  private static final int MAX_BATCHED_BACKLOG = 100_000;
 
   private final String url;
+  private final int batchSize;
   private final Checkpoints checkpoints = new Checkpoints();
   private final AtomicLong enqueued = new AtomicLong();
   private final Set<Long> unacked = ConcurrentHashMap.newKeySet();
   // Backpressure, so that workers cannot outrun the consumers.
-  private final Semaphore backlog = new Semaphore(MAX_BACKLOG);
+  private final Semaphore backlog;
 
-  PostgresCycle(int port) throws Exception {
+  /** A task that holds its job's lease, with the checkpoint that it will write. */
+  private record Claim(long task, int job, long token, byte[] checkpoint) {}
+
+  PostgresCycle(int port, int batchSize) throws Exception {
+    Support.check(batchSize >= 1 && batchSize <= 100, "the batch size must be from 1 to 100");
+    this.batchSize = batchSize;
+    backlog = new Semaphore(batchSize == 1 ? MAX_BACKLOG : MAX_BATCHED_BACKLOG);
     url = "jdbc:postgresql://%s:%d/postgres?user=peers".formatted(HOST, port);
     try (var db = Support.retryUntilSuccess(this::connect);
         var sql = db.createStatement();
@@ -57,12 +68,17 @@ final class PostgresCycle implements Workload {
   @Override
   public Worker newWorker(int index) throws SQLException {
     Connection db = connect();
-    var start = db.prepareStatement("SELECT * FROM start_job(?)");
-    var finish = db.prepareStatement("SELECT finish_job(?, ?, ?, ?, ?, ?, ?, ?, ?)");
+    boolean isBatched = batchSize > 1;
+    var start =
+        db.prepareStatement(
+            "SELECT * FROM " + (isBatched ? "start_jobs(?, " + batchSize + ")" : "start_job(?)"));
+    var finish =
+        db.prepareStatement(
+            "SELECT " + (isBatched ? "finish_jobs" : "finish_job") + "(?, ?, ?, ?, ?, ?, ?, ?, ?)");
     return new Worker() {
       @Override
-      public boolean runCycle() throws Exception {
-        return runJob(start, finish);
+      public int runCycles() throws Exception {
+        return runJobs(start, finish);
       }
 
       @Override
@@ -72,32 +88,44 @@ final class PostgresCycle implements Workload {
     };
   }
 
-  private boolean runJob(PreparedStatement start, PreparedStatement finish) throws Exception {
+  private int runJobs(PreparedStatement start, PreparedStatement finish) throws Exception {
     var random = ThreadLocalRandom.current();
     int shard = random.nextInt(TASK_SHARDS);
     start.setInt(1, shard);
+    var claims = new ArrayList<Claim>();
     try (var row = start.executeQuery()) {
-      if (!row.next()) {
-        return false;
+      while (row.next()) {
+        int job = row.getInt("r_job");
+        byte[] checkpoint = checkpoints.advance(job, row.getBytes("r_checkpoint"));
+        claims.add(new Claim(row.getLong("r_task"), job, row.getLong("r_token"), checkpoint));
       }
-      int job = row.getInt("r_job");
-      finish.setInt(1, shard);
-      finish.setLong(2, row.getLong("r_task"));
-      finish.setInt(3, job);
-      finish.setLong(4, row.getLong("r_token"));
-      finish.setBytes(5, checkpoints.advance(job, row.getBytes("r_checkpoint")));
     }
-    finish.setInt(6, Checkpoints.drawKey());
-    finish.setBytes(7, Support.createPayload(MESSAGE_BYTES, 0));
+    if (claims.isEmpty()) {
+      return 0;
+    }
+    finish.setInt(1, shard);
+    bindValues(finish, 2, claims.stream().map(Claim::task).toArray(Long[]::new));
+    bindValues(finish, 3, claims.stream().map(Claim::job).toArray(Integer[]::new));
+    bindValues(finish, 4, claims.stream().map(Claim::token).toArray(Long[]::new));
+    bindValues(finish, 5, claims.stream().map(Claim::checkpoint).toArray(byte[][]::new));
+    bindValues(finish, 6, claims.stream().map(_ -> Checkpoints.drawKey()).toArray(Integer[]::new));
+    var bodies = claims.stream().map(_ -> Support.createPayload(MESSAGE_BYTES, 0));
+    bindValues(finish, 7, bodies.toArray(byte[][]::new));
     finish.setInt(8, random.nextInt(CONSUMERS));
-    finish.setObject(9, newMessages());
+    finish.setObject(9, createMessages(PLAIN_MESSAGES * claims.size()));
     finish.execute();
-    return true;
+    return claims.size();
   }
 
-  private byte[][] newMessages() throws InterruptedException {
-    backlog.acquire(PLAIN_MESSAGES);
-    byte[][] bodies = new byte[PLAIN_MESSAGES][];
+  /** Binds an array for {@code finish_jobs}, or its only element for {@code finish_job}. */
+  private void bindValues(PreparedStatement finish, int index, Object[] values)
+      throws SQLException {
+    finish.setObject(index, batchSize == 1 ? values[0] : values);
+  }
+
+  private byte[][] createMessages(int count) throws InterruptedException {
+    backlog.acquire(count);
+    byte[][] bodies = new byte[count][];
     for (int i = 0; i < bodies.length; i++) {
       long number = enqueued.incrementAndGet();
       unacked.add(number);

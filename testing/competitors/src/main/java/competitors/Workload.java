@@ -14,8 +14,8 @@ interface Workload {
 
   @FunctionalInterface
   interface Worker extends AutoCloseable {
-    /** Runs one cycle. Returns false, having changed nothing, if the job's lease was taken. */
-    boolean runCycle() throws Exception;
+    /** Runs one cycle or one batch, and returns the cycle count: 0 if every lease was taken. */
+    int runCycles() throws Exception;
 
     @Override
     default void close() throws Exception {}

@@ -55,7 +55,7 @@ final class ZooKeeperLease implements Workload {
     return () -> runCycle(getSession(index), Checkpoints.drawKey());
   }
 
-  private boolean runCycle(ZooKeeper zk, int key) throws Exception {
+  private int runCycle(ZooKeeper zk, int key) throws Exception {
     String lock = "/locks/" + key;
     String path = formatCheckpointPath(key);
     var created = new CompletableFuture<Code>();
@@ -80,14 +80,14 @@ final class ZooKeeperLease implements Workload {
         null);
     Versioned current = read.get();
     if (created.get() == Code.NODEEXISTS) {
-      return false;
+      return 0;
     }
     if (created.get() != Code.OK) {
       throw KeeperException.create(created.get(), lock);
     }
     byte[] next = checkpoints.advance(key, current.data());
     zk.multi(List.of(Op.setData(path, next, current.version()), Op.delete(lock, -1)));
-    return true;
+    return 1;
   }
 
   @Override
