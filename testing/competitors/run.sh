@@ -107,7 +107,7 @@ max_connections = 600
 shared_buffers = 8GB
 wal_buffers = 64MB
 min_wal_size = 16GB
-max_wal_size = 16GB
+max_wal_size = 80GB
 checkpoint_timeout = 1h
 autovacuum_naptime = 1s
 autovacuum_vacuum_cost_delay = 0
@@ -186,7 +186,7 @@ case $1 in
   etcd) start_etcd; measure etcd-lease 64,256,1024,4096 ;;
   etcd-hot-lock) start_etcd; measure etcd-hot-lock 3000 -Dwarmup=70 ;; # The queue fills slowly.
   postgres) start_postgres; measure postgres-cycle 32,64,128,256 ;;
-  postgres-batched) start_postgres; measure postgres-cycle 8,16,32 "-Dbatch=${BATCH:-100}" ;;
+  postgres-batched) start_postgres; measure postgres-cycle 16,32,64 "-Dbatch=${BATCH:-100}" ;;
   nats) start_nats 2m; measure nats-queue 64,256,1024,4096 "-Dstreams=${STREAMS:-3}" ;;
   nats-sync-always) start_nats always; measure nats-queue 192 "-Dstreams=${STREAMS:-48}" ;;
   zookeeper) start_zookeeper; measure zookeeper-lease 64,256,1024,4096 ;;

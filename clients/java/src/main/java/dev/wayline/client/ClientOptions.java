@@ -3,8 +3,10 @@ package dev.wayline.client;
 import dev.wayline.api.Limits;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettySslContextChannelCredentials;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
@@ -35,6 +38,7 @@ public final class ClientOptions {
   final EventLoops eventLoops;
   final AttemptObserver observer;
   final BootClock clock;
+  final @Nullable BiFunction<String, EventLoop, ManagedChannel> channelFactory;
 
   private ClientOptions(Builder builder) {
     endpoints = builder.endpoints;
@@ -46,6 +50,7 @@ public final class ClientOptions {
     eventLoops = builder.eventLoops == null ? EventLoops.getDefault() : builder.eventLoops;
     observer = builder.observer;
     clock = builder.clock;
+    channelFactory = builder.channelFactory;
   }
 
   /** Starts from comma-separated {@code host:port} endpoints. */
@@ -86,6 +91,7 @@ public final class ClientOptions {
     private String owner = "java-" + ProcessHandle.current().pid();
     private Duration callTimeout = Duration.ofSeconds(30);
     private @Nullable EventLoops eventLoops;
+    private @Nullable BiFunction<String, EventLoop, ManagedChannel> channelFactory;
     private AttemptObserver observer = new AttemptObserver() {};
     private BootClock clock = BootClock.SYSTEM;
 
@@ -162,6 +168,15 @@ public final class ClientOptions {
 
     Builder setClock(BootClock clock) {
       this.clock = clock;
+      return this;
+    }
+
+    /**
+     * Replaces the transport to each {@code host:port}. The TLS and token settings then do not
+     * apply.
+     */
+    public Builder setChannelFactory(BiFunction<String, EventLoop, ManagedChannel> factory) {
+      channelFactory = factory;
       return this;
     }
 

@@ -85,7 +85,8 @@ final class Connection {
       headers.put(AUTHORIZATION, "Bearer " + dispatcher.options.bearerToken);
       builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
     }
-    channel = builder.build();
+    var factory = dispatcher.options.channelFactory;
+    channel = factory == null ? builder.build() : factory.apply(endpoint.address, loop);
     stream = channel.newCall(WaylineGrpc.getExchangeMethod(), CallOptions.DEFAULT);
     stream.start(new StreamListener(), new Metadata());
     stream.request(Integer.MAX_VALUE);

@@ -10,6 +10,7 @@ import dev.wayline.bench.group.Supervisor;
 import dev.wayline.bench.load.BulkPhases;
 import dev.wayline.bench.load.ConnectionPool;
 import dev.wayline.bench.load.Generator;
+import dev.wayline.bench.load.Protocol;
 import dev.wayline.bench.load.Topology;
 import dev.wayline.bench.load.Trial;
 import dev.wayline.bench.measure.IntervalCounters;
@@ -83,8 +84,7 @@ final class BenchRun {
     environment =
         new Generator.Environment(
             group, clock, supervisor, history, counters, target.getCredentials(), output);
-    generator =
-        new Generator(workload, options.api, options.enqueueBatchSize, topology, environment);
+    generator = new Generator(workload, options.getCallSettings(), topology, environment);
   }
 
   /** Returns the exit status, which is 0 in every generator but the coordinator. */
@@ -147,7 +147,8 @@ final class BenchRun {
     long coldStartMicros = restartServers(target::restartForTrials);
     report.put("cold_start_ms", (clock.getMicros() - coldStartMicros) / 1000);
     int connectionCount = Math.max(1, group.countOwned(options.getConnectionCount(workload)));
-    try (ConnectionPool connections = new ConnectionPool(generator, endpoints, connectionCount)) {
+    try (ConnectionPool connections =
+        new ConnectionPool(generator, endpoints, options.protocol, connectionCount)) {
       var runner =
           new TrialRunner(generator, environment, connections, target, timeline, coldStartMicros);
       return options.findsMaximum
@@ -195,13 +196,16 @@ final class BenchRun {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("workload", workload.name());
     json.put("api", options.api.toString());
+    json.put("protocol", options.protocol.toString());
     json.put("enqueue_batch", options.enqueueBatchSize);
     json.put("scale", options.scale);
     json.put("rate_factor", options.rateFactor);
     json.put("seed", workload.seed());
     target.describeCluster(json);
     json.put("generators", group.getSize());
-    json.put("connections", options.getConnectionCount(workload));
+    json.put(
+        "connections",
+        options.protocol == Protocol.HTTP ? null : options.getConnectionCount(workload));
     json.put("task_queues", topology.taskQueues().size());
     json.put("task_partitions", Topology.countPartitions(topology.taskQueues()));
     json.put("follow_up_partitions", Topology.countPartitions(topology.followUpQueues()));

@@ -2,6 +2,7 @@ package dev.wayline.bench;
 
 import com.google.common.base.Joiner;
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wayline.bench.group.Supervisor;
 import dev.wayline.bench.target.Credentials;
@@ -22,11 +23,13 @@ final class LocalGenerators implements AutoCloseable {
 
   /** Returns how many processes the open-file limit requires. */
   static int computeProcessCount(int connectionCount) {
-    long fileLimit =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : Integer.MAX_VALUE;
-    return (int) Math.ceilDiv((long) connectionCount * FILES_PER_CONNECTION, fileLimit);
+    return (int) Math.ceilDiv((long) connectionCount * FILES_PER_CONNECTION, getOpenFileLimit());
+  }
+
+  static int getOpenFileLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? Ints.saturatedCast(unix.getMaxFileDescriptorCount())
+        : Integer.MAX_VALUE;
   }
 
   /** Starts generators 1 and up, and returns the addresses of all, including this process's. */
@@ -51,6 +54,7 @@ final class LocalGenerators implements AutoCloseable {
               "-XX:MaxNewSize=2g",
               "-XX:MaxTenuringThreshold=1",
               "-XX:+ExitOnOutOfMemoryError",
+              "-Dio.netty.leakDetection.level=disabled",
               BenchCommand.class.getName(),
               "--generator-index=" + index,
               "--generator-addresses=" + Joiner.on(',').join(addresses));

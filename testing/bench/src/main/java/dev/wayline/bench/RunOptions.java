@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.wayline.api.Limits;
 import dev.wayline.bench.load.Api;
+import dev.wayline.bench.load.Generator;
+import dev.wayline.bench.load.Protocol;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.bench.workload.WorkloadReader;
 import java.nio.file.Path;
@@ -24,6 +26,11 @@ final class RunOptions {
 
   @Option(names = "--api", description = "tasks (default) or steps.")
   Api api = Api.TASKS;
+
+  @Option(
+      names = "--protocol",
+      description = "grpc (default), or http, which takes a socket for each open call.")
+  Protocol protocol = Protocol.GRPC;
 
   @Option(
       names = "--scale",
@@ -114,6 +121,9 @@ final class RunOptions {
         rateFactor);
     checkArgument(
         taskQueueCount >= 1, "--task-queues is %s; it must be at least 1", taskQueueCount);
+    checkArgument(
+        protocol == Protocol.GRPC || connectionCount == 0,
+        "--protocol http takes a socket for each open call, so it excludes --connections");
     Workload file = WorkloadReader.readWorkload(workloadFile);
     checkArgument(
         !findsMaximum || file.getPeakCyclesPerSecond() + file.queues().enqueuesPerSecond() > 0,
@@ -138,7 +148,21 @@ final class RunOptions {
     return rateFactor == 1 ? workload : TrialRunner.scaleLoad(workload, rateFactor);
   }
 
+  Generator.CallSettings getCallSettings() {
+    // When a trial starts, every worker is idle. Their polls must leave sockets for the other
+    // calls.
+    int maxPollingCount =
+        protocol == Protocol.HTTP ? LocalGenerators.getOpenFileLimit() / 3 : Integer.MAX_VALUE;
+    return new Generator.CallSettings(api, enqueueBatchSize, maxPollingCount);
+  }
+
+  /** For HTTP, returns an estimate. */
   int getConnectionCount(Workload workload) {
+    if (protocol == Protocol.HTTP) {
+      return workload.workers()
+          + workload.queues().consumers()
+          + workload.hotLeases().stream().mapToInt(Workload.HotLease::contenders).sum();
+    }
     return connectionCount > 0 ? connectionCount : workload.connections();
   }
 }

@@ -48,7 +48,8 @@ public final class BulkPhases implements AutoCloseable {
     this.generator = generator;
     workload = generator.workload;
     connections =
-        new ConnectionPool(generator, endpoints, CONNECTIONS_PER_SERVER * endpoints.size());
+        new ConnectionPool(
+            generator, endpoints, Protocol.GRPC, CONNECTIONS_PER_SERVER * endpoints.size());
     sessions = connections.createSessions(new Measurements(Window.EMPTY, counters));
   }
 

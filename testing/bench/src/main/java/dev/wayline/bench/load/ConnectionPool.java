@@ -2,9 +2,11 @@ package dev.wayline.bench.load;
 
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.bench.http.HttpChannel;
 import dev.wayline.bench.measure.Measurements;
 import dev.wayline.client.ClientOptions;
 import dev.wayline.client.ExchangeClient;
+import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -13,16 +15,27 @@ import java.util.function.IntFunction;
 public final class ConnectionPool implements AutoCloseable {
   private static final int CONNECT_CONCURRENCY = 64;
 
+  /** A client opens a socket for each of its HTTP calls, so more clients only add idle sockets. */
+  private static final int HTTP_CLIENTS_PER_SERVER = 8;
+
   private final Generator generator;
   private final List<ExchangeClient> clients = new ArrayList<>();
 
-  public ConnectionPool(Generator generator, List<String> endpoints, int connectionCount) {
+  public ConnectionPool(
+      Generator generator, List<String> endpoints, Protocol protocol, int connectionCount) {
     this.generator = generator;
     ClientOptions.Builder options =
         generator.credentials.createClientOptions(endpoints).setEventLoops(generator.eventLoops);
-    for (int index = 0; index < connectionCount; index++) {
+    int clientCount = connectionCount;
+    if (protocol == Protocol.HTTP) {
+      clientCount = HTTP_CLIENTS_PER_SERVER * endpoints.size();
+      SslContext tls = generator.credentials.createTlsContext().orElse(null);
+      String token = generator.credentials.readBearerToken().orElse(null);
+      options.setChannelFactory((address, loop) -> new HttpChannel(address, loop, tls, token));
+    }
+    for (int index = 0; index < clientCount; index++) {
       String endpoint =
-          endpoints.get((generator.group.getIndex() * connectionCount + index) % endpoints.size());
+          endpoints.get((generator.group.getIndex() * clientCount + index) % endpoints.size());
       clients.add(new ExchangeClient(options.setPreferredEndpoint(endpoint).build()));
     }
     // A client connects on its first call. This one needs no store request and warms no cache.
@@ -31,7 +44,7 @@ public final class ConnectionPool implements AutoCloseable {
             .setGetClusterStatus(GetClusterStatusRequest.newBuilder().setLocalOnly(true))
             .build();
     generator.supervisor.runInParallel(
-        connectionCount,
+        clientCount,
         CONNECT_CONCURRENCY,
         index -> clients.get(index).send(status).join().toOutcome().getOrThrow());
   }

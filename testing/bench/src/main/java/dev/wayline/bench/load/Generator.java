@@ -19,6 +19,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -31,6 +32,7 @@ public final class Generator implements AutoCloseable {
   final Workload workload;
   final Api api;
   final int enqueueBatchSize;
+  final Semaphore workerPollPermits;
   final Topology topology;
   final GeneratorGroup group;
   final RunClock clock;
@@ -68,15 +70,19 @@ public final class Generator implements AutoCloseable {
       Credentials credentials,
       PrintWriter log) {}
 
+  /**
+   * How the clients make their calls.
+   *
+   * @param maxPollingWorkerCount the most workers that may have a dequeue open at a time
+   */
+  public record CallSettings(Api api, int enqueueBatchSize, int maxPollingWorkerCount) {}
+
   public Generator(
-      Workload workload,
-      Api api,
-      int enqueueBatchSize,
-      Topology topology,
-      Environment environment) {
+      Workload workload, CallSettings calls, Topology topology, Environment environment) {
     this.workload = workload;
-    this.api = api;
-    this.enqueueBatchSize = enqueueBatchSize;
+    api = calls.api;
+    enqueueBatchSize = calls.enqueueBatchSize;
+    workerPollPermits = new Semaphore(calls.maxPollingWorkerCount);
     this.topology = topology;
     group = environment.group;
     clock = environment.clock;

@@ -60,7 +60,11 @@ final class QueueReader {
 
   /** Returns false once the client must stop and has no delivered message left. */
   boolean isOpen() {
-    return nextBatch != null || !stop.isRaised();
+    return hasMessages() || !stop.isRaised();
+  }
+
+  boolean hasMessages() {
+    return nextBatch != null;
   }
 
   /** Returns what the last acknowledgement delivered, or else makes one dequeue call. */

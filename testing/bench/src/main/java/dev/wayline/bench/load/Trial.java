@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** This generator's share of one warm-up, measured window and drain. */
 public final class Trial {
@@ -125,7 +126,10 @@ public final class Trial {
     var worker = new JobAttempt.Worker(generator, measurements, events, session, reader);
     long idleSinceMicros = generator.clock.getMicros();
     while (reader.isOpen()) {
-      QueueReader.Batch batch = reader.receiveMessages(Requests.LONG_POLL_MILLIS);
+      QueueReader.Batch batch = receiveTasks(reader);
+      if (batch == null) {
+        return;
+      }
       for (Delivery task : batch.messages()) {
         JobAttempt attempt =
             generator.api == Api.TASKS
@@ -135,6 +139,21 @@ public final class Trial {
         attempt.runAttempt(batch.reply(), Math.min(idleSinceMicros, batch.startMicros()));
         idleSinceMicros = generator.clock.getMicros();
       }
+    }
+  }
+
+  /**
+   * Returns null if the worker was stopped while it waited for a permit, which is part of its wait.
+   */
+  private QueueReader.@Nullable Batch receiveTasks(QueueReader reader) {
+    if (reader.hasMessages()) {
+      return reader.receiveMessages(0);
+    }
+    generator.workerPollPermits.acquireUninterruptibly();
+    try {
+      return reader.isOpen() ? reader.receiveMessages(Requests.LONG_POLL_MILLIS) : null;
+    } finally {
+      generator.workerPollPermits.release();
     }
   }
 

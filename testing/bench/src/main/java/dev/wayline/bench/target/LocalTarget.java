@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.wayline.api.v1.GetLeaseRequest;
@@ -32,11 +34,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster of child processes. */
 public final class LocalTarget implements Target {
+
+  private static final int MAX_ROOT_READ_COUNT = 10;
 
   private final LocalOptions options;
   private final Workload.Store store;
@@ -106,21 +111,29 @@ public final class LocalTarget implements Target {
     if (!options.usesSimulator()) {
       return;
     }
-    Set<ObjectSummary> objectsBefore = Set.copyOf(cluster.getStore().listObjects(""));
     try (var client = new ExchangeClient(credentials.createClientOptions(getEndpoints()).build())) {
-      Request request =
-          Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(key)).build();
-      client.send(request).join().toOutcome().getOrThrow();
+      Set<String> names = findRootsChangedByRead(client, key);
+      // Servers that have just started may write other roots too.
+      for (int readCount = 1; names.size() > 1 && readCount < MAX_ROOT_READ_COUNT; readCount++) {
+        names = Set.copyOf(Sets.intersection(names, findRootsChangedByRead(client, key)));
+      }
+      checkState(names.size() == 1, "Reads of key %s changed %s; expected one root", key, names);
+      String name = Iterables.getOnlyElement(names);
+      cluster.getStore().watchObject(name);
+      watchedObjectsByLabel.put(label, name);
     }
-    List<String> names =
-        cluster.getStore().listObjects("").stream()
-            .filter(object -> !objectsBefore.contains(object))
-            .map(ObjectSummary::name)
-            .filter(name -> name.matches("\\p{XDigit}/(key|shard)/.*"))
-            .toList();
-    checkState(names.size() == 1, "A read of key %s changed %s; expected one root", key, names);
-    cluster.getStore().watchObject(names.getFirst());
-    watchedObjectsByLabel.put(label, names.getFirst());
+  }
+
+  private Set<String> findRootsChangedByRead(ExchangeClient client, String key) {
+    Set<ObjectSummary> objectsBefore = Set.copyOf(cluster.getStore().listObjects(""));
+    Request request =
+        Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(key)).build();
+    client.send(request).join().toOutcome().getOrThrow();
+    return cluster.getStore().listObjects("").stream()
+        .filter(object -> !objectsBefore.contains(object))
+        .map(ObjectSummary::name)
+        .filter(name -> name.matches("\\p{XDigit}/(key|shard)/.*"))
+        .collect(Collectors.toSet());
   }
 
   @Override

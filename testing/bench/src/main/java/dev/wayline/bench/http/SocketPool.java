@@ -1,0 +1,138 @@
+package dev.wayline.bench.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.nio.channels.ClosedChannelException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** Keep-alive HTTP/1.1 sockets to one server, one for each open request. Confined to the loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty's futures return themselves, for chaining.
+final class SocketPool {
+  private final EventLoop loop;
+  private final Bootstrap bootstrap;
+  private final HttpHeaders commonHeaders = new DefaultHttpHeaders();
+  private final ChannelGroup sockets;
+  private final Deque<Channel> idleSockets = new ArrayDeque<>();
+
+  SocketPool(
+      String address, EventLoop loop, @Nullable SslContext tls, @Nullable String bearerToken) {
+    this.loop = loop;
+    sockets = new DefaultChannelGroup(loop, /* stayClosed= */ true);
+    commonHeaders.set(HttpHeaderNames.HOST, address);
+    if (bearerToken != null) {
+      commonHeaders.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + bearerToken);
+    }
+    HostAndPort server = HostAndPort.fromString(address);
+    bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .remoteAddress(server.getHost(), server.getPort());
+    bootstrap.handler(
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel socket) {
+            if (tls != null) {
+              socket
+                  .pipeline()
+                  .addLast(tls.newHandler(socket.alloc(), server.getHost(), server.getPort()));
+            }
+            socket
+                .pipeline()
+                .addLast(
+                    new HttpClientCodec(),
+                    new HttpObjectAggregator(Integer.MAX_VALUE),
+                    new ResponseHandler());
+            sockets.add(socket);
+          }
+        });
+  }
+
+  /** The response is valid only inside the future's listeners. Cancelling closes the socket. */
+  Future<FullHttpResponse> sendRequest(FullHttpRequest request) {
+    request.headers().add(commonHeaders);
+    Promise<FullHttpResponse> response = loop.newPromise();
+    ChannelFuture connection = acquireSocket();
+    Channel socket = connection.channel();
+    connection.addListener(
+        _ -> {
+          if (connection.isSuccess()) {
+            socket.pipeline().get(ResponseHandler.class).response = response;
+            socket.writeAndFlush(request);
+          } else {
+            response.tryFailure(connection.cause());
+          }
+        });
+    return response.addListener(
+        _ -> {
+          if (response.isSuccess() && HttpUtil.isKeepAlive(response.getNow())) {
+            idleSockets.push(socket);
+          } else {
+            socket.close();
+          }
+        });
+  }
+
+  void closeSockets() {
+    sockets.close();
+  }
+
+  private ChannelFuture acquireSocket() {
+    for (Channel socket; (socket = idleSockets.poll()) != null; ) {
+      if (socket.isActive()) {
+        return socket.newSucceededFuture();
+      }
+    }
+    return bootstrap.connect();
+  }
+
+  private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private @Nullable Promise<FullHttpResponse> response;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
+      if (message.decoderResult().isSuccess()) {
+        requireNonNull(response).trySuccess(message);
+      } else {
+        exceptionCaught(context, message.decoderResult().cause());
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      exceptionCaught(context, new ClosedChannelException());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (response != null) {
+        response.tryFailure(cause);
+      }
+      context.close();
+    }
+  }
+}
