@@ -53,7 +53,7 @@ public final class BenchCommand implements Callable<Integer> {
   static final int EXIT_VIOLATION = 1;
   static final int EXIT_BEHIND_SCHEDULE = 3;
   private static final int EXIT_FAILED = 4;
-  private static final int MAX_CARRIER_THREAD_COUNT = 6;
+  private static final int MAX_CARRIER_THREAD_COUNT = 8;
 
   @Mixin(name = "run")
   RunOptions runOptions = new RunOptions();

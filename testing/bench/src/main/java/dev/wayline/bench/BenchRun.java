@@ -12,7 +12,6 @@ import dev.wayline.bench.load.ConnectionPool;
 import dev.wayline.bench.load.Generator;
 import dev.wayline.bench.load.Protocol;
 import dev.wayline.bench.load.Topology;
-import dev.wayline.bench.load.Trial;
 import dev.wayline.bench.measure.IntervalCounters;
 import dev.wayline.bench.measure.Timeline;
 import dev.wayline.bench.measure.TimelineSampler;
@@ -154,7 +153,7 @@ final class BenchRun {
       return options.findsMaximum
           ? runner.findMaximum(
               workload, new RateSearch(options.expectedRateFactor), report.putArray("search"))
-          : runner.runTrial(workload, Trial.Drain.ALL_TASKS);
+          : runner.runTrial(workload);
     }
   }
 

@@ -72,10 +72,7 @@ final class TrialRunner {
     RateSearch.Step step = RateSearch.FIRST_STEP;
     while (step != null) {
       boolean isFull = step.kind() == RateSearch.Kind.FULL;
-      trial =
-          runTrial(
-              scaleLoad(scheduleStep(workload, step.kind(), seed++), step.factor()),
-              isFull ? Trial.Drain.ALL_TASKS : Trial.Drain.SKIP_ABANDONED_TASKS);
+      trial = runTrial(scaleLoad(scheduleStep(workload, step.kind(), seed++), step.factor()));
       if (trial != null) {
         ObjectNode summary = summaries.addObject();
         summary.put("kind", step.kind().name().toLowerCase(Locale.ROOT));
@@ -92,7 +89,7 @@ final class TrialRunner {
     return trial;
   }
 
-  @Nullable TrialReport runTrial(Workload workload, Trial.Drain drain) throws InterruptedException {
+  @Nullable TrialReport runTrial(Workload workload) throws InterruptedException {
     group.awaitBarrier();
     int warmupSecond = (int) group.broadcastValue(clock.getSecond() + (long) START_DELAY_SECONDS);
     Window window =
@@ -108,7 +105,7 @@ final class TrialRunner {
       }
     }
     Measurements measurements = new Measurements(window, environment.counters());
-    new Trial(generator, workload, connections, measurements, coldStartMicros).runTrial(drain);
+    new Trial(generator, workload, connections, measurements, coldStartMicros).runTrial();
     Supervisor.joinThreads(faults);
     List<byte[]> frames = group.gatherFrames(measurements.takeSnapshot().encodeFrame());
     return timeline == null

@@ -43,7 +43,7 @@ final class HttpCodec {
     Message operation = (Message) request.getField(field);
     return switch (request.getOperationCase()) {
       case ACQUIRE, RENEW, RELEASE -> createPost("/v1/leases/" + field.getName(), operation);
-      case ENQUEUE, DEQUEUE, ACK, EXTEND, COMPLETE -> {
+      case ENQUEUE, DEQUEUE, ACK, NACK, EXTEND, COMPLETE -> {
         FieldDescriptor queue = operation.getDescriptorForType().findFieldByName("queue");
         yield createPost(
             "/v1/queues/" + operation.getField(queue) + "/" + field.getName(),

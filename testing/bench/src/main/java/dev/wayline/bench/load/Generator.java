@@ -54,7 +54,7 @@ public final class Generator implements AutoCloseable {
           Thread.ofPlatform().daemon().name("renewal-timer").factory(), 10, TimeUnit.MILLISECONDS);
 
   final EventLoops eventLoops =
-      new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+      new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 10));
 
   final Credentials credentials;
   final PrintWriter log;

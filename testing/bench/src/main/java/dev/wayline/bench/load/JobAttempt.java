@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -55,6 +56,7 @@ abstract class JobAttempt {
   private long callMicros;
   private long sleptMicros;
   private long writeSequence;
+  private long keyHeldUntilMicros;
   private boolean isDisrupted;
   private boolean isAccelerated;
   private boolean hasLostLease;
@@ -65,7 +67,8 @@ abstract class JobAttempt {
       Measurements measurements,
       TaskEventExchange events,
       Session session,
-      QueueReader reader) {}
+      QueueReader reader,
+      Consumer<JobAttempt> crashListener) {}
 
   JobAttempt(Worker worker, Delivery task) {
     this.worker = worker;
@@ -112,6 +115,7 @@ abstract class JobAttempt {
         isDisrupted = true;
         renewers.forEach(Renewer::stopRenewing);
         if (crashes) {
+          worker.crashListener.accept(this);
           return false;
         }
         sleepMicros(job.pauseMillis() * 1000L);
@@ -171,7 +175,20 @@ abstract class JobAttempt {
     return renewer;
   }
 
+  /** Ends the leases of a crashed attempt, instead of waiting for their expiry. */
+  final void releaseLeases() {
+    long nowMicros = generator.clock.getMicros();
+    if (nowMicros < keyHeldUntilMicros) {
+      setKeyHeldUntil(nowMicros);
+      if (task.getKey().isEmpty()) {
+        session.runCall(Requests.createRelease(key, token));
+      }
+    }
+    session.runCall(Requests.createNack(worker.reader.getQueue(), task), List.of(task));
+  }
+
   final void setKeyHeldUntil(long micros) {
+    keyHeldUntilMicros = micros;
     addEvent(new TaskEvent.KeyHeld(generator.clock.getMicros(), keyIndex, micros));
   }
 

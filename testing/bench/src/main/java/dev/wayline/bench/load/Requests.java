@@ -8,6 +8,7 @@ import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.ReleaseRequest;
@@ -49,6 +50,12 @@ final class Requests {
     var enqueue = EnqueueRequest.newBuilder().setQueue(queue);
     bodies.forEach(body -> enqueue.addMessages(NewMessage.newBuilder().setBody(body)));
     return Request.newBuilder().setEnqueue(enqueue).build();
+  }
+
+  static Request createNack(String queue, Delivery delivery) {
+    return Request.newBuilder()
+        .setNack(NackRequest.newBuilder().setQueue(queue).addReceipts(delivery.getReceipt()))
+        .build();
   }
 
   static Request createExtend(String queue, Delivery delivery, int visibilityMillis) {

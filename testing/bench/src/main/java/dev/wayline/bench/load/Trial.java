@@ -10,7 +10,9 @@ import dev.wayline.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -21,20 +23,19 @@ public final class Trial {
   /** Hot-lease contenders start over this time, which gives them a known order. */
   private static final int MAX_CONTENDER_RAMP_SECONDS = 10;
 
+  /** How long after the window the accelerated attempts have usually ended. */
+  private static final long RELEASE_DELAY_MICROS = 3 * MICROS_PER_SECOND;
+
+  private static final int RELEASE_CONCURRENCY = 1024;
+
   private final Generator generator;
   private final Workload workload;
   private final Measurements measurements;
   private final long coldStartMicros;
   private final IntFunction<Session> sessions;
   private final TaskEventExchange events;
+  private final Queue<JobAttempt> crashedAttempts = new ConcurrentLinkedQueue<>();
   private int clientCount;
-
-  /** Which tasks a trial waits for after its window. */
-  public enum Drain {
-    ALL_TASKS,
-    /** Leaves crashed workers' tasks to the next trial, instead of waiting for their leases. */
-    SKIP_ABANDONED_TASKS
-  }
 
   /** Logical clients that stop together. */
   private final class ClientGroup {
@@ -69,7 +70,7 @@ public final class Trial {
   }
 
   /** Returns when the queues of all generators are drained, or have stopped shrinking. */
-  public void runTrial(Drain extent) {
+  public void runTrial() {
     Thread exchanger = generator.supervisor.startPlatformThread("task-ledger", events::runRounds);
     ClientGroup consumers = startConsumers();
     ClientGroup workers = startWorkers();
@@ -80,13 +81,12 @@ public final class Trial {
     generator.clock.sleepUntil(measurements.getWindow().getEndMicros());
     contenders.stopClients();
     Supervisor.joinThreads(schedules);
+    releaseCrashedAttempts();
     generator.group.awaitBarrier();
 
     // The audit reports a queue that is left with messages.
     QueueDrain drain = new QueueDrain(generator, sessions);
-    drain.awaitDrain(
-        generator.topology.taskQueues(),
-        extent == Drain.ALL_TASKS ? 0 : estimateAbandonedTaskCount());
+    drain.awaitDrain(generator.topology.taskQueues(), 0);
     generator.group.awaitBarrier();
     workers.stopClients();
     events.finishRounds();
@@ -97,12 +97,29 @@ public final class Trial {
     Supervisor.joinThreads(List.of(exchanger));
   }
 
-  /** Returns twice the expected number for one queue, since other tasks wait for the same keys. */
-  private long estimateAbandonedTaskCount() {
-    double crashRate = workload.getPeakCyclesPerSecond() * workload.job().crashFraction();
-    double leaseSeconds = workload.queues().visibilityMillis() / 1000.0;
-    return (long)
-        (2 * crashRate * leaseSeconds / Math.max(1, generator.topology.taskQueues().size()));
+  private void recordCrash(JobAttempt attempt) {
+    long leaseMicros =
+        1000L * Math.max(workload.queues().visibilityMillis(), workload.job().leaseTtlMillis());
+    long nowMicros = generator.clock.getMicros();
+    if (nowMicros >= getReleaseMicros()) {
+      attempt.releaseLeases();
+    } else if (nowMicros + leaseMicros > getReleaseMicros()) {
+      crashedAttempts.add(attempt);
+    }
+  }
+
+  /** Their leases would expire on an idle cluster, which measures nothing and lengthens the run. */
+  private void releaseCrashedAttempts() {
+    if (!crashedAttempts.isEmpty()) {
+      generator.clock.sleepUntil(getReleaseMicros());
+      List<JobAttempt> attempts = List.copyOf(crashedAttempts);
+      generator.supervisor.runInParallel(
+          attempts.size(), RELEASE_CONCURRENCY, index -> attempts.get(index).releaseLeases());
+    }
+  }
+
+  private long getReleaseMicros() {
+    return measurements.getWindow().getEndMicros() + RELEASE_DELAY_MICROS;
   }
 
   private ClientGroup startWorkers() {
@@ -123,7 +140,8 @@ public final class Trial {
 
   private void runWorker(Session session, Topology.QueueSpec queue, int index, StopSignal stop) {
     QueueReader reader = new QueueReader(generator, session, queue, index, 1, stop);
-    var worker = new JobAttempt.Worker(generator, measurements, events, session, reader);
+    var worker =
+        new JobAttempt.Worker(generator, measurements, events, session, reader, this::recordCrash);
     long idleSinceMicros = generator.clock.getMicros();
     while (reader.isOpen()) {
       QueueReader.Batch batch = receiveTasks(reader);
