@@ -120,8 +120,7 @@ final class ClientConnection {
     } else if (isStreamed) {
       StateStreams.downloadState(loop, service, request.getGetState(), respond);
     } else {
-      handle = service.call(request, respond);
-      setDeadline(loop, getTimeoutMillis(request));
+      handle = service.call(request, startTimeout(loop, getTimeoutMillis(request)), respond);
       if (isCancelled) {
         loop.schedule(scheduler.getRandom().drawLogUniform(1, 2_000), handle::cancel);
       }
@@ -132,15 +131,17 @@ final class ClientConnection {
     if (isCancelled || isClosed) {
       upload.abort();
     } else {
-      upload.finish();
-      setDeadline(loop, Limits.ATTEMPT_TIMEOUT_MILLIS);
+      handle = upload::abort;
+      upload.finish(startTimeout(loop, Limits.ATTEMPT_TIMEOUT_MILLIS));
     }
   }
 
-  private void setDeadline(VirtualLoop loop, long timeoutMillis) {
+  /** Sets the deadline, and returns the arrival time on the server's clock. */
+  private long startTimeout(VirtualLoop loop, long timeoutMillis) {
     deadlineMicros =
         loop.getProcess().getLocalMicros()
             + (long) (1000 * (timeoutMillis + ROUNDING_MILLIS) * (1 + Limits.CLOCK_DRIFT_MARGIN));
+    return loop.getProcess().peekMonotonicMillis();
   }
 
   private void endAttempt(Response response) {

@@ -184,10 +184,15 @@ final class ServerProcess {
 
   long getMonotonicMillis() {
     clockReadListener.run();
+    return peekMonotonicMillis();
+  }
+
+  /** Reads the clock for the transport, without running the listener. */
+  long peekMonotonicMillis() {
     return clockOriginMillis + (long) (getLocalMicros() * clockRate / 1000);
   }
 
-  /** Lets a fault strike inside a task, wherever the core reads its clock. */
+  /** Lets a fault be injected inside a task, wherever the core reads its clock. */
   void setClockReadListener(Runnable clockReadListener) {
     this.clockReadListener = clockReadListener;
   }

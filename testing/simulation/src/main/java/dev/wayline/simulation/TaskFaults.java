@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
-/** Faults that strike in the middle of a server's task, at a read of the monotonic clock. */
+/** Faults that are injected in the middle of a server's task, at a read of the monotonic clock. */
 final class TaskFaults {
   private static final Set<String> RULE_PACKAGES =
       Set.of(
