@@ -105,6 +105,7 @@ final class Network {
 
   /** Returns whether a proxy sends a client's request a second time. */
   boolean drawDuplication() {
-    return random.drawBoolean(duplicateFraction);
+    // A held attempt can be applied twice only if another one has got through.
+    return random.drawBoolean(holdFraction > 0 ? 0.7 : duplicateFraction);
   }
 }
