@@ -12,7 +12,8 @@ run on one thread in virtual time, with the history checker as its judge.
 - **Sizes are tiny** (flushes from 64 bytes, caches from 256 bytes, cleanup every 2 s), and there are at most 12 keys and 3 queues.
 - **A client's timeout does not end its attempt.** The late response is still checked, which is how a delayed first attempt
   is seen to contradict its retry.
-- **The one assumption built in:** the network drops an attempt that would arrive after the deduplication window.
+- **One assumption was built in,** and hid real bugs: the network dropped an attempt that would arrive after the deduplication
+  window. See [simulating-late-requests.md](simulating-late-requests.md).
 - The first version passed 5,000 seeds, but its counters showed thin spots: 3 `SUPERSEDED` replies in 500 seeds. It gained
   concurrent writes, short `timeout_ms`, lasting splits, crashes and pauses at a store write, stalls of one loop, corrupt
   reads, and delays that spare heartbeats (otherwise roots move before a slow call between two owners can race with anything).
