@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
@@ -80,6 +81,7 @@ final class NodeOptions {
         cacheBytes,
         cleanupIntervalMillis,
         NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
-        NodeConfig.DEFAULT_CHUNK_BYTES);
+        NodeConfig.DEFAULT_CHUNK_BYTES,
+        CoreLimits.forHeap(Runtime.getRuntime().maxMemory()));
   }
 }

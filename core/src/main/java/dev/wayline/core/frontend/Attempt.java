@@ -5,6 +5,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.ClusterClock;
 import dev.wayline.core.objectstore.Digests;
@@ -14,7 +15,6 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.CommandSender;
@@ -28,10 +28,14 @@ final class Attempt implements Cancellable {
   /** The part of a short timeout that is kept for the commit after a wait. */
   private static final int COMMIT_RESERVE_MILLIS = 1000;
 
+  /** Bounds the time for which {@code next} delays a call that has succeeded. */
+  private static final int NEXT_TIMEOUT_MILLIS = 5000;
+
   private final Loop loop;
   private final ClusterClock clusterClock;
   private final CommandSender sender;
   private final Consumer<Response> callback;
+  private final Request request;
   private final int requestedTimeoutMillis;
   private long arrivalMillis;
   private int waitMillis;
@@ -41,28 +45,26 @@ final class Attempt implements Cancellable {
   private boolean recordMayBeExpired;
   private boolean isFinished;
 
-  Attempt(
-      Storage storage,
-      CommandSender sender,
-      int requestedTimeoutMillis,
-      Consumer<Response> callback) {
+  Attempt(Storage storage, CommandSender sender, Request request, Consumer<Response> callback) {
     this.loop = storage.loop();
     this.clusterClock = storage.clusterClock();
     this.sender = sender;
     this.callback = callback;
     this.requestedTimeoutMillis =
-        requestedTimeoutMillis <= 0 ? Integer.MAX_VALUE : requestedTimeoutMillis;
+        request.getTimeoutMs() <= 0 ? Integer.MAX_VALUE : request.getTimeoutMs();
+    this.request = request;
     this.arrivalMillis = loop.getMonotonicMillis();
   }
 
   /** Makes the commands idempotent under {@code requestId}, and returns its hash. */
-  long identifyRequest(String scope, String requestId, boolean isFirstAttempt) {
+  int identifyRequest(String scope, String requestId, boolean isFirstAttempt) {
     Digest digest =
         Validation.checkName("request_id", requestId).isEmpty()
             ? new Digest(loop.getRandom().nextLong(), loop.getRandom().nextLong())
             : Digests.hashText(scope.length() + ":" + scope + requestId);
     requestKey =
         RequestKey.newBuilder()
+            .setFingerprint(RequestFingerprints.computeFingerprint(request))
             .setHigh(digest.high())
             .setLow((int) digest.low())
             .setTimeMs(
@@ -71,7 +73,7 @@ final class Attempt implements Cancellable {
                     : RequestIds.parseTimeMillis(requestId))
             .setFirstAttempt(isFirstAttempt || requestId.isEmpty())
             .build();
-    return digest.low() >>> Integer.SIZE;
+    return (int) (digest.low() >>> Integer.SIZE);
   }
 
   void setWait(int requestedMillis) {
@@ -115,31 +117,38 @@ final class Attempt implements Cancellable {
     sendCommand(sender.getKeyRoot(key), command.setKey(key), onReply);
   }
 
-  /** Sends a command for one of several tasks. Each needs its own record, even in a shared root. */
-  void sendToTask(Receipt task, Command.Builder command, Consumer<Reply> onReply) {
-    long salt = Digests.hashText(task.getToken() + "/" + task.getKey()).high();
-    sendCommand(sender.getKeyRoot(task.getKey()), command.setKey(task.getKey()), salt, onReply);
-  }
-
   /** Sends a command. {@code onReply} also receives failures. */
   void sendCommand(RootId root, Command.Builder command, Consumer<Reply> onReply) {
     sendCommand(root, command, 0, onReply);
   }
 
-  private void sendCommand(
-      RootId root, Command.Builder command, long salt, Consumer<Reply> onReply) {
-    if (isFinished) {
-      return;
-    }
-    timer.cancel();
+  /**
+   * Sends a command whose record is distinguished by {@code salt}, and returns that record's key.
+   */
+  RequestKey sendCommand(RootId root, Command.Builder command, long salt, Consumer<Reply> onReply) {
     if (requestKey != null) {
+      int valueFingerprint =
+          command.hasNewState()
+              ? Digests.computeCrc32c(command.getNewState().getValue().getSha256())
+              : 0;
       command.setRequest(
           requestKey.toBuilder()
               .setHigh(requestKey.getHigh() ^ salt)
-              .setFingerprint(computeFingerprint(command)));
+              .setFingerprint(requestKey.getFingerprint() ^ valueFingerprint));
     }
-    command.setRoot(root.toRef()).setWaitMs(waitMillis).setTimeoutMs(getTimeoutMillis());
-    openWait = sender.sendCommand(command.build(), arrivalMillis, onReply);
+    if (!isFinished) {
+      timer.cancel();
+      long maxTimeoutMillis =
+          command.getDequeue().getIsNext()
+              ? loop.getMonotonicMillis() - arrivalMillis + NEXT_TIMEOUT_MILLIS
+              : Long.MAX_VALUE;
+      command
+          .setRoot(root.toRef())
+          .setWaitMs(waitMillis)
+          .setTimeoutMs((int) Math.min(maxTimeoutMillis, getTimeoutMillis()));
+      openWait = sender.sendCommand(command.build(), arrivalMillis, onReply);
+    }
+    return command.getRequest();
   }
 
   /** Returns a callback that ends the attempt on a failure, and passes other replies on. */
@@ -191,16 +200,5 @@ final class Attempt implements Cancellable {
 
   private int getTimeoutMillis() {
     return Math.min(requestedTimeoutMillis, waitMillis + Limits.ATTEMPT_TIMEOUT_MILLIS);
-  }
-
-  /** Covers the operation and the new value's digest: what every attempt has in common. */
-  private static int computeFingerprint(Command.Builder command) {
-    Command.Builder operation = command.clone().clearQueue().clearNewState().clearWaiterId();
-    if (operation.hasWriteState()) {
-      // A caller that reads the version before each attempt, as the CLI does, sees its own write.
-      operation.getWriteStateBuilder().clearExpectedVersion();
-    }
-    return Digests.computeCrc32c(
-        operation.build().toByteString(), command.getNewState().getValue().getSha256());
   }
 }

@@ -6,12 +6,12 @@ import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.port.TransferMemory;
-import dev.wayline.core.queue.QueueDirectory;
 import dev.wayline.core.runtime.CommandSender;
 import java.util.function.Consumer;
 
@@ -36,6 +36,8 @@ public final class Frontend {
   private final CommandSender sender;
   private final StateOperations state;
   private final MessageOperations messages;
+  private final ReceiptOperations receipts;
+  private final QueueAdministration queues;
 
   public Frontend(
       Storage storage,
@@ -47,11 +49,13 @@ public final class Frontend {
     this.sender = sender;
     this.state = new StateOperations(storage, sender, memory, chunks);
     this.messages = new MessageOperations(directory, state);
+    this.receipts = new ReceiptOperations(directory);
+    this.queues = new QueueAdministration(directory);
   }
 
   public Cancellable handleRequest(
       Request request, long arrivalMillis, Consumer<Response> callback) {
-    Attempt attempt = new Attempt(storage, sender, request.getTimeoutMs(), callback);
+    Attempt attempt = new Attempt(storage, sender, request, callback);
     attempt.setArrivalMillis(arrivalMillis);
     try {
       switch (request.getOperationCase()) {
@@ -66,16 +70,15 @@ public final class Frontend {
         case ENQUEUE -> messages.enqueueMessages(attempt, request.getEnqueue());
         case DEQUEUE -> messages.dequeueMessages(attempt, request.getDequeue());
         case COMPLETE -> messages.completeTask(attempt, request.getComplete());
-        case ACK -> ReceiptOperations.ackMessages(attempt, request.getAck());
-        case NACK -> ReceiptOperations.nackMessages(attempt, request.getNack());
-        case EXTEND -> ReceiptOperations.extendVisibility(attempt, request.getExtend());
-        case CONFIGURE_QUEUE ->
-            QueueAdministration.configureQueue(attempt, request.getConfigureQueue());
-        case GET_QUEUE -> QueueAdministration.getQueue(attempt, request.getGetQueue());
-        case LIST_QUEUES -> QueueAdministration.listQueues(attempt, request.getListQueues());
-        case PURGE_QUEUE -> QueueAdministration.purgeQueue(attempt, request.getPurgeQueue());
-        case REDRIVE_QUEUE -> QueueAdministration.redriveQueue(attempt, request.getRedriveQueue());
-        case DELETE_QUEUE -> QueueAdministration.deleteQueue(attempt, request.getDeleteQueue());
+        case ACK -> receipts.ackMessages(attempt, request.getAck());
+        case NACK -> receipts.nackMessages(attempt, request.getNack());
+        case EXTEND -> receipts.extendVisibility(attempt, request.getExtend());
+        case CONFIGURE_QUEUE -> queues.configureQueue(attempt, request.getConfigureQueue());
+        case GET_QUEUE -> queues.getQueue(attempt, request.getGetQueue());
+        case LIST_QUEUES -> queues.listQueues(attempt, request.getListQueues());
+        case PURGE_QUEUE -> queues.purgeQueue(attempt, request.getPurgeQueue());
+        case REDRIVE_QUEUE -> queues.redriveQueue(attempt, request.getRedriveQueue());
+        case DELETE_QUEUE -> queues.deleteQueue(attempt, request.getDeleteQueue());
         case GET_CLUSTER_TIME ->
             attempt.sendResponse(
                 Response.newBuilder()
@@ -92,7 +95,8 @@ public final class Frontend {
   }
 
   public Service.Upload openUpload(PutStateRequest header, Consumer<Response> callback) {
-    Attempt attempt = new Attempt(storage, sender, 0, callback);
+    Attempt attempt =
+        new Attempt(storage, sender, Request.newBuilder().setPutState(header).build(), callback);
     try {
       return state.openUpload(attempt, header);
     } catch (InvalidRequestException e) {

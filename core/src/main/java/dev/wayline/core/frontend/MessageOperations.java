@@ -3,7 +3,6 @@ package dev.wayline.core.frontend;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
-import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CompleteResponse;
 import dev.wayline.api.v1.DequeueRequest;
@@ -11,99 +10,136 @@ import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.FollowUps;
-import dev.wayline.core.proto.NewRuns;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Receipt;
-import dev.wayline.core.queue.QueueDirectory;
-import dev.wayline.core.queue.QueueDirectory.CachedQueue;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.queue.Receipts;
 import dev.wayline.core.queue.Runs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The public operations that add, deliver and complete messages. */
 final class MessageOperations {
   private final QueueDirectory directory;
+  private final PartitionCaller caller;
   private final StateOperations stateOperations;
 
   MessageOperations(QueueDirectory directory, StateOperations stateOperations) {
     this.directory = directory;
+    this.caller = new PartitionCaller(directory);
     this.stateOperations = stateOperations;
   }
 
   /** Validates {@code queue}, scopes the request ID to it, and returns the ID's hash. */
-  static long identifyRequest(
+  static int identifyRequest(
       Attempt attempt, String queue, String requestId, boolean isFirstAttempt) {
     return attempt.identifyRequest(
         "queue/" + Validation.checkQueue(queue), requestId, isFirstAttempt);
   }
 
   void enqueueMessages(Attempt attempt, EnqueueRequest request) {
-    long requestHash =
+    int requestHash =
         identifyRequest(
             attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Validation.checkMessages("messages", request.getMessagesList());
-    Command.Builder command =
-        Command.newBuilder()
-            .setEnqueue(
-                Command.Enqueue.newBuilder()
-                    .addAllRuns(Runs.encodeMessages(request.getMessagesList())));
+    Command.Enqueue enqueue =
+        Command.Enqueue.newBuilder()
+            .addAllRuns(Runs.encodeMessages(request.getMessagesList()))
+            .setSelector(request.hasPartition() ? request.getPartition() : requestHash)
+            .setIsUnpinned(
+                !request.hasPartition()
+                    && request.getPartitionCount() == 0
+                    && !request.getRequestId().isEmpty())
+            .setCommonKey(
+                request.hasPartition() ? "" : Runs.findCommonKey(request.getMessagesList()))
+            .build();
     int messageCount = request.getMessagesCount();
-    openQueue(
-        attempt,
-        request.getQueue(),
-        queue -> {
-          RootId partition =
-              queue.selectPartition(
-                  request.hasPartition()
-                      ? Integer.toUnsignedLong(request.getPartition())
-                      : requestHash);
-          attempt.sendCommand(
-              partition,
-              command.setQueue(queue.entry()),
-              attempt.respondWith(
-                  (response, reply) -> {
-                    EnqueueResponse.Builder ids = EnqueueResponse.newBuilder();
-                    for (int index = 0; index < messageCount; index++) {
-                      ids.addMessageIds(
-                          Receipts.formatMessageId(partition.index(), reply.getNumber() + index));
-                    }
-                    response.setEnqueue(ids);
-                  }));
-        });
-  }
-
-  void dequeueMessages(Attempt attempt, DequeueRequest request) {
-    long requestHash =
-        identifyRequest(
-            attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    attempt.setWait(request.getWaitMs());
-    Command.Dequeue.Builder dequeue =
-        Command.Dequeue.newBuilder()
-            .setMaxMessages(
-                Math.max(
-                    1,
-                    Validation.checkRange(
-                        "max_messages", request.getMaxMessages(), 0, Limits.MAX_BATCH_COUNT)))
-            .setVisibilityMs(Validation.checkTtl("visibility_ms", request.getVisibilityMs()))
-            .setOwner(Validation.checkName("owner", request.getOwner()));
+    PartitionCaller.Callback respond =
+        (queue, index, reply) ->
+            attempt
+                .respondWith(
+                    (response, _) -> {
+                      EnqueueResponse.Builder result =
+                          EnqueueResponse.newBuilder()
+                              .setPartitionCount(queue.entry().getPartitionCount());
+                      for (int offset = 0; offset < messageCount; offset++) {
+                        result.addMessageIds(
+                            Receipts.formatMessageId(
+                                index, reply.getOutcome().getFirstSequence() + offset));
+                      }
+                      response.setEnqueue(result);
+                    })
+                .accept(reply);
     openQueue(
         attempt,
         request.getQueue(),
         queue ->
-            attempt.sendCommand(
-                queue.selectPartition(
-                    request.hasPartition()
-                        ? Integer.toUnsignedLong(request.getPartition())
-                        : requestHash),
-                Command.newBuilder().setDequeue(dequeue).setQueue(queue.entry()),
-                attempt.respondWith(
-                    (response, reply) -> response.setDequeue(reply.getDeliveries()))));
+            caller.followRedirects(
+                attempt,
+                queue,
+                selectFirstPartition(queue, request, enqueue),
+                Command.newBuilder().setEnqueue(enqueue),
+                respond));
+  }
+
+  /** Only a request without an ID, which nobody can repeat, may depend on the present count. */
+  private static int selectFirstPartition(
+      QueueRoutes queue, EnqueueRequest request, Command.Enqueue enqueue) {
+    if (enqueue.getIsUnpinned()) {
+      return queue.selectIndex(queue.entry().getInitialPartitionCount(), enqueue.getSelector(), "");
+    }
+    int count =
+        request.hasPartition()
+            ? queue.getMaxCount()
+            : request.getPartitionCount() == 0
+                ? queue.entry().getPartitionCount()
+                : (int)
+                    Math.min(
+                        Integer.toUnsignedLong(request.getPartitionCount()), queue.getMaxCount());
+    return queue.selectIndex(count, enqueue.getSelector(), enqueue.getCommonKey());
+  }
+
+  void dequeueMessages(Attempt attempt, DequeueRequest request) {
+    int requestHash =
+        identifyRequest(
+            attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    attempt.setWait(request.getWaitMs());
+    int selector = request.hasPartition() ? request.getPartition() : requestHash;
+    Command.Builder command =
+        Command.newBuilder()
+            .setDequeue(
+                Validation.checkDequeue(
+                        request.getMaxMessages(), request.getVisibilityMs(), request.getOwner())
+                    .setSelector(selector)
+                    .setFollowsRedirects(!request.hasPartition()));
+    Consumer<Reply> respond =
+        attempt.respondWith(
+            (response, reply) -> response.setDequeue(PartitionCaller.toDequeueResponse(reply)));
+    openQueue(
+        attempt,
+        request.getQueue(),
+        queue -> {
+          int count =
+              request.hasPartition()
+                  ? queue.getMaxCount()
+                  : queue.entry().getInitialPartitionCount();
+          caller.followRedirects(
+              attempt,
+              queue,
+              queue.selectIndex(count, selector, ""),
+              command,
+              (_, _, reply) -> respond.accept(reply));
+        });
   }
 
   void completeTask(Attempt attempt, CompleteRequest request) {
@@ -114,23 +150,21 @@ final class MessageOperations {
           "receipt belongs to a message without a key, which is not a task; use ack");
     }
     ListMultimap<String, NewMessage> followUps = groupFollowUps(request.getFollowUpsList());
+    QueueRoutes queue = directory.getRoutes(request.getQueue());
     Command.Complete.Builder complete =
-        Command.Complete.newBuilder()
-            .setHolder(ReceiptOperations.getHolder(request.getQueue(), receipt));
-    Command.Builder command = Command.newBuilder();
+        Command.Complete.newBuilder().setHolder(ReceiptOperations.getHolder(queue, receipt));
+    NextDequeue next =
+        request.hasNext() ? new NextDequeue(attempt, queue, receipt, request.getNext()) : null;
+    Command.Builder command = Command.newBuilder().setKey(receipt.getKey());
+    RootId root = RootId.forKey(queue.format(), receipt.getKey());
     Runnable send =
         () ->
             encodeFollowUps(
                 attempt,
                 followUps,
                 encoded ->
-                    attempt.sendToKey(
-                        receipt.getKey(),
-                        command.setComplete(complete.setFollowUps(encoded)),
-                        attempt.respondWith(
-                            (response, reply) ->
-                                response.setComplete(
-                                    CompleteResponse.newBuilder().setVersion(reply.getNumber())))));
+                    sendCompletion(
+                        attempt, root, command.setComplete(complete.setFollowUps(encoded)), next));
     Consumer<NewState> sendWithState =
         state -> {
           command.setNewState(state);
@@ -145,6 +179,31 @@ final class MessageOperations {
         send.run();
       }
       case CHECKPOINT_NOT_SET -> send.run();
+    }
+  }
+
+  private static void sendCompletion(
+      Attempt attempt, RootId root, Command.Builder command, @Nullable NextDequeue next) {
+    RequestKey record =
+        attempt.sendCommand(
+            root,
+            command,
+            0,
+            attempt.onSuccess(
+                reply -> {
+                  CompleteResponse.Builder result =
+                      CompleteResponse.newBuilder().setVersion(reply.getOutcome().getVersion());
+                  if (next == null) {
+                    attempt.sendResponse(Response.newBuilder().setComplete(result));
+                  } else {
+                    next.awaitMessages(
+                        messages ->
+                            attempt.sendResponse(
+                                Response.newBuilder().setComplete(result.setNext(messages))));
+                  }
+                }));
+    if (next != null) {
+      next.onCommandSent(root, record);
     }
   }
 
@@ -171,30 +230,27 @@ final class MessageOperations {
       ListMultimap<String, NewMessage> messagesByQueue,
       Consumer<ByteString> callback) {
     int timeoutMillis = attempt.getRemainingMillis();
-    Join.<String, CachedQueue>runAll(
+    Join.<String, QueueRoutes>runAll(
         new ArrayList<>(messagesByQueue.keySet()),
         (name, onOpen, onFailure) -> directory.openQueue(name, timeoutMillis, onOpen, onFailure),
         queues -> {
           FollowUps.Builder followUps = FollowUps.newBuilder();
-          for (CachedQueue queue : queues) {
+          for (QueueRoutes queue : queues) {
             List<NewMessage> messages = messagesByQueue.get(queue.entry().getName());
-            followUps.addGroups(
-                FollowUps.Group.newBuilder()
+            followUps.addBatches(
+                FollowUps.Batch.newBuilder()
                     .setQueue(queue.entry().getName())
-                    .setPartitionCount(queue.getPartitionCount())
+                    .setPartitionCount(queue.entry().getPartitionCount())
+                    .setRootPartitionCount(queue.entry().getRootPartitionCount())
                     .setMessageCount(messages.size())
-                    .setRuns(
-                        NewRuns.newBuilder()
-                            .addAllRuns(Runs.encodeMessages(messages))
-                            .build()
-                            .toByteString()));
+                    .setRuns(Runs.serializeMessages(messages)));
           }
           callback.accept(followUps.build().toByteString());
         },
         attempt::sendFailure);
   }
 
-  private void openQueue(Attempt attempt, String name, Consumer<CachedQueue> onOpen) {
+  private void openQueue(Attempt attempt, String name, Consumer<QueueRoutes> onOpen) {
     directory.openQueue(name, attempt.getRemainingMillis(), onOpen, attempt::sendFailure);
   }
 }

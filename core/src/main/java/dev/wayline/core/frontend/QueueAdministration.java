@@ -1,10 +1,12 @@
 package dev.wayline.core.frontend;
 
+import com.google.common.collect.Lists;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.MessageCountResponse;
@@ -13,28 +15,33 @@ import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
-import dev.wayline.core.proto.Command.OpenMode;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.QueueCounts;
-import dev.wayline.core.queue.QueueDirectory;
-import dev.wayline.core.queue.QueueDirectory.CachedQueue;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The public operations on whole queues: first on the catalog, and then on every partition. */
 final class QueueAdministration {
   private static final Empty EMPTY = Empty.getDefaultInstance();
 
-  private QueueAdministration() {}
+  private final QueueDirectory directory;
 
-  static void configureQueue(Attempt attempt, ConfigureQueueRequest request) {
+  QueueAdministration(QueueDirectory directory) {
+    this.directory = directory;
+  }
+
+  void configureQueue(Attempt attempt, ConfigureQueueRequest request) {
     MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     QueueSettings settings = request.getSettings();
@@ -42,121 +49,113 @@ final class QueueAdministration {
     Validation.checkRange("max_attempts", settings.getMaxAttempts(), 0, Integer.MAX_VALUE);
     Validation.checkRange(
         "max_messages_per_item", settings.getMaxMessagesPerItem(), 0, Integer.MAX_VALUE);
-    sendToCatalog(
+    runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(settings),
-        queue ->
-            sendToPartitions(
-                attempt,
-                queue,
-                Command.newBuilder().setConfirm(EMPTY),
-                _ ->
-                    attempt.sendResponse(
-                        Response.newBuilder().setConfigureQueue(describeQueue(queue)))));
+        Command.newBuilder().setUpdateQueue(EMPTY),
+        (queue, _) -> Response.newBuilder().setConfigureQueue(describeQueue(queue)));
   }
 
-  static void getQueue(Attempt attempt, GetQueueRequest request) {
-    sendToCatalog(
+  void getQueue(Attempt attempt, GetQueueRequest request) {
+    runSteps(
         attempt,
-        createLookup(Validation.checkQueue(request.getQueue())),
-        queue ->
-            sendToPartitions(
-                attempt,
-                queue,
-                Command.newBuilder().setGetCounts(EMPTY),
-                replies ->
-                    attempt.sendResponse(
-                        Response.newBuilder()
-                            .setGetQueue(
-                                replies.stream()
-                                    .map(Reply::getCounts)
-                                    .reduce(QueueCounts::mergeCounts)
-                                    .orElseThrow()))));
+        QueueDirectory.newCommand(Validation.checkQueue(request.getQueue())).setFindQueue(EMPTY),
+        Command.newBuilder().setGetCounts(EMPTY),
+        (queue, replies) -> {
+          GetQueueResponse empty =
+              GetQueueResponse.newBuilder()
+                  .setQueue(queue.getName())
+                  .setSettings(queue.getSettings())
+                  .setPartitionCount(queue.getPartitionCount())
+                  .build();
+          return Response.newBuilder()
+              .setGetQueue(
+                  replies.stream().map(Reply::getCounts).reduce(empty, QueueCounts::mergeCounts));
+        });
   }
 
-  static void listQueues(Attempt attempt, ListQueuesRequest request) {
+  void listQueues(Attempt attempt, ListQueuesRequest request) {
     Validation.checkName("prefix", request.getPrefix());
     Validation.checkName("page_token", request.getPageToken());
     attempt.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListQueues(request),
         attempt.respondWith(
-            (response, reply) -> {
-              ListQueuesResponse.Builder page =
-                  ListQueuesResponse.newBuilder().setNextPageToken(reply.getNextPageToken());
-              reply.getQueuesList().stream()
-                  .filter(queue -> !queue.getDeleted())
-                  .forEach(queue -> page.addQueues(describeQueue(queue)));
-              response.setListQueues(page);
-            }));
+            (response, reply) ->
+                response.setListQueues(
+                    ListQueuesResponse.newBuilder()
+                        .setNextPageToken(reply.getNextPageToken())
+                        .addAllQueues(
+                            Lists.transform(
+                                reply.getQueuesList(), QueueAdministration::describeQueue)))));
   }
 
-  static void purgeQueue(Attempt attempt, PurgeQueueRequest request) {
+  void purgeQueue(Attempt attempt, PurgeQueueRequest request) {
     MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    changeMessages(
+    runSteps(
         attempt,
-        createLookup(request.getQueue()).setOpenQueue(OpenMode.FIND_ANY),
+        QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
         Command.newBuilder().setPurge(EMPTY),
-        Response.Builder::setPurgeQueue);
+        (_, replies) -> Response.newBuilder().setPurgeQueue(sumCounts(replies)));
   }
 
-  static void redriveQueue(Attempt attempt, RedriveQueueRequest request) {
+  void redriveQueue(Attempt attempt, RedriveQueueRequest request) {
     MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    changeMessages(
+    runSteps(
         attempt,
-        createLookup(request.getQueue()).setOpenQueue(OpenMode.FIND_ANY),
+        QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
         Command.newBuilder().setRedrive(EMPTY),
-        Response.Builder::setRedriveQueue);
+        (_, replies) -> Response.newBuilder().setRedriveQueue(sumCounts(replies)));
   }
 
-  static void deleteQueue(Attempt attempt, DeleteQueueRequest request) {
+  void deleteQueue(Attempt attempt, DeleteQueueRequest request) {
     MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    changeMessages(
+    runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setDeleteQueue(EMPTY),
         Command.newBuilder().setPurge(EMPTY),
-        Response.Builder::setDeleteQueue);
+        (_, replies) -> Response.newBuilder().setDeleteQueue(sumCounts(replies)));
   }
 
-  private static void changeMessages(
+  private void runSteps(
       Attempt attempt,
       Command.Builder catalogCommand,
       Command.Builder partitionCommand,
-      BiFunction<Response.Builder, MessageCountResponse, Response.Builder> setter) {
-    sendToCatalog(
-        attempt,
-        catalogCommand,
-        queue ->
-            sendToPartitions(
-                attempt,
-                queue,
-                partitionCommand,
-                replies -> {
-                  long count = replies.stream().mapToLong(Reply::getNumber).sum();
-                  attempt.sendResponse(
-                      setter.apply(
-                          Response.newBuilder(),
-                          MessageCountResponse.newBuilder().setMessageCount(count).build()));
-                }));
-  }
-
-  private static void sendToCatalog(
-      Attempt attempt, Command.Builder command, Consumer<QueueEntry> next) {
+      BiFunction<QueueEntry, List<Reply>, Response.Builder> createResponse) {
     attempt.sendCommand(
-        RootId.CATALOG, command, attempt.onSuccess(reply -> next.accept(reply.getQueues(0))));
+        RootId.CATALOG,
+        catalogCommand,
+        attempt.onSuccess(
+            reply -> {
+              QueueEntry entry = reply.getQueues(0);
+              int span =
+                  reply.getOutcome().hasSpan() ? reply.getOutcome().getSpan() : entry.getSpan();
+              sendToPartitions(
+                  attempt,
+                  directory.updateQueue(entry),
+                  span,
+                  partitionCommand,
+                  replies -> attempt.sendResponse(createResponse.apply(entry, replies)));
+            }));
   }
 
   private static void sendToPartitions(
-      Attempt attempt, QueueEntry queue, Command.Builder command, Consumer<List<Reply>> next) {
-    Join.<RootId, Reply>runAll(
-        CachedQueue.of(queue).listPartitions(),
+      Attempt attempt,
+      QueueRoutes queue,
+      int span,
+      Command.Builder command,
+      Consumer<List<Reply>> next) {
+    Join.<PartitionRef, Reply>runAll(
+        IntStream.range(0, span).mapToObj(queue::getPartition).toList(),
         (partition, onReply, onFailure) ->
-            attempt.sendCommand(
+            PartitionCaller.sendCommand(
+                attempt,
+                queue,
                 partition,
-                command.clone().setQueue(queue),
+                command.clone(),
                 reply -> {
                   if (reply.hasFailure()) {
                     onFailure.accept(reply.getFailure());
@@ -173,8 +172,11 @@ final class QueueAdministration {
         });
   }
 
-  private static Command.Builder createLookup(String name) {
-    return QueueDirectory.newCommand(name).setOpenQueue(OpenMode.FIND);
+  private static MessageCountResponse sumCounts(List<Reply> replies) {
+    return MessageCountResponse.newBuilder()
+        .setMessageCount(
+            replies.stream().mapToLong(reply -> reply.getOutcome().getMessageCount()).sum())
+        .build();
   }
 
   private static QueueDescription describeQueue(QueueEntry queue) {

@@ -7,17 +7,21 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
-import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.queue.Receipts;
 import dev.wayline.core.runtime.Outcomes;
@@ -26,7 +30,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,16 +40,23 @@ import org.jspecify.annotations.Nullable;
  * its key's lease, so for a task they become complete, release and renew on the key.
  */
 final class ReceiptOperations {
-  private ReceiptOperations() {}
+  /** A packed queue can have a partition in each shard, after those that are roots. */
+  private static final int MAX_PARTITION_INDEX = 1 << 16;
+
+  private final QueueDirectory directory;
+
+  ReceiptOperations(QueueDirectory directory) {
+    this.directory = directory;
+  }
 
   /** The receipts that one command covers: a task's, or a partition's plain ones. */
-  private record Target(int partition, @Nullable Receipt task) {}
+  private record Target(int partition, boolean isInShard, @Nullable Receipt task) {}
 
   private record Operation(
       Function<Command.Settle.Builder, Command.Builder> forPartition,
       Function<Holder, Command.Builder> forTask) {}
 
-  static void ackMessages(Attempt attempt, AckRequest request) {
+  void ackMessages(Attempt attempt, AckRequest request) {
     MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Operation operation =
@@ -58,10 +69,11 @@ final class ReceiptOperations {
         request.getQueue(),
         request.getReceiptsList(),
         operation,
+        request.hasNext() ? request.getNext() : null,
         Response.Builder::setAck);
   }
 
-  static void nackMessages(Attempt attempt, NackRequest request) {
+  void nackMessages(Attempt attempt, NackRequest request) {
     MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     int delayMillis = Validation.checkDelay(request.getDelayMs());
@@ -77,10 +89,11 @@ final class ReceiptOperations {
         request.getQueue(),
         request.getReceiptsList(),
         operation,
+        null,
         Response.Builder::setNack);
   }
 
-  static void extendVisibility(Attempt attempt, ExtendRequest request) {
+  void extendVisibility(Attempt attempt, ExtendRequest request) {
     MessageOperations.identifyRequest(
         attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     int visibilityMillis = Validation.checkTtl("visibility_ms", request.getVisibilityMs());
@@ -96,13 +109,14 @@ final class ReceiptOperations {
         request.getQueue(),
         request.getReceiptsList(),
         operation,
+        null,
         Response.Builder::setExtend);
   }
 
   static Receipt parseReceipt(String queue, String text) {
     Receipt receipt = Receipts.decodeReceipt(queue, text);
     if (receipt == null
-        || Integer.compareUnsigned(receipt.getPartition(), Limits.MAX_PARTITION_COUNT) >= 0
+        || Integer.compareUnsigned(receipt.getPartition(), MAX_PARTITION_INDEX) >= 0
         || receipt.getKey().length() > Limits.MAX_KEY_BYTES) {
       throw Validation.createInvalid(
           "The receipt \""
@@ -114,20 +128,21 @@ final class ReceiptOperations {
     return receipt;
   }
 
-  static Holder getHolder(String queue, Receipt receipt) {
-    RootRef partition = RootId.forPartition(queue, receipt.getPartition()).toRef();
+  static Holder getHolder(QueueRoutes queue, Receipt receipt) {
+    PartitionRef partition = queue.getPartition(receipt.getPartition(), receipt.getInShard());
     return Holder.newBuilder()
         .setToken(receipt.getToken())
         .setTask(TaskId.newBuilder().setPartition(partition).setSequence(receipt.getSequence()))
         .build();
   }
 
-  private static void runOperation(
+  private void runOperation(
       Attempt attempt,
       String queue,
       List<String> texts,
       Operation operation,
-      BiConsumer<Response.Builder, ReceiptsResponse> setter) {
+      @Nullable NextMessages nextMessages,
+      BiFunction<Response.Builder, ReceiptsResponse, Response.Builder> setter) {
     Validation.checkBatchCount("receipts", texts.size());
     ReceiptResult[] results = new ReceiptResult[texts.size()];
     Receipt[] receipts = new Receipt[texts.size()];
@@ -137,19 +152,29 @@ final class ReceiptOperations {
         Receipt receipt = parseReceipt(queue, texts.get(index));
         receipts[index] = receipt;
         Target target =
-            new Target(receipt.getPartition(), receipt.getKey().isEmpty() ? null : receipt);
+            new Target(
+                receipt.getPartition(),
+                receipt.getInShard(),
+                receipt.getKey().isEmpty() ? null : receipt);
         indexesByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(index);
       } catch (InvalidRequestException e) {
         results[index] = ReceiptResult.newBuilder().setError(e.toFailure()).build();
       }
     }
     List<List<Integer>> groups = List.copyOf(indexesByTarget.values());
+    QueueRoutes routes = directory.getRoutes(queue);
+    NextDequeue next =
+        nextMessages == null || groups.isEmpty()
+            ? null
+            : new NextDequeue(
+                attempt, routes, receipts[groups.getFirst().getFirst()], nextMessages);
     Join.<List<Integer>, Reply>runAll(
         groups,
         (indexes, onReply, onFailure) ->
             sendReceipts(
                 attempt,
-                queue,
+                routes,
+                groups.size() == 1 ? next : null,
                 Lists.transform(indexes, index -> receipts[index]),
                 operation,
                 reply -> {
@@ -163,31 +188,53 @@ final class ReceiptOperations {
                   onReply.accept(reply);
                 }),
         _ -> {
-          Response.Builder response = Response.newBuilder();
-          setter.accept(
-              response,
-              ReceiptsResponse.newBuilder().addAllResults(Arrays.asList(results)).build());
-          attempt.sendResponse(response);
+          ReceiptsResponse.Builder result =
+              ReceiptsResponse.newBuilder().addAllResults(Arrays.asList(results));
+          if (next == null) {
+            attempt.sendResponse(setter.apply(Response.newBuilder(), result.build()));
+          } else {
+            next.awaitMessages(
+                messages ->
+                    attempt.sendResponse(
+                        setter.apply(Response.newBuilder(), result.setNext(messages).build())));
+          }
         },
         failure -> attempt.sendFailure(groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
   }
 
   private static void sendReceipts(
       Attempt attempt,
-      String queue,
+      QueueRoutes queue,
+      @Nullable NextDequeue next,
       List<Receipt> receipts,
       Operation operation,
       Consumer<Reply> onReply) {
     Receipt first = receipts.getFirst();
+    RootId root;
+    RequestKey record;
     if (first.getKey().isEmpty()) {
-      Command.Builder command =
-          operation.forPartition.apply(Command.Settle.newBuilder().addAllReceipts(receipts));
-      attempt.sendCommand(
-          RootId.forPartition(queue, first.getPartition()),
-          command.setQueue(QueueEntry.newBuilder().setName(queue)),
-          onReply);
+      PartitionRef partition = queue.getPartition(first.getPartition(), first.getInShard());
+      root = RootId.forPartition(queue.format(), partition);
+      record =
+          PartitionCaller.sendCommand(
+              attempt,
+              queue,
+              partition,
+              operation.forPartition.apply(Command.Settle.newBuilder().addAllReceipts(receipts)),
+              onReply);
     } else {
-      attempt.sendToTask(first, operation.forTask.apply(getHolder(queue, first)), onReply);
+      root = RootId.forKey(queue.format(), first.getKey());
+      // Each of a request's tasks needs its own record, even in a shared root.
+      long salt = Digests.hashText(first.getToken() + "/" + first.getKey()).high();
+      record =
+          attempt.sendCommand(
+              root,
+              operation.forTask.apply(getHolder(queue, first)).setKey(first.getKey()),
+              salt,
+              onReply);
+    }
+    if (next != null) {
+      next.onCommandSent(root, record);
     }
   }
 

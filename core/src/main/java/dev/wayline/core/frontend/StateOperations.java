@@ -100,7 +100,7 @@ final class StateOperations {
         attempt.respondWith(
             (response, reply) ->
                 response.setDeleteState(
-                    DeleteStateResponse.newBuilder().setVersion(reply.getNumber()))));
+                    DeleteStateResponse.newBuilder().setVersion(reply.getOutcome().getVersion()))));
   }
 
   void getState(Attempt attempt, GetStateRequest request) {
@@ -156,7 +156,8 @@ final class StateOperations {
     PutStateResponse.Builder result = PutStateResponse.newBuilder().setSha256(sha256);
     Consumer<Reply> respond =
         attempt.respondWith(
-            (response, reply) -> response.setPutState(result.setVersion(reply.getNumber())));
+            (response, reply) ->
+                response.setPutState(result.setVersion(reply.getOutcome().getVersion())));
     Consumer<Reply> onReply = respond.andThen(reply -> deleteIfRefused(key, state, reply));
     if (!request.getSha256().isEmpty() && !Ascii.equalsIgnoreCase(request.getSha256(), sha256)) {
       String message =

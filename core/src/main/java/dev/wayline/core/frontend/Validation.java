@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import java.util.Collection;
 
@@ -35,6 +36,14 @@ final class Validation {
     return millis == 0
         ? Limits.DEFAULT_TTL_MILLIS
         : checkRange(field, millis, Limits.MIN_TTL_MILLIS, Limits.MAX_TTL_MILLIS);
+  }
+
+  static Command.Dequeue.Builder checkDequeue(int maxMessages, int visibilityMillis, String owner) {
+    return Command.Dequeue.newBuilder()
+        .setMaxMessages(
+            Math.max(1, checkRange("max_messages", maxMessages, 0, Limits.MAX_BATCH_COUNT)))
+        .setVisibilityMs(checkTtl("visibility_ms", visibilityMillis))
+        .setOwner(checkName("owner", owner));
   }
 
   static int checkDelay(int millis) {

@@ -1,18 +1,24 @@
 package dev.wayline.core.key;
 
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Describes a key to clients. */
-final class KeyReplies {
+public final class KeyReplies {
   private KeyReplies() {}
 
   static Reply describeRefusal(FailureCode code, Call call, KeyState key) {
@@ -72,7 +78,79 @@ final class KeyReplies {
         .build();
   }
 
-  static State.Builder describeState(KeyState key) {
+  public static Reply.Builder reportValidity(KeyRow key, Call call, long token) {
+    boolean isValid =
+        KeyRules.isHolder(key.getState(), Holder.newBuilder().setToken(token).build(), false);
+    return Reply.newBuilder()
+        .setToken(token)
+        .setValidForMs(isValid ? call.getMillisUntil(key.reportValidity()) : 0);
+  }
+
+  static void confirmRead(Root root, KeyRow key, Call call) {
+    if (key.getState().hasValue()) {
+      confirmWithState(root, key, call, Reply.newBuilder());
+    } else {
+      root.confirmReply(
+          call,
+          Outcomes.createFailureReply(
+              FailureCode.NOT_FOUND, "The " + call.describeSubject() + " has no state"));
+    }
+  }
+
+  /** Adds the key's state to {@code reply}. The value is read while the commit is in flight. */
+  public static void confirmWithState(Root root, KeyRow key, Call call, Reply.Builder reply) {
+    if (key.getState().getValue().hasBlob()) {
+      reply.setBlob(key.getState().getValue().getBlob());
+    }
+    Runnable finish =
+        Join.afterTwoCalls(
+            () -> {
+              if (reply.hasFailure()) {
+                call.sendFailure(reply.getFailure());
+              } else if (call.getCommand().hasGetState() && reply.getState().hasError()) {
+                call.sendFailure(reply.getState().getError());
+              } else {
+                call.sendReply(reply.build());
+              }
+            });
+    root.confirmReply(call, finish);
+    readGrantedState(
+        root,
+        key.getEntry(),
+        state -> {
+          if (state != null) {
+            reply.setState(state);
+          }
+          finish.run();
+        },
+        failure -> {
+          reply.setFailure(failure);
+          finish.run();
+        });
+  }
+
+  /** Reports a key's state for a new holder, or null if it has none. */
+  public static void readGrantedState(
+      Root root, Entry entry, Consumer<@Nullable State> onState, Consumer<Failure> onFailure) {
+    KeyState key = entry.getKey();
+    if (!key.hasValue() || key.getValue().hasBlob()) {
+      onState.accept(key.hasValue() ? describeState(key).build() : null);
+      return;
+    }
+    root.readPayload(
+        entry.getPayload(),
+        data -> onState.accept(describeState(key).setData(data).build()),
+        failure -> {
+          // Only a holder can replace a damaged value, so that must not prevent a grant.
+          if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
+            onState.accept(describeState(key).setError(failure).build());
+          } else {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  private static State.Builder describeState(KeyState key) {
     return State.newBuilder()
         .setVersion(key.getVersion())
         .setSize(key.getValue().getSize())

@@ -10,7 +10,6 @@ import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.proto.Reservation;
 import dev.wayline.core.runtime.Outcomes;
 import org.jspecify.annotations.Nullable;
 
@@ -18,20 +17,20 @@ import org.jspecify.annotations.Nullable;
  * The rules of leases and state, as pure functions of a key's entry. A lease whose deadline has
  * passed is ended before any rule sees it.
  */
-final class KeyRules {
+public final class KeyRules {
   private static final int MAX_STAGED_COUNT = 8;
 
   private KeyRules() {}
 
-  /** The next entry, and an outcome whose value is the new token or version. */
   record Change(Entry entry, Outcome outcome) {}
 
-  static Change applyCommand(Entry entry, Command command, long clockMillis) {
+  /** Applies {@code command}. A new token or version is above {@code floor}. */
+  static Change applyCommand(Entry entry, Command command, long clockMillis, long floor) {
     return switch (command.getOperationCase()) {
-      case ACQUIRE -> acquireLease(entry, command.getAcquire(), clockMillis);
+      case ACQUIRE -> acquireLease(entry, command.getAcquire(), clockMillis, floor);
       default ->
           isHolder(entry.getKey(), getHolder(command), command.hasRevoke())
-              ? applyAsHolder(entry, command, clockMillis)
+              ? applyAsHolder(entry, command, clockMillis, floor)
               : refuseCommand(entry, FailureCode.FENCED);
     };
   }
@@ -48,10 +47,10 @@ final class KeyRules {
     };
   }
 
-  static Entry grantLease(Entry entry, Lease lease, long clockMillis) {
+  public static Entry grantLease(Entry entry, Lease lease, long clockMillis, long floor) {
     KeyState key = entry.getKey();
     return entry.toBuilder()
-        .setKey(key.toBuilder().setToken(key.getToken() + 1).setLease(lease))
+        .setKey(key.toBuilder().setToken(Math.max(key.getToken(), floor) + 1).setLease(lease))
         .setDeadlineMs(clockMillis + lease.getTtlMs())
         .build();
   }
@@ -64,38 +63,31 @@ final class KeyRules {
         .build();
   }
 
-  /**
-   * Returns whether the key is held for an earlier attempt to deliver the same task, which was not
-   * claimed and now never can be. No client knows its token, so nobody need wait for its expiry.
-   */
-  static boolean isSuperseded(KeyState key, Command.AcquireTask request) {
-    Reservation held = key.getLease().getReservation();
-    Reservation requested = request.getLease().getReservation();
-    return key.getLease().getTask().equals(request.getLease().getTask())
-        && key.getToken() > request.getDeliveredToken()
-        && (held.getTerm() == requested.getTerm()
-            ? held.getNumber() < requested.getNumber()
-            : held.getTerm() < requested.getTerm());
+  /** Returns whether a blob is not referenced, and its token has ended. */
+  public static boolean isBlobGarbage(KeyState key, long token, long nonce) {
+    boolean hasTokenEnded = token < key.getToken() || (token == key.getToken() && !key.hasLease());
+    return hasTokenEnded && key.getValue().getBlob().getNonce() != nonce;
   }
 
-  static boolean isHolder(KeyState key, Holder holder, boolean allowsRevoked) {
+  public static boolean isHolder(KeyState key, Holder holder, boolean allowsRevoked) {
     return key.hasLease()
         && key.getToken() == holder.getToken()
         && (allowsRevoked || !key.getLease().getRevoked())
         && (!holder.hasTask() || holder.getTask().equals(key.getLease().getTask()));
   }
 
-  private static Change acquireLease(Entry entry, Command.Acquire request, long clockMillis) {
+  private static Change acquireLease(
+      Entry entry, Command.Acquire request, long clockMillis, long floor) {
     if (entry.getKey().hasLease()) {
       return refuseCommand(entry, FailureCode.LEASE_HELD);
     }
     Lease lease =
         Lease.newBuilder().setOwner(request.getOwner()).setTtlMs(request.getTtlMs()).build();
-    Entry granted = grantLease(entry, lease, clockMillis);
-    return new Change(granted, Outcomes.createAcceptance(granted.getKey().getToken()));
+    Entry granted = grantLease(entry, lease, clockMillis, floor);
+    return new Change(granted, Outcome.newBuilder().setToken(granted.getKey().getToken()).build());
   }
 
-  private static Change applyAsHolder(Entry entry, Command command, long clockMillis) {
+  private static Change applyAsHolder(Entry entry, Command command, long clockMillis, long floor) {
     return switch (command.getOperationCase()) {
       case RENEW ->
           new Change(
@@ -106,9 +98,9 @@ final class KeyRules {
           new Change(
               withLease(entry, entry.getKey().getLease().toBuilder().setRevoked(true)),
               Outcomes.ACCEPTED);
-      case WRITE_STATE -> writeState(entry, command);
+      case WRITE_STATE -> writeState(entry, command, floor);
       case STAGE_STATE -> new Change(stageValue(entry, command.getNewState()), Outcomes.ACCEPTED);
-      default -> completeTask(entry, command);
+      default -> completeTask(entry, command, floor);
     };
   }
 
@@ -119,15 +111,18 @@ final class KeyRules {
         lease.getStagedValuesCount() > MAX_STAGED_COUNT ? lease.removeStagedValues(0) : lease);
   }
 
-  private static Change completeTask(Entry entry, Command command) {
+  private static Change completeTask(Entry entry, Command command, long floor) {
     String stagedSha256 = command.getComplete().getStagedSha256();
     if (stagedSha256.isEmpty()) {
       return acceptVersion(
-          endLease(command.hasNewState() ? withNextVersion(entry, command.getNewState()) : entry));
+          endLease(
+              command.hasNewState()
+                  ? withNextVersion(entry, command.getNewState(), floor)
+                  : entry));
     }
     for (NewState value : entry.getKey().getLease().getStagedValuesList()) {
       if (Digests.formatHex(value.getValue().getSha256()).equals(stagedSha256)) {
-        return acceptVersion(endLease(withNextVersion(entry, value)));
+        return acceptVersion(endLease(withNextVersion(entry, value, floor)));
       }
     }
     return refuseCommand(entry, FailureCode.INVALID_ARGUMENT);
@@ -139,7 +134,7 @@ final class KeyRules {
     return entry.toBuilder().setDeadlineMs(Math.max(entry.getDeadlineMs(), deadlineMillis)).build();
   }
 
-  private static Change writeState(Entry entry, Command command) {
+  private static Change writeState(Entry entry, Command command, long floor) {
     Command.WriteState write = command.getWriteState();
     KeyState key = entry.getKey();
     boolean isUnordered = write.getSequence() == 0 && !write.hasExpectedVersion();
@@ -157,7 +152,8 @@ final class KeyRules {
     if (write.hasExpectedVersion() && !isExpected) {
       return refuseCommand(entry, FailureCode.VERSION_MISMATCH);
     }
-    Entry written = withNextVersion(entry, command.hasNewState() ? command.getNewState() : null);
+    Entry written =
+        withNextVersion(entry, command.hasNewState() ? command.getNewState() : null, floor);
     long writeSequence =
         Math.max(isUnordered ? 1 : write.getSequence(), key.getLease().getWriteSequence());
     return acceptVersion(
@@ -168,8 +164,9 @@ final class KeyRules {
                 key.getLease().toBuilder().setWriteSequence(writeSequence).setHasWritten(true)));
   }
 
-  private static Entry withNextVersion(Entry entry, @Nullable NewState state) {
-    KeyState.Builder key = entry.getKey().toBuilder().setVersion(entry.getKey().getVersion() + 1);
+  private static Entry withNextVersion(Entry entry, @Nullable NewState state, long floor) {
+    KeyState.Builder key =
+        entry.getKey().toBuilder().setVersion(Math.max(entry.getKey().getVersion(), floor) + 1);
     if (state == null) {
       return entry.toBuilder().setKey(key.clearValue()).clearPayload().build();
     }
@@ -184,7 +181,7 @@ final class KeyRules {
   }
 
   private static Change acceptVersion(Entry entry) {
-    return new Change(entry, Outcomes.createAcceptance(entry.getKey().getVersion()));
+    return new Change(entry, Outcome.newBuilder().setVersion(entry.getKey().getVersion()).build());
   }
 
   private static Change refuseCommand(Entry entry, FailureCode code) {

@@ -1,10 +1,15 @@
 package dev.wayline.core.key;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetLeaseResponse;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Lease;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
@@ -13,14 +18,16 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls that wait for one key. It exists only in the owner's memory. A free key is
- * <em>reserved</em> while its first waiter is between two calls.
+ * The calls that wait for one key. It exists only in the owner's memory. Lease waiters and
+ * partitions with a task take turns, each kind first in, first out. A free key is <em>reserved</em>
+ * while the one whose turn it is has no call here: a waiter between two calls, or a partition that
+ * was just woken.
  */
 final class WaiterQueue {
   /** How long a {@code waiter_id} keeps its position between two calls. */
@@ -32,6 +39,10 @@ final class WaiterQueue {
   /** Follows an expired reservation, so that those idle a key for under 10% of the time. */
   private static final long RESERVATION_BACKOFF_MILLIS = 10 * NEXT_CALL_TIMEOUT_MILLIS;
 
+  /** How long a woken partition may take to acquire the key. */
+  private static final long TASK_TIMEOUT_MILLIS = 500;
+
+  private static final long MIN_SILENCE_MILLIS = 2_000;
   private static final long MAX_REFUSAL_DELAY_MILLIS = 2_000;
 
   private final Map<String, Position> positions = new HashMap<>();
@@ -41,18 +52,22 @@ final class WaiterQueue {
       new TreeMap<>(comparingLong(Arrival::monotonicMillis).thenComparingLong(Arrival::sequence));
 
   /** Partitions that have a task for the key. */
-  private final Set<Call> watchers = new LinkedHashSet<>();
+  private final SequencedSet<Call> watchers = new LinkedHashSet<>();
 
   /** Calls that do not wait, and would take the reserved key. */
   private final List<Call> deferredCalls = new ArrayList<>();
 
   private final Root root;
-  private final Runnable onReservationExpired;
+  private final Runnable onReservationEnded;
   private final Consumer<WaiterQueue> onEmpty;
   private int waiterCount;
   private long arrivalCount;
   private long lastRefusalMillis;
   private @Nullable Position reservedPosition;
+  private @Nullable PartitionRef reservedPartition;
+  private Cancellable taskTimer = Cancellable.NONE;
+  private Cancellable silenceTimer = Cancellable.NONE;
+  private boolean isTasksTurn;
   private long backoffEndMillis = Long.MIN_VALUE;
 
   /** When a waiter's first call reached its first server. Rerouting the call does not change it. */
@@ -69,9 +84,9 @@ final class WaiterQueue {
     }
   }
 
-  WaiterQueue(Root root, Runnable onReservationExpired, Consumer<WaiterQueue> onEmpty) {
+  WaiterQueue(Root root, Runnable onReservationEnded, Consumer<WaiterQueue> onEmpty) {
     this.root = root;
-    this.onReservationExpired = onReservationExpired;
+    this.onReservationEnded = onReservationEnded;
     this.onEmpty = onEmpty;
   }
 
@@ -80,7 +95,7 @@ final class WaiterQueue {
   }
 
   boolean isReserved() {
-    return reservedPosition != null;
+    return reservedPosition != null || reservedPartition != null;
   }
 
   boolean isReservedFor(Call call) {
@@ -126,9 +141,72 @@ final class WaiterQueue {
     return true;
   }
 
-  /** Removes and returns the first waiting call, or reserves the free key for an earlier waiter. */
+  /** Removes and returns the call that gets the free key, unless it reserves the key. */
   @Nullable Call pollCall() {
     reservedPosition = null;
+    if (reservedPartition != null || (isTasksTurn && tryWakeWatcher())) {
+      return null;
+    }
+    Call call = pollWaiter();
+    if (call == null && reservedPosition == null) {
+      tryWakeWatcher();
+    }
+    return call;
+  }
+
+  /**
+   * A holder that does nothing for most of its TTL may have gone silent while it waited, and so may
+   * the next waiters. Their calls are ended, and only the live ones return to their positions.
+   */
+  void onGranted(Lease lease) {
+    long silenceMillis = lease.getTtlMs() * 2L / 3;
+    if (waiterCount > 1 && silenceMillis >= MIN_SILENCE_MILLIS) {
+      silenceTimer = root.getScope().scheduleTask(silenceMillis, this::endResumableWaits);
+    }
+  }
+
+  void onLeaseChanged(Lease lease) {
+    silenceTimer.cancel();
+    isTasksTurn = !lease.hasTask();
+  }
+
+  boolean tryTakeTurn(PartitionRef partition) {
+    if (partition.equals(reservedPartition)) {
+      reservedPartition = null;
+      taskTimer.cancel();
+      root.getScope().executeTask(onReservationEnded);
+    }
+    return !isReserved();
+  }
+
+  private void endResumableWaits() {
+    for (Position position : positionsByArrival.values()) {
+      if (position.call != null && !position.call.getCommand().getWaiterId().isEmpty()) {
+        position.call.cancelWait();
+      }
+    }
+  }
+
+  private boolean tryWakeWatcher() {
+    if (watchers.isEmpty()) {
+      return false;
+    }
+    Call watcher = watchers.removeFirst();
+    isTasksTurn = false;
+    reservedPartition = watcher.getCommand().getAwaitRelease();
+    taskTimer =
+        root.getScope()
+            .scheduleTask(
+                TASK_TIMEOUT_MILLIS,
+                () -> {
+                  reservedPartition = null;
+                  onReservationEnded.run();
+                });
+    watcher.sendReply(Reply.getDefaultInstance());
+    return true;
+  }
+
+  private @Nullable Call pollWaiter() {
     boolean mayReserve = root.getClockMillis() >= backoffEndMillis;
     for (Position position : positionsByArrival.values()) {
       Call call = position.call;
@@ -145,22 +223,25 @@ final class WaiterQueue {
     return null;
   }
 
-  /** Removes a call whose wait has ended. Returns false when it was no longer waiting. */
-  boolean suspendCall(Call call) {
+  boolean isWaiting(Call call) {
+    Position position = positions.get(getWaiterId(call));
+    return position != null && call.equals(position.call);
+  }
+
+  /** Removes a waiting call whose wait has ended. */
+  void suspendCall(Call call) {
     String waiterId = getWaiterId(call);
-    Position position = positions.get(waiterId);
-    if (position == null || !call.equals(position.call)) {
-      return false;
-    }
+    Position position = requireNonNull(positions.get(waiterId));
     position.call = null;
     waiterCount--;
     if (call.getCommand().getWaiterId().isEmpty()) {
       removePosition(waiterId, position);
     } else {
       root.afterCommit(
-          () -> root.scheduleTask(NEXT_CALL_TIMEOUT_MILLIS, () -> markOverdue(waiterId, position)));
+          () ->
+              root.getScope()
+                  .scheduleTask(NEXT_CALL_TIMEOUT_MILLIS, () -> markOverdue(waiterId, position)));
     }
-    return true;
   }
 
   void addWatcher(Call call) {
@@ -168,16 +249,10 @@ final class WaiterQueue {
     call.awaitWaitEnd(
         () -> {
           watchers.remove(call);
-          checkEmpty();
-          call.sendReply(Reply.getDefaultInstance());
+          closeIfEmpty();
+          call.sendReply(
+              Reply.newBuilder().setLease(GetLeaseResponse.newBuilder().setHeld(true)).build());
         });
-  }
-
-  /** Tells the watchers that the key is free. That is a hint, so it needs no commit. */
-  void notifyWatchers() {
-    watchers.forEach(call -> call.sendReply(Reply.getDefaultInstance()));
-    watchers.clear();
-    checkEmpty();
   }
 
   private void markOverdue(String waiterId, Position position) {
@@ -185,10 +260,11 @@ final class WaiterQueue {
       return;
     }
     position.isOverdue = true;
-    root.scheduleTask(POSITION_RETENTION_MILLIS, () -> removePosition(waiterId, position));
+    root.getScope()
+        .scheduleTask(POSITION_RETENTION_MILLIS, () -> removePosition(waiterId, position));
     if (position.equals(reservedPosition)) {
       backoffEndMillis = root.getClockMillis() + RESERVATION_BACKOFF_MILLIS;
-      onReservationExpired.run();
+      onReservationEnded.run();
     }
   }
 
@@ -200,12 +276,13 @@ final class WaiterQueue {
   private void removePosition(String waiterId, Position position) {
     if (positions.remove(waiterId, position)) {
       positionsByArrival.remove(position.arrival);
-      checkEmpty();
+      closeIfEmpty();
     }
   }
 
-  private void checkEmpty() {
-    if (positions.isEmpty() && watchers.isEmpty()) {
+  void closeIfEmpty() {
+    if (positions.isEmpty() && watchers.isEmpty() && deferredCalls.isEmpty() && !isReserved()) {
+      silenceTimer.cancel();
       onEmpty.accept(this);
     }
   }

@@ -3,6 +3,7 @@ package dev.wayline.core.node;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Pipeline;
 import dev.wayline.core.objectstore.Priority;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Failed;

@@ -16,12 +16,12 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
-import dev.wayline.core.proto.Segment;
-import dev.wayline.core.runtime.EntryId;
+import dev.wayline.core.proto.StoredTree;
+import dev.wayline.core.proto.V1Segment;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.StoredRows;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads stored objects outside a server, for operators and audits. */
 public final class ObjectInspector {
   private static final int MAX_LINE_LENGTH = 200;
+
+  private static final TextFormat.Printer PRINTER = TextFormat.printer().escapingNonAscii(false);
 
   private ObjectInspector() {}
 
@@ -48,14 +50,14 @@ public final class ObjectInspector {
             case MEMBERS -> Members.parseFrom(envelope.message());
             case CLOCKS -> ClockReadings.parseFrom(envelope.message());
             case ROOT -> RootVersion.parseFrom(envelope.message());
-            case SEGMENT, ITEM, CHUNK -> Segment.parseFrom(envelope.message());
+            case SEGMENT, ITEM, CHUNK -> V1Segment.parseFrom(envelope.message());
           };
       String header =
           "kind: %s\nformat_version: %d\npayload_bytes: %d\n"
               .formatted(envelope.kind(), envelope.formatVersion(), envelope.payloads().size());
-      return TextFormat.printer()
-          .escapingNonAscii(false)
-          .printToString(message)
+      return (message instanceof RootVersion version
+              ? describeRoot(version)
+              : PRINTER.printToString(message))
           .lines()
           .map(line -> Ascii.truncate(line, MAX_LINE_LENGTH, "...") + "\n")
           .collect(Collectors.joining("", header, ""));
@@ -65,7 +67,7 @@ public final class ObjectInspector {
   }
 
   /**
-   * Returns the names of the immutable objects that a root references.
+   * Returns the names of the immutable objects that a root of format 2 references.
    *
    * @param readObject returns the body of an object by its name, or null if it does not exist
    * @return nothing when {@code name} is not the name of a root
@@ -78,21 +80,21 @@ public final class ObjectInspector {
       return Set.of();
     }
     RootVersion version = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());
-    Map<EntryId, Entry> entries = new HashMap<>();
-    for (Payload location : version.getSegmentsList()) {
-      ByteString segment = readObject.apply(ObjectNames.getDataName(root, location.getObject()));
-      if (segment != null) {
-        Envelope.decodeObject(segment, Envelope.Kind.SEGMENT, Segment.parser())
-            .getEntriesList()
-            .forEach(entry -> entries.put(EntryId.of(entry), entry));
-      }
+    List<Row> rows = new ArrayList<>();
+    List<Payload> payloads = new ArrayList<>();
+    for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
+      rows.addAll(
+          StoredRows.listRows(
+              tree, object -> readObject.apply(ObjectNames.getDataName(root, object))));
+      tree.getLayersList()
+          .forEach(
+              layer ->
+                  layer.getSegmentsList().forEach(segment -> payloads.add(segment.getIndex())));
     }
-    version.getEntriesList().forEach(entry -> entries.put(EntryId.of(entry), entry));
-
-    Set<String> names = new TreeSet<>();
-    List<Payload> payloads = new ArrayList<>(version.getSegmentsList());
     version.getRecordLogsList().forEach(log -> payloads.addAll(log.getPartsList()));
-    for (Entry entry : entries.values()) {
+    Set<String> names = new TreeSet<>();
+    for (Row row : rows) {
+      Entry entry = row.getEntry();
       payloads.add(entry.getPayload());
       Blob blob = entry.getKey().getValue().getBlob();
       for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
@@ -103,5 +105,24 @@ public final class ObjectInspector {
         .filter(Payload::hasObject)
         .forEach(payload -> names.add(ObjectNames.getDataName(root, payload.getObject())));
     return names;
+  }
+
+  private static String describeRoot(RootVersion version) {
+    RootVersion.Builder header = version.toBuilder();
+    header.getResidentBuilder().clearRows();
+    header.getPagedBuilder().clearRows();
+    return PRINTER.printToString(header)
+        + describeRows("resident_row", version.getResident())
+        + describeRows("paged_row", version.getPaged());
+  }
+
+  private static String describeRows(String label, StoredTree tree) {
+    return StoredRows.listInlineRows(tree).stream()
+        .map(
+            row ->
+                "%s %s {\n%s}\n"
+                    .formatted(
+                        label, row.getKey(), PRINTER.printToString(row.getEntry()).indent(2)))
+        .collect(Collectors.joining());
   }
 }

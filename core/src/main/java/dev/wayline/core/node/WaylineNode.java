@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wayline.core.frontend.ChunkCache;
 import dev.wayline.core.frontend.Frontend;
+import dev.wayline.core.gc.Sweeper;
 import dev.wayline.core.membership.Membership;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.ClusterClock;
 import dev.wayline.core.objectstore.Counters;
 import dev.wayline.core.objectstore.ProcessClocks;
+import dev.wayline.core.objectstore.StateMemory;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
@@ -80,7 +82,8 @@ public final class WaylineNode implements Node {
     ClusterClock clusterClock = new ClusterClock();
     clusterClock.advanceTo(mainLoop, Math.max(1, mainLoop.getWallMillis()));
     ProcessClocks processClocks = new ProcessClocks(mainLoop.getRandom().nextLong());
-    // The other half is for the roots themselves.
+    StateMemory stateMemory = new StateMemory(config.limits().stateBytes());
+    // Blocks of rows get half as much again.
     long payloadCacheBytes = config.cacheBytes() / 2 / resources.size();
     for (LoopResources loop : resources) {
       storages.add(
@@ -91,6 +94,7 @@ public final class WaylineNode implements Node {
               counters,
               clusterClock,
               processClocks,
+              stateMemory,
               payloadCacheBytes));
       services.add(new LoopService());
     }
@@ -146,13 +150,14 @@ public final class WaylineNode implements Node {
               format,
               resources.get(index).peers(),
               selector,
+              RootMachines::new,
               this::markUnreachable));
     }
     for (int index = 0; index < resources.size(); index++) {
       int loopIndex = index;
       resources.get(index).loop().execute(() -> openService(loopIndex, format));
     }
-    PartitionScanner scanner = new PartitionScanner(storages.getFirst(), routers.getFirst());
+    RootScanner scanner = new RootScanner(storages.getFirst(), format, routers.getFirst());
     membership =
         new Membership(
             storages.getFirst(),
@@ -181,12 +186,12 @@ public final class WaylineNode implements Node {
   }
 
   /** While views differed, another server may have written what this one's calls wait for. */
-  private void scheduleConfirmation(PartitionScanner scanner) {
+  private void scheduleConfirmation(RootScanner scanner) {
     scanner.onViewChange();
     confirmationTimer.cancel();
     confirmationTimer =
         mainLoop.schedule(
-            PartitionScanner.VIEW_CHANGE_DELAY_MILLIS,
+            RootScanner.VIEW_CHANGE_DELAY_MILLIS,
             () ->
                 routers.forEach(
                     router -> router.getLoop().execute(router.getHost()::confirmAwaitedKeys)));

@@ -1,12 +1,15 @@
 package dev.wayline.core.objectstore;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.wayline.core.proto.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -49,7 +52,7 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
   }
 
   public static ByteString encodeObject(Kind kind, List<ByteString> payloads) {
-    return encodeObject(kind, payloads, Segment.getDefaultInstance());
+    return encodeObject(kind, payloads, Empty.getDefaultInstance());
   }
 
   public static ByteString encodeObject(Kind kind, List<ByteString> payloads, MessageLite message) {
@@ -102,23 +105,45 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
   }
 
   /** Returns the message of an object that must be of {@code expectedKind}. */
-  public static <T> T decodeObject(ByteString body, Kind expectedKind, Parser<T> parser)
-      throws CorruptObjectException {
+  public static <T extends Message> T decodeObject(
+      ByteString body, Kind expectedKind, Parser<T> parser) throws CorruptObjectException {
     Envelope envelope = decodeObject(body);
     if (envelope.kind != expectedKind) {
       throw new CorruptObjectException("its kind is " + envelope.kind + ", not " + expectedKind);
     }
+    return parseKnownFields(envelope.message, parser);
+  }
+
+  /** Parses a stored message. Ignoring a field that a newer release wrote could lose data. */
+  public static <T extends Message> T parseKnownFields(ByteString data, Parser<T> parser)
+      throws CorruptObjectException {
+    T message;
     try {
-      return parser.parseFrom(envelope.message);
+      message = DiscardUnknownFieldsParser.wrap(parser).parseFrom(data);
     } catch (InvalidProtocolBufferException e) {
       throw new CorruptObjectException("its message is malformed", e);
     }
+    if (message.getSerializedSize() != data.size()) {
+      throw new CorruptObjectException("it has a field that this release does not know");
+    }
+    return message;
   }
 
   /** Parses bytes that a server serialized, and whose checksum has been verified if stored. */
   public static <T> T parseVerified(ByteString data, Parser<T> parser) {
+    CodedInputStream input = data.newCodedInput();
+    input.enableAliasing(true);
+    return parseInput(input, parser);
+  }
+
+  /** As {@link #parseVerified}, for a message that must not keep {@code data} in memory. */
+  public static <T> T parseCopy(ByteString data, Parser<T> parser) {
+    return parseInput(data.newCodedInput(), parser);
+  }
+
+  private static <T> T parseInput(CodedInputStream input, Parser<T> parser) {
     try {
-      return parser.parseFrom(data);
+      return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     }

@@ -19,6 +19,13 @@ public final class Payloads {
     return payload.getLength() + payload.getData().size();
   }
 
+  public static void verifyChecksum(ByteString data, int expectedCrc32c, int offset)
+      throws CorruptObjectException {
+    if (Digests.computeCrc32c(data) != expectedCrc32c) {
+      throw new CorruptObjectException("the checksum at offset " + offset + " does not match");
+    }
+  }
+
   /** Copies {@code parts} into one array, which is parsed and sliced faster than a rope. */
   public static ByteString concatenateParts(List<ByteString> parts) {
     if (parts.size() == 1) {

@@ -2,6 +2,7 @@ package dev.wayline.core.objectstore;
 
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.RootRef;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +17,27 @@ public record RootId(RootRef.Kind kind, long high, long low, int index) {
 
   /** Returns the root of {@code key}. This function is what distinguishes the layouts' keys. */
   public static RootId forKey(Format format, String key) {
-    Digest digest = Digests.hashText(key);
-    return format.getShardCount() == 0
-        ? new RootId(RootRef.Kind.KEY, digest.high(), digest.low(), 0)
-        : new RootId(
-            RootRef.Kind.SHARD, 0, 0, Math.floorMod(digest.high(), format.getShardCount()));
+    return forKey(format, Digests.hashText(key));
   }
 
-  public static RootId forPartition(String queue, int index) {
-    Digest digest = Digests.hashText(queue);
-    return new RootId(RootRef.Kind.QUEUE, digest.high(), digest.low(), index);
+  public static RootId forKey(Format format, Digest digest) {
+    return format.getShardCount() == 0
+        ? new RootId(RootRef.Kind.KEY, digest.high(), digest.low(), 0)
+        : forShard(Math.floorMod(digest.high(), format.getShardCount()));
+  }
+
+  public static RootId forPartition(Format format, PartitionRef partition) {
+    if (partition.getRootKind() != RootRef.Kind.SHARD) {
+      return new RootId(
+          RootRef.Kind.QUEUE, partition.getHigh(), partition.getLow(), partition.getIndex());
+    }
+    int shardCount = format.getShardCount();
+    return forShard(
+        (Math.floorMod(partition.getHigh(), shardCount) + partition.getIndex()) % shardCount);
+  }
+
+  public static RootId forShard(int index) {
+    return new RootId(RootRef.Kind.SHARD, 0, 0, index);
   }
 
   public static RootId fromRef(RootRef ref) {

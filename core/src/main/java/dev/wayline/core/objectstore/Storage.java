@@ -11,6 +11,8 @@ public record Storage(
     Counters counters,
     ClusterClock clusterClock,
     ProcessClocks processClocks,
+    StateMemory stateMemory,
+    long cacheBytes,
     StoreClient store,
     PayloadReader reader,
     Deleter deleter) {
@@ -22,6 +24,7 @@ public record Storage(
       Counters counters,
       ClusterClock clusterClock,
       ProcessClocks processClocks,
+      StateMemory stateMemory,
       long cacheBytes) {
     StoreClient store = new StoreClient(loop, objectStore, counters);
     return new Storage(
@@ -30,6 +33,8 @@ public record Storage(
         counters,
         clusterClock,
         processClocks,
+        stateMemory,
+        cacheBytes,
         store,
         new PayloadReader(store, cacheBytes),
         new Deleter(loop, store));

@@ -1,184 +1,224 @@
 package dev.wayline.core.queue;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
-import dev.wayline.api.v1.Failure;
 import dev.wayline.core.objectstore.Payloads;
-import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.QueuedMessage.Status;
-import dev.wayline.core.runtime.EntryId;
+import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.task.KeyClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 
 /**
- * The order in which a partition's queued messages are delivered. It is an index in memory, built
- * from the table, and it skips entries that have since been removed.
+ * Decides which of a partition's messages are delivered next. The woken keys and the lanes take
+ * turns, so nothing deliverable starves.
  */
 final class Backlog {
-  /** Bounds the in-flight and blocked messages, each of which has its own entry in memory. */
-  private static final int MAX_OPEN_MESSAGE_COUNT = 1_000_000;
-
   /** Each task can carry a state value into the reply. */
   private static final int MAX_TASKS_PER_REPLY = 100;
 
-  /** Bounds the effect of a jump of the wall clock. */
-  private static final long MAX_TIMER_MILLIS = 10_000;
+  /** Bounds the rows that one commit gets from tasks that are set aside. */
+  private static final int MAX_MOVED_BYTES = 4 << 20;
 
+  private static final int MAX_LOOK_AHEAD_COUNT = 1024;
+
+  final BlockedTasks blocked;
   private final Partition partition;
-  private final Listener listener;
-  private final RunCursor cursor;
-  private final KeyLocks keyLocks = new KeyLocks();
-  private final Deque<Long> readySequences = new ArrayDeque<>();
-  private final Queue<Delayed> delayed =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Delayed::dueWallMillis)
-              .thenComparingLong(item -> item.id.low()));
-  private Cancellable delayTimer = Cancellable.NONE;
+  private final Lane.Listener listener;
 
-  /** Is notified when {@link #takeMessages} may have a new result. */
-  interface Listener {
-    void onMessagesReady();
+  /** Deliveries that were not claimed, and go first. */
+  private final Deque<Long> returnedSequences = new ArrayDeque<>(0);
 
-    void onReadFailure(Failure failure);
-  }
+  private Lanes lanes;
+  private int turn;
+  private int lookAheadWindow;
+  private int lookAheadCount;
+  private boolean isAwaitingFlush;
 
-  private record Delayed(long dueWallMillis, EntryId id) {}
-
-  Backlog(Partition partition, Listener listener) {
+  Backlog(Partition partition, KeyClient keys, Lane.Listener listener) {
     this.partition = partition;
     this.listener = listener;
-    this.cursor = new RunCursor(partition, listener);
+    lanes = new Lanes(partition, listener);
+    blocked =
+        new BlockedTasks(partition, keys, listener, cursor -> lanes.postponeUnreadable(cursor));
   }
 
-  static long getDueWallMillis(Entry entry) {
-    return entry.hasRun() ? entry.getRun().getDueWallMs() : entry.getMessage().getDueWallMs();
+  Lanes getLanes() {
+    return lanes;
   }
 
-  void buildIndex() {
-    partition.table.listEntries(Entry.RUN_FIELD_NUMBER).forEach(this::addToIndex);
-    for (Entry entry : partition.table.listEntries(Entry.MESSAGE_FIELD_NUMBER)) {
-      if (entry.getMessage().getStatus() == Status.QUEUED) {
-        addToIndex(entry);
-      } else if (entry.getMessage().getStatus() == Status.IN_FLIGHT && Partition.isTask(entry)) {
-        keyLocks.lockIfFree(entry);
-      }
+  void loadDelivery(Entry message) {
+    partition.countDelivery(message, 1);
+    if (MessageRules.isTask(message)) {
+      blocked.lockKey(message);
+    }
+    if (!MessageRules.isInFlight(message)) {
+      returnedSequences.add(message.getMessage().getSequence());
     }
   }
 
-  /** Stores a run or a queued message. */
-  void putEntry(Entry entry) {
-    partition.table.putEntry(entry);
-    addToIndex(entry);
-  }
-
-  /** Makes a message that was taken, but not claimed, the next to be taken. */
-  void putBack(long sequence) {
-    readySequences.addFirst(sequence);
+  void returnDelivery(long sequence) {
+    returnedSequences.add(sequence);
     listener.onMessagesReady();
-  }
-
-  /** Lets the next task on the key of {@code message} proceed. */
-  void unlockKey(Entry message) {
-    if (Partition.isTask(message)) {
-      keyLocks
-          .unlockKey(message, sequence -> partition.findMessage(sequence, Status.QUEUED) != null)
-          .ifPresent(this::putBack);
-    }
-  }
-
-  /** Forgets the entries that a purge has removed. */
-  void clearIndex() {
-    readySequences.clear();
-    delayed.clear();
-    cursor.clearRuns();
-    listener.onMessagesReady();
-  }
-
-  boolean isLoading() {
-    return cursor.isLoading();
   }
 
   /**
-   * Estimates the number of messages that {@link #takeMessages} would return, up to about {@code
-   * limit}.
+   * Adapts the look-ahead. After repeated refusals, more and more of the next tasks are set aside
+   * and their keys watched at once, so that one consumer does not try thousands of held keys in
+   * turn.
    */
-  int countReady(int limit) {
-    while (!readySequences.isEmpty()
-        && partition.findMessage(readySequences.element(), Status.QUEUED) == null) {
-      readySequences.remove();
-    }
-    return readySequences.size() + (isFull() ? 0 : cursor.countMessages(limit));
+  void recordAttempt(boolean wasRefused) {
+    lookAheadCount = wasRefused ? lookAheadWindow : 0;
+    lookAheadWindow = wasRefused ? Math.clamp(8L * lookAheadWindow, 8, MAX_LOOK_AHEAD_COUNT) : 0;
   }
 
-  /** Removes the next messages from the index. The caller must store each of them. */
-  List<Entry> takeMessages(int maxCount) {
+  /** Returns whether messages are being read or moved, which may turn out to be deliverable. */
+  boolean isLoading() {
+    return isAwaitingFlush
+        || blocked.isLoading()
+        || Iterables.any(lanes.listCursors(), LaneCursor::isLoading);
+  }
+
+  /** Returns whether {@link #takeMessages} has something to try, and starts the reads it needs. */
+  boolean hasReady() {
+    boolean hasReady =
+        !returnedSequences.isEmpty() || (blocked.getWokenKeyCount() > 0 && !blocked.isLoading());
+    for (LaneCursor cursor : lanes.listCursors()) {
+      Entry first = lanes.peekReady(cursor);
+      hasReady |= first != null && (!first.hasRun() || cursor.findData(first) != null);
+    }
+    return hasReady;
+  }
+
+  /** Estimates the number of deliverable messages, without reading any payload. */
+  long countDeliverable() {
+    long count = returnedSequences.size() + blocked.getWokenKeyCount() + lanes.countReady();
+    return count == 0
+            && Iterables.any(lanes.listCursors(), cursor -> lanes.peekReady(cursor) != null)
+        ? 1
+        : count;
+  }
+
+  /** Makes the next messages deliveries, and locks their keys. */
+  List<TakenMessage> takeMessages(int maxCount) {
     Selection selection = new Selection(maxCount);
-    while (selection.hasSpace() && !readySequences.isEmpty()) {
-      Entry message = partition.findMessage(readySequences.remove(), Status.QUEUED);
+    while (selection.hasSpace() && !returnedSequences.isEmpty()) {
+      Entry message = partition.findDelivery(returnedSequences.remove());
       if (message != null) {
-        selection.addUnlessBlocked(message);
+        selection.addMessage(new TakenMessage(message, null));
       }
     }
-    while (selection.hasSpace() && !isFull()) {
-      List<Entry> messages = cursor.readMessages(maxCount - selection.messages.size());
-      if (messages.isEmpty()) {
-        break;
-      }
-      for (Entry message : messages) {
-        if (!selection.hasSpace()) {
-          putEntry(message);
-        } else if (!selection.addUnlessBlocked(message)) {
-          partition.table.putEntry(message);
-        }
-      }
+    List<LaneCursor> cursors = lanes.listCursors();
+    for (int missCount = 0; selection.hasSpace() && missCount <= cursors.size(); ) {
+      turn = (turn + 1) % (cursors.size() + 1);
+      boolean hasAdvanced =
+          turn == cursors.size()
+              ? takeWoken(selection)
+              : takeFromLane(cursors.get(turn), selection);
+      missCount = hasAdvanced ? 0 : missCount + 1;
+    }
+    if (!isLoading()) {
+      lookAheadCount = 0;
     }
     return selection.messages;
   }
 
-  private boolean isFull() {
-    return partition.table.getDeadlineCount() + keyLocks.getBlockedCount()
-        >= MAX_OPEN_MESSAGE_COUNT;
+  long countStored() {
+    return lanes.countReady()
+        + lanes.countDelayed()
+        + lanes.countDead()
+        + blocked.getMessageCount();
   }
 
-  private void addToIndex(Entry entry) {
-    long dueWallMillis = getDueWallMillis(entry);
-    if (dueWallMillis == 0) {
-      markReady(EntryId.of(entry));
-    } else {
-      delayed.add(new Delayed(dueWallMillis, EntryId.of(entry)));
-      releaseDueEntries();
+  /** Makes all lanes' rows unreachable, and returns their number of messages. */
+  long clearLanes() {
+    long count = countStored();
+    if (count > 0) {
+      PartitionState.Builder state = partition.state;
+      if (state.getPurgedFrom().isEmpty()) {
+        state.setPurgedFrom(partition.getLanePrefix().toByteString());
+      }
+      blocked.clearLanes();
+      lanes.close();
+      state
+          .clearFresh()
+          .clearRetried()
+          .clearDelayed()
+          .clearRedriven()
+          .clearDead()
+          .clearDueEnd()
+          .clearDueCount();
+      state.setPurgeCount(state.getPurgeCount() + 1);
+      partition.markChanged();
+      lanes = new Lanes(partition, listener);
+      listener.onMessagesReady();
     }
+    return count;
   }
 
-  private void releaseDueEntries() {
-    long wallMillis = partition.getWallMillis();
-    while (!delayed.isEmpty() && delayed.element().dueWallMillis <= wallMillis) {
-      markReady(delayed.remove().id);
+  private boolean takeWoken(Selection selection) {
+    TakenMessage task = blocked.takeWoken();
+    if (task != null) {
+      partition.replaceDelivery(null, task.entry());
+      selection.addMessage(task);
     }
-    delayTimer.cancel();
-    if (!delayed.isEmpty()) {
-      long delayMillis = Math.min(MAX_TIMER_MILLIS, delayed.element().dueWallMillis - wallMillis);
-      delayTimer = partition.root.scheduleTask(delayMillis, this::releaseDueEntries);
-    }
+    return task != null;
   }
 
-  private void markReady(EntryId id) {
-    if (id.kind() == Entry.RUN_FIELD_NUMBER) {
-      cursor.addRun(id);
-    } else {
-      readySequences.add(id.low());
+  private boolean takeFromLane(LaneCursor cursor, Selection selection) {
+    Entry first = isAwaitingFlush ? null : lanes.peekReady(cursor);
+    if (first == null) {
+      return false;
     }
-    listener.onMessagesReady();
+    String commonKey = first.getRun().getCommonKey();
+    if (!commonKey.isEmpty() && blocked.isBusy(commonKey)) {
+      lanes.removeFirst(cursor, first);
+      setAside(commonKey, first);
+      return true;
+    }
+    List<TakenMessage> messages =
+        lanes.takeMessages(cursor, first, commonKey.isEmpty() ? selection.countSpace() : 1);
+    for (TakenMessage message : messages) {
+      String key = message.getKey();
+      if (!key.isEmpty() && (blocked.isBusy(key) || tryLookAhead())) {
+        setAside(key, message.entry());
+        continue;
+      }
+      if (!key.isEmpty()) {
+        blocked.lockKey(message.entry());
+      }
+      partition.replaceDelivery(null, message.entry());
+      selection.addMessage(message);
+    }
+    return !messages.isEmpty();
+  }
+
+  private boolean tryLookAhead() {
+    if (lookAheadCount == 0 || partition.root.getStorage().stateMemory().isUnderPressure()) {
+      return false;
+    }
+    lookAheadCount--;
+    return true;
+  }
+
+  private void setAside(String key, Entry entry) {
+    blocked.addEntry(key, entry);
+    partition.root.requestCommit();
+    if (!isAwaitingFlush && !entry.hasRun() && partition.table.getInlineBytes() > MAX_MOVED_BYTES) {
+      isAwaitingFlush = true;
+      partition.root.afterCommit(
+          () -> {
+            isAwaitingFlush = false;
+            listener.onMessagesReady();
+          });
+    }
   }
 
   /** The messages for one reply. */
-  private final class Selection {
-    final List<Entry> messages = new ArrayList<>();
+  private static final class Selection {
+    final List<TakenMessage> messages = new ArrayList<>();
     private final int maxCount;
     private int taskCount;
     private int byteCount;
@@ -187,21 +227,18 @@ final class Backlog {
       this.maxCount = maxCount;
     }
 
-    boolean hasSpace() {
-      return messages.size() < maxCount
-          && taskCount < MAX_TASKS_PER_REPLY
-          && byteCount < Limits.MAX_BATCH_BYTES;
+    int countSpace() {
+      return Math.min(maxCount - messages.size(), MAX_TASKS_PER_REPLY - taskCount);
     }
 
-    boolean addUnlessBlocked(Entry message) {
-      if (Partition.isTask(message)) {
-        if (!keyLocks.lockOrBlock(message)) {
-          return false;
-        }
-        taskCount++;
-      }
-      byteCount += Payloads.getSize(message.getPayload());
-      return messages.add(message);
+    boolean hasSpace() {
+      return countSpace() > 0 && byteCount < Limits.MAX_BATCH_BYTES;
+    }
+
+    void addMessage(TakenMessage message) {
+      messages.add(message);
+      taskCount += message.getKey().isEmpty() ? 0 : 1;
+      byteCount += Payloads.getSize(message.entry().getPayload());
     }
   }
 }

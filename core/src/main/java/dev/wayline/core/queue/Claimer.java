@@ -1,293 +1,277 @@
 package dev.wayline.core.queue;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import dev.wayline.api.Limits;
-import dev.wayline.api.v1.Delivery;
-import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.proto.ClaimId;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.proto.Payload;
-import dev.wayline.core.proto.QueuedMessage;
-import dev.wayline.core.proto.QueuedMessage.Status;
-import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.Reservation;
 import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.task.KeyClient;
+import dev.wayline.core.task.KeyClient.KeyReply;
+import dev.wayline.core.task.TaskRules;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives messages to a dequeue call. A task's key is acquired first, and the task is claimed only
- * afterwards: in the other order, a server that paused in between could deliver a finished task.
+ * Gives messages to a dequeue call: it acquires the keys of the tasks among them, and then claims
+ * what it can. A task whose key is held is set aside, and the call tries again.
  */
 final class Claimer {
-  private static final int ACQUIRE_TIMEOUT_MILLIS = 4000;
   private static final long RETRY_MILLIS = 1000;
+  private static final KeyReply NO_KEY = new KeyReply(Reply.getDefaultInstance(), 0, null);
 
   private final Partition partition;
   private final Root root;
+  private final KeyClient keys;
   private final Backlog backlog;
-  private final Dispatcher dispatcher;
-  private long reservationCount;
+  private final Listener listener;
 
-  /** A message, and for a task its key's reply to a command that was sent at {@code sentMillis}. */
-  private record Candidate(Entry message, Reply keyReply, long sentMillis) {
-    static Candidate ofPlain(Entry message) {
-      return new Candidate(message, Reply.getDefaultInstance(), 0);
+  /** The numbers of the acquisitions that may still lead to a claim. */
+  private final Set<Long> openClaimNumbers = new HashSet<>();
+
+  private long lastClaimNumber;
+  private boolean hasRemoteKeys;
+
+  /** Is told how an attempt has ended. */
+  interface Listener {
+    void onClaimed(Call call);
+
+    void onNothingClaimed(Call call);
+  }
+
+  private record Candidate(TakenMessage message, KeyReply grant) {
+    boolean isGranted() {
+      return message.getKey().isEmpty() || grant.reply().getToken() != 0;
     }
 
-    boolean isDeliverable() {
-      return !Partition.isTask(message) || keyReply.getToken() != 0;
+    Candidate withEntry(Entry entry) {
+      return new Candidate(new TakenMessage(entry, message.body()), grant);
     }
   }
 
-  private record Claim(Delivery.Builder delivery, Payload body) {}
-
-  Claimer(Partition partition, Backlog backlog, Dispatcher dispatcher) {
+  Claimer(Partition partition, KeyClient keys, Backlog backlog, Listener listener) {
     this.partition = partition;
     this.root = partition.root;
+    this.keys = keys;
     this.backlog = backlog;
-    this.dispatcher = dispatcher;
+    this.listener = listener;
   }
 
-  /** Delivers messages that were taken from the backlog. The request must have no record. */
-  void deliverMessages(Call call, List<Entry> messages) {
+  /** Returns whether the newest task's key was in another root. */
+  boolean hasRemoteKeys() {
+    return hasRemoteKeys;
+  }
+
+  boolean isIdle() {
+    return openClaimNumbers.isEmpty();
+  }
+
+  /**
+   * Starts to acquire the keys of {@code messages} for a request that has no record.
+   *
+   * @return a function to run once the messages are deliveries, or never will be
+   */
+  Runnable startDelivery(Call call, List<TakenMessage> messages) {
     call.clearWaitListener();
-    if (!Iterables.any(messages, Partition::isTask)) {
-      claimKeys(call, Lists.transform(messages, Candidate::ofPlain));
-      return;
-    }
-    messages.forEach(partition.table::putEntry);
+    long claimNumber = ++lastClaimNumber;
+    openClaimNumbers.add(claimNumber);
+    List<Candidate> candidates = new ArrayList<>(messages.size());
+    Runnable finish =
+        Join.afterTwoCalls(
+            () -> {
+              openClaimNumbers.remove(claimNumber);
+              if (partition.scope.isClosed()) {
+                candidates.forEach(this::abandonKey);
+              }
+              partition.scope.runTask(() -> finishDelivery(call, candidates));
+            });
     queryKeys(
         messages,
-        (task, callback) -> acquireKey(call, task, callback),
-        candidates -> {
-          if (root.isClosed()) {
-            candidates.forEach(this::abandonKey);
-          }
-          root.runIfOpen(() -> onKeysAcquired(call, candidates));
+        (task, callback) -> acquireKey(call.getCommand().getDequeue(), task, claimNumber, callback),
+        results -> {
+          candidates.addAll(results);
+          finish.run();
         });
+    return finish;
   }
 
-  /** Returns those messages of a recorded request whose deliveries are still current. */
-  void replayDequeue(Call call) {
-    root.applyOnce(
-        call,
-        () -> Outcomes.ACCEPTED,
-        outcome -> {
-          List<Entry> messages = new ArrayList<>();
-          long sequence = 0;
-          for (int index = 0; index < outcome.getValuesCount(); index += 2) {
-            sequence += outcome.getValues(index);
-            Entry message = partition.findDelivery(sequence, outcome.getValues(index + 1));
-            if (message != null) {
-              messages.add(message);
-            }
-          }
-          queryKeys(
-              messages,
-              partition::checkTask,
-              root.guardCallback(candidates -> finishReplay(call, candidates)));
-        });
-  }
-
-  private void finishReplay(Call call, List<Candidate> candidates) {
-    List<Claim> claims = new ArrayList<>();
-    for (Candidate candidate : candidates) {
-      if (candidate.keyReply.hasFailure()) {
-        call.sendFailure(candidate.keyReply.getFailure());
-        return;
-      }
-      Entry message =
-          partition.findDelivery(
-              candidate.message.getLow(), candidate.message.getMessage().getAttempt());
-      if (message != null && candidate.isDeliverable()) {
-        claims.add(storeClaim(call, message.toBuilder(), candidate));
+  /** Answers a request that has a record, with those of its deliveries that are still current. */
+  void replayDequeue(Call call, Outcome outcome) {
+    List<TakenMessage> messages = new ArrayList<>();
+    long sequence = 0;
+    for (int index = 0; index + 1 < outcome.getDeliveriesCount(); index += 2) {
+      sequence += outcome.getDeliveries(index);
+      Entry message = partition.findInFlight(sequence, outcome.getDeliveries(index + 1));
+      if (message != null) {
+        messages.add(new TakenMessage(message, null));
       }
     }
-    confirmClaims(call, claims);
+    queryKeys(
+        messages,
+        (task, callback) ->
+            keys.queryKey(
+                task.getKey(),
+                Command.newBuilder().setCheckTask(partition.getHolder(task.entry())),
+                callback),
+        partition.scope.guardCallback(candidates -> finishReplay(call, candidates)));
+  }
+
+  /** Tells a key whether its lease was claimed. The commit also fences any earlier term. */
+  void verifyClaim(Call call) {
+    Command.VerifyClaim query = call.getCommand().getVerifyClaim();
+    Holder holder = query.getHolder();
+    Entry task = partition.findDelivery(holder.getTask().getSequence());
+    if (task != null
+        && TaskRules.isDelivery(task.getMessage(), query.getKey(), holder.getToken())) {
+      root.confirmReply(call, Reply.newBuilder().setToken(holder.getToken()).build());
+    } else if (query.getClaim().getTerm() == root.getTerm()
+        && openClaimNumbers.contains(query.getClaim().getNumber())) {
+      call.sendFailure(FailureCode.UNAVAILABLE, "concerns a claim that is in progress");
+    } else {
+      root.confirmReply(call, Reply.getDefaultInstance());
+    }
   }
 
   private void queryKeys(
-      List<Entry> messages,
-      BiConsumer<Entry, Consumer<Reply>> query,
+      List<TakenMessage> messages,
+      BiConsumer<TakenMessage, Consumer<KeyReply>> query,
       Consumer<List<Candidate>> callback) {
-    long sentMillis = root.getLoop().getMonotonicMillis();
-    Join.<Entry, Candidate>runAll(
+    Join.<TakenMessage, Candidate>runAll(
         messages,
         (message, onResult, _) -> {
-          if (Partition.isTask(message)) {
-            query.accept(
-                message, reply -> onResult.accept(new Candidate(message, reply, sentMillis)));
+          if (message.getKey().isEmpty()) {
+            onResult.accept(new Candidate(message, NO_KEY));
           } else {
-            onResult.accept(Candidate.ofPlain(message));
+            query.accept(message, reply -> onResult.accept(new Candidate(message, reply)));
           }
         },
         callback,
         _ -> {});
   }
 
-  private void acquireKey(Call call, Entry task, Consumer<Reply> callback) {
-    Command.Dequeue dequeue = call.getCommand().getDequeue();
+  private void acquireKey(
+      Command.Dequeue dequeue, TakenMessage task, long claimNumber, Consumer<KeyReply> callback) {
     Lease.Builder lease =
         Lease.newBuilder()
             .setOwner(dequeue.getOwner())
             .setTtlMs(dequeue.getVisibilityMs())
-            .setTask(partition.getTaskId(task))
-            .setReservation(
-                Reservation.newBuilder().setTerm(root.getTerm()).setNumber(++reservationCount));
-    Command.AcquireTask.Builder acquire =
+            .setTask(partition.getTaskId(task.entry()))
+            .setClaim(ClaimId.newBuilder().setTerm(root.getTerm()).setNumber(claimNumber));
+    keys.acquireKey(
+        task.getKey(),
         Command.AcquireTask.newBuilder()
             .setLease(lease)
-            .setDeliveredToken(task.getMessage().getToken());
-    partition.sendToKey(
-        task,
-        Command.newBuilder().setAcquireTask(acquire).setTimeoutMs(ACQUIRE_TIMEOUT_MILLIS),
+            .setDeliveredToken(task.entry().getMessage().getToken())
+            .build(),
         callback);
   }
 
-  private void onKeysAcquired(Call call, List<Candidate> candidates) {
-    boolean canClaim = call.isLive() && !root.hasRecord(call);
+  private void finishDelivery(Call call, List<Candidate> candidates) {
     List<Candidate> claimable = new ArrayList<>(candidates.size());
     Failure failure = null;
     for (Candidate candidate : candidates) {
-      Entry message = partition.findMessage(candidate.message.getLow(), Status.QUEUED);
-      if (message != null && canClaim && candidate.isDeliverable()) {
-        claimable.add(new Candidate(message, candidate.keyReply, candidate.sentMillis));
+      Entry message = partition.findDelivery(candidate.message.getSequence());
+      if (!candidate.message.getKey().isEmpty()) {
+        hasRemoteKeys = candidate.grant.localKey() == null;
+      }
+      if (message != null && candidate.isGranted() && !keys.hasEnded(candidate.grant)) {
+        claimable.add(candidate.withEntry(message));
       } else {
-        abandonKey(candidate);
-        putBackWhenDeliverable(candidate);
-        failure = candidate.keyReply.hasFailure() ? candidate.keyReply.getFailure() : failure;
+        rejectCandidate(candidate, message);
+        failure =
+            candidate.grant.reply().hasFailure() ? candidate.grant.reply().getFailure() : failure;
       }
     }
-    if (!claimable.isEmpty()) {
-      claimKeys(call, claimable);
-      dispatcher.replayWaitingRetry(call);
-    } else if (failure != null) {
+    backlog.recordAttempt(claimable.isEmpty());
+    DequeueReply reply = new DequeueReply(partition, keys, call);
+    if (!claimable.isEmpty()
+        && root.getDeduplicator().isNew(call)
+        && root.getDeduplicator().applyOnce(call, () -> claimMessages(call, claimable, reply))
+            != null) {
+      reply.sendAfterCommit();
+      listener.onClaimed(call);
+      return;
+    }
+    claimable.forEach(candidate -> rejectCandidate(candidate, candidate.message.entry()));
+    if (failure != null) {
       call.sendFailure(failure);
-    } else if (call.isLive()) {
-      dispatcher.dequeueMessages(call);
+    } else {
+      listener.onNothingClaimed(call);
+    }
+  }
+
+  private Outcome claimMessages(Call call, List<Candidate> candidates, DequeueReply reply) {
+    long deadlineMillis = root.getClockMillis() + call.getCommand().getDequeue().getVisibilityMs();
+    Outcome.Builder outcome = Outcome.newBuilder();
+    long previousSequence = 0;
+    for (Candidate candidate : candidates) {
+      TakenMessage message = candidate.message;
+      // A key of this root reports the end of its lease in the same commit, so it is never asked.
+      Entry claimed =
+          MessageRules.claimMessage(
+              message.entry(),
+              candidate.grant.reply().getToken(),
+              candidate.grant.localKey() == null ? deadlineMillis : 0);
+      partition.replaceDelivery(message.entry(), claimed);
+      reply.addDelivery(claimed, message.body(), candidate.grant);
+      outcome
+          .addDeliveries(message.getSequence() - previousSequence)
+          .addDeliveries(claimed.getMessage().getAttempt());
+      previousSequence = message.getSequence();
+    }
+    return outcome.build();
+  }
+
+  /** Handles a candidate that is not claimed. {@code message} is null if it has been removed. */
+  private void rejectCandidate(Candidate candidate, @Nullable Entry message) {
+    abandonKey(candidate);
+    Reply reply = candidate.grant.reply();
+    Runnable returnDelivery = () -> backlog.returnDelivery(candidate.message.getSequence());
+    if (message == null) {
+      backlog.blocked.unlockKey(candidate.message.entry());
+    } else if (candidate.isGranted()) {
+      returnDelivery.run();
+    } else if (reply.hasFailure() || reply.hasHandOver()) {
+      // A key that has the task's completion is already handing it over.
+      partition.scope.scheduleTask(RETRY_MILLIS, returnDelivery);
+    } else {
+      partition.replaceDelivery(message, null);
+      backlog.blocked.addRefused(message);
     }
   }
 
   private void abandonKey(Candidate candidate) {
-    if (candidate.keyReply.getToken() != 0) {
-      Holder.Builder holder =
-          Holder.newBuilder()
-              .setToken(candidate.keyReply.getToken())
-              .setTask(partition.getTaskId(candidate.message));
-      // If this fails, the lease expires or the task's next reservation replaces it.
-      partition.sendToKey(candidate.message, Command.newBuilder().setAbandonTask(holder), _ -> {});
-    }
+    keys.abandonKey(
+        candidate.message.getKey(),
+        partition.getTaskId(candidate.message.entry()),
+        candidate.grant);
   }
 
-  private void putBackWhenDeliverable(Candidate candidate) {
-    Runnable putBack = () -> backlog.putBack(candidate.message.getLow());
-    Consumer<Reply> onReply =
-        reply -> root.scheduleTask(reply.hasFailure() ? RETRY_MILLIS : 0, putBack);
-    if (candidate.isDeliverable()) {
-      putBack.run();
-    } else if (candidate.keyReply.hasFailure()) {
-      onReply.accept(candidate.keyReply);
-    } else if (candidate.keyReply.hasHandOver()) {
-      partition.sender.sendCommand(
-          root.getId(),
-          Command.newBuilder().setHandOver(candidate.keyReply.getHandOver()),
-          onReply);
-    } else {
-      Command.Builder command =
-          Command.newBuilder()
-              .setAwaitRelease(Empty.getDefaultInstance())
-              .setWaitMs(Limits.MAX_WAIT_MILLIS);
-      partition.sendToKey(candidate.message, command, onReply);
-    }
-  }
-
-  private void claimKeys(Call call, List<Candidate> candidates) {
-    long deadlineMillis = root.getClockMillis() + call.getCommand().getDequeue().getVisibilityMs();
-    List<Claim> claims = new ArrayList<>(candidates.size());
-    // Pairs of a sequence difference and an attempt, which usually take two bytes.
-    Outcome.Builder outcome = Outcome.newBuilder();
-    long previousSequence = 0;
+  private void finishReplay(Call call, List<Candidate> candidates) {
+    DequeueReply reply = new DequeueReply(partition, keys, call);
     for (Candidate candidate : candidates) {
-      Entry entry = candidate.message;
-      QueuedMessage.Builder message =
-          entry.getMessage().toBuilder()
-              .setStatus(Status.IN_FLIGHT)
-              .setAttempt(entry.getMessage().getAttempt() + 1)
-              .setToken(candidate.keyReply.getToken())
-              .clearDueWallMs();
-      claims.add(
-          storeClaim(
-              call,
-              entry.toBuilder().setMessage(message).setDeadlineMs(deadlineMillis),
-              candidate));
-      outcome.addValues(entry.getLow() - previousSequence).addValues(message.getAttempt());
-      previousSequence = entry.getLow();
-    }
-    root.applyOnce(call, outcome::build, _ -> confirmClaims(call, claims));
-  }
-
-  private Claim storeClaim(Call call, Entry.Builder entry, Candidate candidate) {
-    QueuedMessage message = entry.getMessage();
-    int partitionIndex = root.getId().index();
-    Receipt receipt =
-        Receipt.newBuilder()
-            .setPartition(partitionIndex)
-            .setSequence(entry.getLow())
-            .setAttempt(message.getAttempt())
-            .setKey(message.getKey())
-            .setToken(message.getToken())
-            .build();
-    Delivery.Builder delivery =
-        Delivery.newBuilder()
-            .setMessageId(Receipts.formatMessageId(partitionIndex, entry.getLow()))
-            .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt))
-            .setAttempt(message.getAttempt())
-            .setValidForMs(root.putAndReportValidity(entry, call));
-    if (Partition.isTask(candidate.message)) {
-      Reply grant = candidate.keyReply;
-      delivery
-          .setKey(message.getKey())
-          .setToken(message.getToken())
-          .setValidForMs(
-              grant.getValidForMs() == 0
-                  ? 0
-                  : call.getMillisUntil(candidate.sentMillis + grant.getValidForMs()));
-      if (grant.hasState()) {
-        delivery.setState(grant.getState());
+      if (candidate.grant.reply().hasFailure()) {
+        call.sendFailure(candidate.grant.reply().getFailure());
+        return;
+      }
+      Entry message =
+          partition.findInFlight(
+              candidate.message.getSequence(), candidate.message.entry().getMessage().getAttempt());
+      if (message != null && candidate.isGranted()) {
+        reply.addDelivery(message, null, candidate.grant);
       }
     }
-    return new Claim(delivery, entry.getPayload());
-  }
-
-  private void confirmClaims(Call call, List<Claim> claims) {
-    root.confirmReply(
-        call,
-        () ->
-            Join.<Claim, Delivery>runAll(
-                claims,
-                (claim, onResult, onFailure) ->
-                    root.readPayload(
-                        claim.body,
-                        body -> onResult.accept(claim.delivery.setBody(body).build()),
-                        onFailure),
-                deliveries ->
-                    call.sendReply(
-                        Reply.newBuilder()
-                            .setDeliveries(DequeueResponse.newBuilder().addAllMessages(deliveries))
-                            .build()),
-                call::sendFailure));
+    reply.sendAfterCommit();
   }
 }

@@ -6,11 +6,12 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.NewRun;
-import dev.wayline.core.queue.Intake.Arrival;
 import dev.wayline.core.queue.RunAppender.LocatedRun;
+import dev.wayline.core.runtime.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the messages that arrive together as item objects, before they are published. */
 final class ItemStager {
@@ -20,7 +21,7 @@ final class ItemStager {
   private static final long GROUPING_MILLIS = 20;
 
   private final Partition partition;
-  private final Consumer<Arrival> onStaged;
+
   private List<Arrival> waiting = new ArrayList<>();
   private int inFlightCount;
   private boolean isScheduled;
@@ -32,17 +33,26 @@ final class ItemStager {
     int messageCount;
   }
 
-  /** Creates a stager that reports each arrival with its locations, or with none to be repeated. */
-  ItemStager(Partition partition, Consumer<Arrival> onStaged) {
+  private record Arrival(
+      Call call,
+      List<NewRun> runs,
+      List<LocatedRun> stagedRuns,
+      Consumer<@Nullable List<LocatedRun>> callback) {}
+
+  ItemStager(Partition partition) {
     this.partition = partition;
-    this.onStaged = onStaged;
   }
 
-  void addArrival(Arrival arrival) {
-    waiting.add(arrival);
-    if (!isScheduled && (inFlightCount == 0 || arrival.call().getCommand().hasEnqueue())) {
+  boolean isIdle() {
+    return inFlightCount == 0 && waiting.isEmpty();
+  }
+
+  /** Reports where the runs are, or null if they were not staged. A failure also ends the call. */
+  void stageRuns(Call call, List<NewRun> runs, Consumer<@Nullable List<LocatedRun>> callback) {
+    waiting.add(new Arrival(call, runs, new ArrayList<>(runs.size()), callback));
+    if (!isScheduled && (inFlightCount == 0 || call.getCommand().hasEnqueue())) {
       isScheduled = true;
-      partition.root.scheduleTask(
+      partition.scope.scheduleTask(
           inFlightCount == 0 ? 0 : GROUPING_MILLIS,
           () -> {
             isScheduled = false;
@@ -52,7 +62,7 @@ final class ItemStager {
   }
 
   private void stageWaiting() {
-    waiting.removeIf(arrival -> !arrival.call().isLive());
+
     if (waiting.isEmpty()) {
       return;
     }
@@ -63,14 +73,16 @@ final class ItemStager {
         packItems(arrivals),
         this::writeItem,
         objects -> {
-          if (objects.stream().filter(partition.root::tryAdopt).count() < objects.size()) {
-            arrivals.forEach(arrival -> arrival.stagedRuns().clear());
-          }
-          arrivals.forEach(onStaged);
+          boolean isAdopted =
+              objects.stream().filter(partition.root.getStager()::tryAdopt).count()
+                  == objects.size();
+          arrivals.forEach(
+              arrival -> arrival.callback.accept(isAdopted ? arrival.stagedRuns : null));
           finishGroup();
         },
         failure -> {
           arrivals.forEach(arrival -> arrival.call().sendFailure(failure));
+          arrivals.forEach(arrival -> arrival.callback.accept(null));
           finishGroup();
         });
   }
@@ -106,9 +118,10 @@ final class ItemStager {
   }
 
   private void writeItem(Item item, Consumer<DataObject> onWritten, Consumer<Failure> onFailure) {
-    DataObject object = partition.root.createDataObject(item.byteCount);
+    DataObject object = partition.root.getStager().createObject(item.byteCount);
     item.locationSetters.forEach(setter -> setter.accept(object));
     ByteString body = Envelope.encodeObject(Envelope.Kind.ITEM, item.payloads);
-    partition.root.stageObject(object, body, () -> onWritten.accept(object), onFailure);
+    partition.root.getStorage().reader().addToCache(object, body);
+    partition.root.getStager().writeObject(object, body, () -> onWritten.accept(object), onFailure);
   }
 }

@@ -4,19 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Backoff;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.TaskScope;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.Outgoing;
-import dev.wayline.core.queue.QueueDirectory.CachedQueue;
-import dev.wayline.core.runtime.EntryId;
+import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import dev.wayline.core.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,169 +32,245 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
- * The follow-ups of a partition's completed tasks. They are numbered and committed here, relayed in
- * order to each destination, and removed once the destination has committed them.
+ * The follow-ups of a root's completed tasks. Those for a partition in the same root are added to
+ * it in the same commit. The others are numbered and committed here, relayed in order to each
+ * destination root, and removed once that has committed them.
  */
 final class Outbox {
+  static final RowKey COUNTER_KEY = RowKind.OUTGOING_COUNTER.toKey();
+
   private static final int MAX_RELAY_BYTES = 4 << 20;
 
-  private final Partition partition;
+  /** The least time between two relays to one root, which lets a busy source combine them. */
+  private static final long RELAY_INTERVAL_MILLIS = 300;
+
   private final Root root;
+  private final Table table;
+  private final CommandSender sender;
   private final QueueDirectory directory;
-  private final Map<String, List<FollowUps.Group>> unnumberedGroups = new LinkedHashMap<>();
+  private final FollowUpRouter router;
+  private final BiPredicate<QueueRoutes, ByteString> localPartitions;
+  private final Map<Address, UnnumberedRuns> unnumbered = new LinkedHashMap<>();
 
-  /** The committed entries of each destination. A relay is in progress for each element. */
-  private final Map<Destination, Queue<EntryId>> pendingEntries = new HashMap<>();
+  /** The committed rows for each destination. A relay is in progress or paused for each element. */
+  private final Map<RootId, Queue<RowKey>> pendingRows = new HashMap<>();
 
-  private record Destination(String queue, int partitionIndex) {}
+  private final Map<Long, Long> messageCountsBySource = new HashMap<>();
+  private List<RowKey> uncommittedRows = new ArrayList<>();
+  private long lastNumber;
 
-  Outbox(Partition partition, QueueDirectory directory) {
-    this.partition = partition;
-    this.root = partition.root;
+  private record Address(long sourceQueue, String queue, int partition, boolean isInShard) {}
+
+  private static final class UnnumberedRuns {
+    final List<ByteString> parts = new ArrayList<>();
+    int byteCount;
+    int messageCount;
+  }
+
+  /** Creates an outbox that first offers the runs for this root to {@code localPartitions}. */
+  Outbox(
+      Root root,
+      CommandSender sender,
+      QueueDirectory directory,
+      BiPredicate<QueueRoutes, ByteString> localPartitions) {
+    this.root = root;
+    this.table = root.getTable();
+    this.sender = sender;
     this.directory = directory;
+    this.localPartitions = localPartitions;
+    router = new FollowUpRouter(root, directory);
+    Entry counter = table.getResident(COUNTER_KEY);
+    lastNumber = Math.max(root.getNumberFloor(), counter == null ? 0 : counter.getOutgoingNumber());
+  }
+
+  static RowKey toRowKey(long number) {
+    return RowKind.OUTGOING.toKey().withLong(number);
   }
 
   void resendAll() {
-    relayCommitted(partition.table.listEntries(Entry.OUTGOING_FIELD_NUMBER));
+    List<Row> rows = table.listResident(RowKind.OUTGOING.toKey());
+    rows.forEach(row -> countMessages(row.getEntry().getOutgoing(), 1));
+    relayCommitted(Lists.transform(rows, Row::getKey));
   }
 
   boolean isRelaying() {
-    return !pendingEntries.isEmpty();
-  }
-
-  void addFollowUps(ByteString followUps) {
-    for (FollowUps.Group group :
-        Envelope.parseVerified(followUps, FollowUps.parser()).getGroupsList()) {
-      unnumberedGroups.computeIfAbsent(group.getQueue(), _ -> new ArrayList<>()).add(group);
-    }
+    return !pendingRows.isEmpty();
   }
 
   /**
-   * Adds the new follow-ups to the table, usually as one entry a queue. This must precede a commit.
+   * Counts the undelivered follow-ups of the queue whose digest starts with {@code sourceQueue}.
    */
-  void closeEntries() {
-    if (unnumberedGroups.isEmpty()) {
+  long countOutgoing(long sourceQueue) {
+    closeRows();
+    return messageCountsBySource.getOrDefault(sourceQueue, 0L);
+  }
+
+  void addFollowUps(long sourceQueue, ByteString followUps) {
+    for (FollowUps.Batch batch :
+        Envelope.parseVerified(followUps, FollowUps.parser()).getBatchesList()) {
+      router.routeBatch(
+          batch,
+          (routes, index, runs, messageCount) -> {
+            if (!routes.getRoot(index).equals(root.getId())
+                || !localPartitions.test(routes, runs)) {
+              addRuns(
+                  new Address(sourceQueue, batch.getQueue(), index, routes.isInShard(index)),
+                  runs,
+                  messageCount);
+            }
+          });
+    }
+  }
+
+  void prepareCommit() {
+    closeRows();
+    if (!uncommittedRows.isEmpty()) {
+      List<RowKey> rows = uncommittedRows;
+      uncommittedRows = new ArrayList<>();
+      table.putResident(COUNTER_KEY, Entry.newBuilder().setOutgoingNumber(lastNumber).build());
+      root.afterCommit(() -> relayCommitted(rows));
+    }
+  }
+
+  private void addRuns(Address address, ByteString runs, int messageCount) {
+    UnnumberedRuns open = unnumbered.computeIfAbsent(address, _ -> new UnnumberedRuns());
+    open.parts.add(runs);
+    open.byteCount += runs.size();
+    open.messageCount += messageCount;
+    if (open.byteCount >= MAX_RELAY_BYTES) {
+      unnumbered.remove(address);
+      putRow(address, open);
+    }
+  }
+
+  private void closeRows() {
+    unnumbered.forEach(this::putRow);
+    unnumbered.clear();
+  }
+
+  private void putRow(Address address, UnnumberedRuns runs) {
+    Outgoing outgoing =
+        Outgoing.newBuilder()
+            .setQueue(address.queue)
+            .setPartition(address.partition)
+            .setInShard(address.isInShard)
+            .setMessageCount(runs.messageCount)
+            .setSourceQueue(address.sourceQueue)
+            .build();
+    RowKey key = toRowKey(++lastNumber);
+    table.putResident(
+        key,
+        Entry.newBuilder()
+            .setPayload(Payloads.createInline(Payloads.concatenateParts(runs.parts)))
+            .setOutgoing(outgoing)
+            .build());
+    uncommittedRows.add(key);
+    countMessages(outgoing, 1);
+  }
+
+  private void relayCommitted(List<RowKey> rows) {
+    List<RootId> idleDestinations = new ArrayList<>();
+    for (RowKey key : rows) {
+      Outgoing outgoing = getEntry(key).getOutgoing();
+      PartitionRef partition =
+          directory
+              .getRoutes(outgoing.getQueue())
+              .getPartition(outgoing.getPartition(), outgoing.getInShard());
+      RootId destination = RootId.forPartition(root.getFormat(), partition);
+      if (!pendingRows.containsKey(destination)) {
+        idleDestinations.add(destination);
+      }
+      pendingRows.computeIfAbsent(destination, _ -> new ArrayDeque<>()).add(key);
+    }
+    idleDestinations.forEach(destination -> relayRows(destination, 0));
+  }
+
+  private void relayRows(RootId destination, int failureCount) {
+    Queue<RowKey> rows = requireNonNull(pendingRows.get(destination));
+    if (rows.isEmpty()) {
+      pendingRows.remove(destination);
       return;
     }
-    List<Entry> entries = new ArrayList<>();
-    for (List<FollowUps.Group> groups : unnumberedGroups.values()) {
-      int start = 0;
-      int byteCount = 0;
-      for (int end = 1; end <= groups.size(); end++) {
-        byteCount += groups.get(end - 1).getRuns().size();
-        if (end == groups.size() || byteCount >= MAX_RELAY_BYTES) {
-          entries.add(createEntry(groups.subList(start, end)));
-          start = end;
-          byteCount = 0;
-        }
-      }
-    }
-    unnumberedGroups.clear();
-    entries.forEach(partition.table::putEntry);
-    root.afterCommit(() -> relayCommitted(entries));
-  }
-
-  private Entry createEntry(List<FollowUps.Group> groups) {
-    FollowUps.Group first = groups.getFirst();
-    return new EntryId(Entry.OUTGOING_FIELD_NUMBER, 0, partition.allocateOutgoingNumber())
-        .newEntry()
-        .setPayload(
-            Payloads.createInline(
-                Payloads.concatenateParts(Lists.transform(groups, FollowUps.Group::getRuns))))
-        .setOutgoing(
-            Outgoing.newBuilder()
-                .setQueue(first.getQueue())
-                .setPartition(root.getLoop().getRandom().nextInt(first.getPartitionCount()))
-                .setMessageCount(groups.stream().mapToInt(FollowUps.Group::getMessageCount).sum()))
-        .build();
-  }
-
-  private void relayCommitted(List<Entry> entries) {
-    for (Entry entry : entries) {
-      Destination destination =
-          new Destination(entry.getOutgoing().getQueue(), entry.getOutgoing().getPartition());
-      Queue<EntryId> ids = pendingEntries.computeIfAbsent(destination, _ -> new ArrayDeque<>());
-      ids.add(EntryId.of(entry));
-      if (ids.size() == 1) {
-        relayEntries(destination, ids, 0);
-      }
-    }
-  }
-
-  private void relayEntries(Destination destination, Queue<EntryId> ids, int failureCount) {
-    if (root.isClosed()) {
-      return;
-    }
-    Consumer<Failure> retry =
-        _ ->
+    TaskScope scope = root.getScope();
+    long nextRelayMillis = root.getClockMillis() + RELAY_INTERVAL_MILLIS;
+    List<RowKey> selected = selectOldest(rows);
+    boolean isBehind = selected.size() < rows.size();
+    Runnable retry =
+        () ->
             Backoff.scheduleRetry(
                 root.getLoop(),
                 failureCount + 3,
-                () -> relayEntries(destination, ids, failureCount + 1));
-    Join.<Entry, Command.Relay.Part>runAll(
-        selectOldest(ids),
-        (entry, onPart, onFailure) ->
-            root.readPayload(
-                entry.getPayload(),
-                runs ->
-                    onPart.accept(
-                        Command.Relay.Part.newBuilder()
-                            .setNumber(entry.getLow())
-                            .setRuns(runs)
-                            .build()),
-                onFailure),
+                () -> scope.runTask(() -> relayRows(destination, failureCount + 1)));
+    Consumer<Reply> onReply =
+        reply -> {
+          if (reply.hasFailure()) {
+            retry.run();
+            return;
+          }
+          reply.getQueuesList().forEach(directory::updateQueue);
+          selected.forEach(_ -> removeRow(rows.remove()));
+          scope.scheduleTask(
+              isBehind ? 0 : Math.max(0, nextRelayMillis - root.getClockMillis()),
+              () -> relayRows(destination, 0));
+        };
+    Join.<RowKey, Command.Relay.Part>runAll(
+        selected,
+        this::readPart,
         parts ->
-            directory.openQueue(
-                destination.queue,
-                Limits.ATTEMPT_TIMEOUT_MILLIS,
-                queue -> sendParts(destination, queue, parts, retry),
-                retry),
-        retry);
+            sender.sendCommand(
+                destination,
+                Command.newBuilder()
+                    .setRelay(
+                        Command.Relay.newBuilder()
+                            .setSource(root.getId().toRef())
+                            .addAllParts(parts)),
+                scope.guardCallback(onReply)),
+        _ -> retry.run());
   }
 
-  private List<Entry> selectOldest(Queue<EntryId> ids) {
-    List<Entry> entries = new ArrayList<>();
+  private List<RowKey> selectOldest(Queue<RowKey> rows) {
+    List<RowKey> selected = new ArrayList<>();
     int byteCount = 0;
-    for (EntryId id : ids) {
-      Entry entry = requireNonNull(partition.table.getEntry(id));
-      entries.add(entry);
-      byteCount += Payloads.getSize(entry.getPayload());
+    for (RowKey key : rows) {
       if (byteCount >= MAX_RELAY_BYTES) {
         break;
       }
+      Entry entry = getEntry(key);
+      selected.add(key);
+      byteCount += entry.getSerializedSize() + entry.getPayload().getLength();
     }
-    return entries;
+    return selected;
   }
 
-  private void sendParts(
-      Destination destination,
-      CachedQueue queue,
-      List<Command.Relay.Part> parts,
-      Consumer<Failure> retry) {
-    Command.Builder command =
-        Command.newBuilder()
-            .setQueue(queue.entry())
-            .setRelay(
-                Command.Relay.newBuilder().setSource(root.getId().toRef()).addAllParts(parts));
-    partition.sender.sendCommand(
-        queue.selectPartition(destination.partitionIndex),
-        command,
-        root.guardCallback(
-            reply -> {
-              if (reply.hasFailure()) {
-                retry.accept(reply.getFailure());
-                return;
-              }
-              Queue<EntryId> ids = requireNonNull(pendingEntries.get(destination));
-              parts.forEach(_ -> partition.table.removeEntry(ids.remove()));
-              if (ids.isEmpty()) {
-                pendingEntries.remove(destination);
-              } else {
-                relayEntries(destination, ids, 0);
-              }
-            }));
+  private void readPart(
+      RowKey key, Consumer<Command.Relay.Part> onPart, Consumer<Failure> onFailure) {
+    Entry entry = getEntry(key);
+    String queue = entry.getOutgoing().getQueue();
+    Command.Relay.Part.Builder part =
+        Command.Relay.Part.newBuilder()
+            .setNumber(key.getLastLong())
+            .setQueue(queue)
+            .setKnownQueueVersion(directory.getRoutes(queue).entry().getVersion());
+    root.readPayload(
+        entry.getPayload(), runs -> onPart.accept(part.setRuns(runs).build()), onFailure);
+  }
+
+  private void removeRow(RowKey key) {
+    countMessages(getEntry(key).getOutgoing(), -1);
+    table.removeResident(key);
+  }
+
+  private void countMessages(Outgoing outgoing, long sign) {
+    messageCountsBySource.merge(
+        outgoing.getSourceQueue(), sign * outgoing.getMessageCount(), Long::sum);
+    messageCountsBySource.remove(outgoing.getSourceQueue(), 0L);
+  }
+
+  private Entry getEntry(RowKey key) {
+    return requireNonNull(table.getResident(key));
   }
 }

@@ -1,110 +1,208 @@
 package dev.wayline.core.queue;
 
+import com.google.common.collect.Lists;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.TaskScope;
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
-import dev.wayline.core.proto.QueuedMessage.Status;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskId;
+import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
-import dev.wayline.core.runtime.EntryId;
 import dev.wayline.core.runtime.Root;
-import dev.wayline.core.runtime.Table;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import dev.wayline.core.table.Table;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the parts of a {@link PartitionMachine} share: its root, its counters and its settings. */
+/**
+ * What the parts of a {@link PartitionMachine} share: its identity, its stored counters, and its
+ * <em>deliveries</em>, the resident rows of messages that are in flight or about to be.
+ */
 final class Partition {
-  private static final EntryId STATE_ID = new EntryId(Entry.PARTITION_FIELD_NUMBER, 0, 0);
-
   final Root root;
   final Table table;
+  final TaskScope scope;
   final CommandSender sender;
-  private PartitionState state;
 
-  Partition(Root root, CommandSender sender) {
+  /** Whoever changes it calls {@link #markChanged}. */
+  final PartitionState.Builder state;
+
+  private final Runnable onChange;
+  private final RowKey deliveryPrefix;
+  private QueueRoutes routes;
+  private PartitionRef reference;
+  private int deliveryCount;
+  private int inFlightCount;
+
+  Partition(
+      Root root, CommandSender sender, Digest digest, PartitionState stored, Runnable onChange) {
     this.root = root;
     this.table = root.getTable();
+    this.scope = root.getScope();
     this.sender = sender;
-    Entry entry = table.getEntry(STATE_ID);
-    this.state = entry == null ? PartitionState.getDefaultInstance() : entry.getPartition();
+    this.state = stored.toBuilder();
+    this.onChange = onChange;
+    deliveryPrefix = RowKind.DELIVERY.toKey().withDigest(digest);
+    routes = new QueueRoutes(root.getFormat(), stored.getQueue(), digest);
+    reference = routes.getPartition(routes.getIndexIn(root.getId()));
   }
 
-  static EntryId getMessageId(long sequence) {
-    return new EntryId(Entry.MESSAGE_FIELD_NUMBER, 0, sequence);
+  /** Has the next commit prepare and store this partition. */
+  void markChanged() {
+    onChange.run();
   }
 
-  static boolean isTask(Entry message) {
-    return !message.getMessage().getKey().isEmpty();
+  QueueRoutes getRoutes() {
+    return routes;
   }
 
   QueueEntry getQueue() {
-    return state.getQueue();
+    return routes.entry();
   }
 
-  void updateQueue(QueueEntry queue) {
-    if (queue.getVersion() > getQueue().getVersion()) {
-      putState(state.toBuilder().setQueue(queue));
+  PartitionRef getReference() {
+    return reference;
+  }
+
+  int getIndex() {
+    return reference.getIndex();
+  }
+
+  /** Returns whether {@code queue} was newer than the known entry. */
+  boolean updateQueue(QueueEntry queue) {
+    if (queue.getVersion() <= getQueue().getVersion()) {
+      return false;
     }
+    routes = routes.withEntry(queue);
+    reference = routes.getPartition(routes.getIndexIn(root.getId()));
+    state.setQueue(queue);
+    markChanged();
+    return true;
+  }
+
+  /** Returns whether the partition may store a message: the queue's span covers it, and will. */
+  boolean isOpen() {
+    QueueEntry queue = getQueue();
+    return !queue.getDeleted()
+        && getIndex() < queue.getSpan()
+        && queue.getVersion() > state.getClosedVersion();
+  }
+
+  /** Returns whether the partition is only being drained. */
+  boolean isRetired() {
+    return getIndex() >= getQueue().getPartitionCount();
+  }
+
+  /** Starts a reply that updates the sender's catalog entry. */
+  Reply.Builder newReply(Call call) {
+    Reply.Builder reply = Reply.newBuilder();
+    return getQueue().getVersion() > call.getCommand().getQueue().getVersion()
+        ? reply.addQueues(getQueue())
+        : reply;
+  }
+
+  /** Sends a command with the queue's entry. The callback runs unless the root has been closed. */
+  void sendCommand(RootId destination, Command.Builder command, Consumer<Reply> callback) {
+    sender.sendCommand(destination, command.setQueue(getQueue()), scope.guardCallback(callback));
   }
 
   /** Returns the first of {@code count} new sequence numbers. */
   long allocateSequences(int count) {
-    long firstSequence = state.getLastSequence() + 1;
-    putState(state.toBuilder().setLastSequence(state.getLastSequence() + count));
+    long firstSequence = Math.max(state.getLastSequence(), root.getNumberFloor()) + 1;
+    state.setLastSequence(firstSequence + count - 1);
+    markChanged();
     return firstSequence;
   }
 
-  long getLastSequence() {
-    return state.getLastSequence();
+  RowKey getRowPrefix(RowKind kind) {
+    return kind.toKey().withDigest(routes.digest());
   }
 
-  long allocateOutgoingNumber() {
-    putState(state.toBuilder().setLastOutgoingNumber(state.getLastOutgoingNumber() + 1));
-    return state.getLastOutgoingNumber();
+  /** Returns the prefix of the lanes' rows since the last purge. */
+  RowKey getLanePrefix() {
+    return getRowPrefix(RowKind.LANE).withInt(state.getPurgeCount());
   }
 
-  @Nullable Entry findMessage(long sequence, Status status) {
-    Entry entry = table.getEntry(getMessageId(sequence));
-    return entry != null && entry.getMessage().getStatus() == status ? entry : null;
+  RowKey getDeliveryKey(long sequence) {
+    return deliveryPrefix.withLong(sequence);
   }
 
-  @Nullable Entry findDelivery(long sequence, long attempt) {
-    Entry message = findMessage(sequence, Status.IN_FLIGHT);
-    return message != null && message.getMessage().getAttempt() == attempt ? message : null;
+  @Nullable Entry findDelivery(long sequence) {
+    return table.getResident(getDeliveryKey(sequence));
+  }
+
+  @Nullable Entry findInFlight(long sequence, long attempt) {
+    Entry message = findDelivery(sequence);
+    return message != null
+            && MessageRules.isInFlight(message)
+            && message.getMessage().getAttempt() == attempt
+        ? message
+        : null;
+  }
+
+  List<Entry> listDeliveries() {
+    return deliveryCount == 0
+        ? List.of()
+        : Lists.transform(table.listResident(deliveryPrefix), Row::getEntry);
+  }
+
+  /** Replaces {@code previous}, which must be the message's present row. Null means no row. */
+  void replaceDelivery(@Nullable Entry previous, @Nullable Entry message) {
+    countDelivery(previous, -1);
+    countDelivery(message, 1);
+    if (message != null) {
+      table.putResident(getDeliveryKey(message.getMessage().getSequence()), message);
+    } else if (previous != null) {
+      table.removeResident(getDeliveryKey(previous.getMessage().getSequence()));
+    }
+  }
+
+  void countDelivery(@Nullable Entry message, int increment) {
+    if (message != null) {
+      deliveryCount += increment;
+      inFlightCount += MessageRules.isInFlight(message) ? increment : 0;
+    }
+  }
+
+  int getDeliveryCount() {
+    return deliveryCount;
+  }
+
+  int getInFlightCount() {
+    return inFlightCount;
   }
 
   TaskId getTaskId(Entry task) {
     return TaskId.newBuilder()
-        .setPartition(root.getId().toRef())
-        .setSequence(task.getLow())
+        .setPartition(reference)
+        .setSequence(task.getMessage().getSequence())
         .build();
   }
 
+  Holder getHolder(Entry task) {
+    return Holder.newBuilder()
+        .setToken(task.getMessage().getToken())
+        .setTask(getTaskId(task))
+        .build();
+  }
+
+  /** Returns a positive wall time, because row keys sort it as an unsigned number. */
   long getWallMillis() {
-    return root.getLoop().getWallMillis();
+    return Math.max(1, root.getLoop().getWallMillis());
   }
 
-  long getDueWallMillis(int delayMillis) {
-    return delayMillis == 0 ? 0 : getWallMillis() + delayMillis;
-  }
-
-  void sendToKey(Entry task, Command.Builder command, Consumer<Reply> callback) {
-    String key = task.getMessage().getKey();
-    sender.sendCommand(sender.getKeyRoot(key), command.setKey(key), callback);
-  }
-
-  /** Asks the key of an in-flight task whether that delivery's lease still holds. */
-  void checkTask(Entry task, Consumer<Reply> callback) {
-    Holder.Builder holder =
-        Holder.newBuilder().setToken(task.getMessage().getToken()).setTask(getTaskId(task));
-    sendToKey(task, Command.newBuilder().setCheckTask(holder), callback);
-  }
-
-  private void putState(PartitionState.Builder builder) {
-    state = builder.build();
-    table.putEntry(STATE_ID.newEntry().setPartition(state).build());
+  CoreLimits getLimits() {
+    return root.getStorage().config().limits();
   }
 }

@@ -2,144 +2,267 @@ package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
-import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.QueuedMessage;
-import dev.wayline.core.proto.QueuedMessage.Status;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
-import dev.wayline.core.runtime.EntryId;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
-import dev.wayline.core.runtime.StateMachine;
-import java.util.List;
+import dev.wayline.core.task.KeyClient;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
- * One partition of a queue. Messages enter through {@link Intake}, wait in the {@link Backlog}, are
- * delivered by the {@link Dispatcher}, and leave through {@link Settlement}.
+ * One partition of a queue. Messages enter through the {@link Enqueuer}, wait in the {@link
+ * Backlog}, are delivered to the {@link ConsumerQueue}, and leave through {@link Settlement}.
  */
-public final class PartitionMachine implements StateMachine {
-  private final Root root;
-  private final Partition partition;
-  private final Dispatcher dispatcher;
-  private final Backlog backlog;
-  private final RunAppender appender;
-  private final Intake intake;
-  private final Outbox outbox;
-  private final Settlement settlement;
+final class PartitionMachine {
 
-  public PartitionMachine(Root root, CommandSender sender, QueueDirectory directory) {
+  final Enqueuer enqueuer;
+  final Settlement settlement;
+  private final Root root;
+  private final Outbox outbox;
+  private final Partition partition;
+  private final ConsumerQueue consumers;
+  private final Backlog backlog;
+  private final LoadReporter load;
+  private final PurgeCleaner cleaner;
+  private final Coordinator coordinator;
+  private boolean isEvicted;
+
+  PartitionMachine(
+      Root root,
+      CommandSender sender,
+      KeyClient keys,
+      Outbox outbox,
+      Digest digest,
+      PartitionState stored,
+      Consumer<PartitionMachine> onChange) {
     this.root = root;
-    partition = new Partition(root, sender);
-    dispatcher = new Dispatcher(partition);
-    backlog = dispatcher.getBacklog();
-    appender = new RunAppender(partition, backlog);
-    intake = new Intake(partition, appender, this::onTasksAdded);
-    outbox = new Outbox(partition, directory);
-    settlement = new Settlement(partition, backlog, outbox);
-    backlog.buildIndex();
-    outbox.resendAll();
-    root.afterCommit(dispatcher::onMessagesReady);
+    this.outbox = outbox;
+    partition = new Partition(root, sender, digest, stored, () -> onChange.accept(this));
+    consumers = new ConsumerQueue(partition, keys, this::onLoadChange);
+    backlog = consumers.backlog;
+    load = new LoadReporter(partition, consumers);
+    enqueuer = new Enqueuer(partition, keys, consumers, load, this::updateQueue);
+    settlement = new Settlement(partition, keys, backlog, outbox);
+    cleaner = new PurgeCleaner(partition);
+    coordinator = new Coordinator(partition, this::updateQueue);
   }
 
-  @Override
-  public void applyCall(Call call) {
-    partition.updateQueue(call.getCommand().getQueue());
-    switch (call.getCommand().getOperationCase()) {
-      case ENQUEUE, RELAY -> intake.acceptRuns(call);
-      case DEQUEUE -> dispatcher.dequeueMessages(call);
+  /** Restores a delivery or a blocked key. Deliveries must come first. */
+  void loadRow(Entry entry) {
+    if (entry.hasBlockedKey()) {
+      backlog.blocked.loadKey(entry.getBlockedKey());
+    } else {
+      backlog.loadDelivery(entry);
+    }
+  }
+
+  /** Resumes the stored work, once the rows are loaded. */
+  void start() {
+    cleaner.startIfNeeded();
+    settlement.recoverTasks(_ -> true);
+    notifyCoordinator();
+    if (!root.isConfirmed()) {
+      root.afterCommit(consumers::onMessagesReady);
+    }
+  }
+
+  Digest getDigest() {
+    return partition.getRoutes().digest();
+  }
+
+  QueueEntry getQueue() {
+    return partition.getQueue();
+  }
+
+  boolean isOpen() {
+    return !isEvicted && partition.isOpen();
+  }
+
+  void applyCall(Call call) {
+    Command command = call.getCommand();
+    updateQueue(command.getQueue());
+    switch (command.getOperationCase()) {
+      case ENQUEUE -> enqueuer.enqueueMessages(call);
+      case DEQUEUE -> {
+        load.recordDequeue(command.getDequeue());
+        consumers.dequeueMessages(call);
+      }
       case ACK -> settlement.ackMessages(call);
       case NACK -> settlement.nackMessages(call);
       case EXTEND -> settlement.extendVisibility(call);
       case HAND_OVER -> {
-        settlement.applyResult(call.getCommand().getHandOver());
+        settlement.applyResult(command.getHandOver());
         root.confirmReply(call, Reply.getDefaultInstance());
       }
-      case GET_COUNTS -> {
-        closeOpenEntries();
-        root.confirmReply(
-            call, Reply.newBuilder().setCounts(QueueCounts.countMessages(partition)).build());
-      }
+      case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
+      case GET_COUNTS -> confirmCounts(call);
       case PURGE -> applyCounted(call, this::purgeMessages);
-      case REDRIVE -> applyCounted(call, this::redriveDeadLetters);
-      case AWAIT_SURPLUS -> dispatcher.getBalancer().addWatcher(call);
-      case CONFIRM -> root.confirmReply(call, Reply.getDefaultInstance());
+      case REDRIVE -> applyCounted(call, () -> backlog.getLanes().redriveDeadLetters());
+      case AWAIT_LOAD -> load.awaitLoad(call);
+      case WAKE_COORDINATOR -> {
+        coordinator.wakeFor(command.getWakeCoordinator());
+        call.sendReply(Reply.getDefaultInstance());
+      }
+      case CLOSE_PARTITION -> closeIfEmpty(call);
+      case UPDATE_QUEUE -> root.confirmReply(call, Reply.getDefaultInstance());
       default ->
           call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
     }
   }
 
-  @Override
-  public void expireEntry(Entry entry) {
-    settlement.expireDelivery(entry);
+  void onOwnersChanged(Predicate<RootId> hasMoved) {
+    settlement.recoverTasks(hasMoved);
+    if (getQueue().getSpan() > 1 && hasMoved.test(partition.getRoutes().getRoot(0))) {
+      load.restartCoordination();
+    }
   }
 
   // A waiting consumer's claim shares the commit that adds the message.
-  @Override
-  public void prepareCommit() {
-    closeOpenEntries();
-    dispatcher.dispatchMessages();
+  void prepareCommit() {
+    enqueuer.appender.closeRun();
+    consumers.prepareCommit();
   }
 
-  @Override
-  public boolean hasBackgroundWork() {
-    return outbox.isRelaying();
+  /** Stores the changed blocked keys, and returns the partition's own entry. */
+  Entry saveState() {
+    backlog.blocked.saveChanges();
+    backlog.getLanes().saveState();
+    return Entry.newBuilder().setPartition(partition.state).build();
   }
 
-  @Override
-  public void addStatus(ServerStatus.Builder status) {
-    GetQueueResponse counts = QueueCounts.countMessages(partition);
-    if (!QueueCounts.isEmpty(counts)) {
-      status.addQueues(counts);
+  /** Frees buffers and advances the counts. */
+  void runMaintenance() {
+    if (consumers.getWaiterCount() == 0) {
+      backlog.getLanes().listCursors().forEach(LaneCursor::releaseData);
+      backlog.blocked.releaseData();
+    }
+    backlog.getLanes().dueCounter.startScan();
+  }
+
+  boolean hasBackgroundWork() {
+    return cleaner.isRunning() || coordinator.isRunning();
+  }
+
+  /** Returns whether the partition has no call, no timer and no resident row besides its own. */
+  boolean isEvictable() {
+    return !hasBackgroundWork()
+        && partition.getDeliveryCount()
+                + backlog.blocked.getMessageCount()
+                + consumers.getWaiterCount()
+            == 0
+        && consumers.claimer.isIdle()
+        && enqueuer.isIdle()
+        && load.isIdle()
+        && !backlog.getLanes().dueCounter.isScanning();
+  }
+
+  void evict() {
+    isEvicted = true;
+    backlog.getLanes().close();
+  }
+
+  boolean isEmpty() {
+    enqueuer.appender.closeRun();
+    return partition.getDeliveryCount()
+            + backlog.countStored()
+            + outbox.countOutgoing(getDigest().high())
+        == 0;
+  }
+
+  GetQueueResponse countMessages() {
+    enqueuer.appender.closeRun();
+    Lanes lanes = backlog.getLanes();
+    long readyWallMillis =
+        Math.min(lanes.getFirstReadyWallMillis(), backlog.blocked.getFirstReadyWallMillis());
+    for (Entry message : partition.listDeliveries()) {
+      readyWallMillis = Math.min(readyWallMillis, MessageRules.getReadyWallMillis(message));
+    }
+    return GetQueueResponse.newBuilder()
+        .setQueue(getQueue().getName())
+        .setSettings(getQueue().getSettings())
+        .setPartitionCount(getQueue().getPartitionCount())
+        .setReadyCount(
+            lanes.countReady()
+                + backlog.blocked.getMessageCount()
+                + partition.getDeliveryCount()
+                - partition.getInFlightCount())
+        .setBlockedCount(backlog.blocked.countBlocked())
+        .setInFlightCount(partition.getInFlightCount())
+        .setDelayedCount(lanes.countDelayed())
+        .setDeadCount(lanes.countDead())
+        .setOutgoingCount(outbox.countOutgoing(getDigest().high()))
+        .setConsumerCount(consumers.getWaiterCount())
+        .setOldestAgeMs(Math.max(0, partition.getWallMillis() - readyWallMillis))
+        .build();
+  }
+
+  private void onLoadChange() {
+    load.scheduleCheck();
+  }
+
+  private void updateQueue(QueueEntry queue) {
+    if (!isEvicted && partition.updateQueue(queue)) {
+      notifyCoordinator();
+      consumers.onMessagesReady();
     }
   }
 
-  private void closeOpenEntries() {
-    appender.closeRun();
-    outbox.closeEntries();
+  private void notifyCoordinator() {
+    if (partition.getIndex() == 0) {
+      coordinator.onQueueChanged();
+    }
   }
 
-  /** Lets the acquisition of a task's key overlap the commit of its enqueue. */
-  private void onTasksAdded() {
-    if (dispatcher.hasIdleWaiters()) {
-      appender.closeRun();
+  private void confirmCounts(Call call) {
+    backlog
+        .getLanes()
+        .dueCounter
+        .updateCount(
+            () -> root.confirmReply(call, Reply.newBuilder().setCounts(countMessages()).build()));
+  }
+
+  private void closeIfEmpty(Call call) {
+    if (!isEmpty() || cleaner.isRunning()) {
+      call.sendFailure(FailureCode.UNAVAILABLE, "must wait until the partition has drained");
+      return;
     }
+    partition.state.setClosedVersion(
+        Math.max(partition.state.getClosedVersion(), call.getCommand().getQueue().getVersion()));
+    partition.markChanged();
+    root.confirmReply(call, Reply.getDefaultInstance());
   }
 
   private void applyCounted(Call call, LongSupplier rule) {
-    closeOpenEntries();
-    root.applyOnce(
-        call,
-        () -> Outcomes.createAcceptance(rule.getAsLong()),
-        outcome -> root.confirmReply(call, Outcomes.createNumberReply(outcome.getValues(0))));
+    enqueuer.appender.closeRun();
+    Outcome outcome =
+        root.getDeduplicator()
+            .applyOnce(call, () -> Outcome.newBuilder().setMessageCount(rule.getAsLong()).build());
+    if (outcome != null) {
+      root.confirmReply(call, Outcomes.createReply(outcome));
+    }
   }
 
   private long purgeMessages() {
-    long count = 0;
-    for (Entry run : partition.table.listEntries(Entry.RUN_FIELD_NUMBER)) {
-      count += run.getRun().getRemainingCount();
-      partition.table.removeEntry(EntryId.of(run));
+    long count = backlog.clearLanes();
+    for (Entry message : partition.listDeliveries()) {
+      // Only a task in flight can have been completed, and its follow-ups must not be lost.
+      if (!MessageRules.isTask(message) || !MessageRules.isInFlight(message)) {
+        partition.replaceDelivery(message, null);
+        backlog.blocked.unlockKey(message);
+        count++;
+      }
     }
-    // Only an in-flight task can have been completed, and its follow-ups must not be lost.
-    List<Entry> messages = partition.table.listEntries(Entry.MESSAGE_FIELD_NUMBER);
-    messages.removeIf(
-        entry -> Partition.isTask(entry) && entry.getMessage().getStatus() == Status.IN_FLIGHT);
-    messages.forEach(message -> partition.table.removeEntry(EntryId.of(message)));
-    messages.forEach(backlog::unlockKey);
-    backlog.clearIndex();
-    return count + messages.size();
-  }
-
-  private long redriveDeadLetters() {
-    List<Entry> deadLetters = partition.table.listEntries(Entry.MESSAGE_FIELD_NUMBER);
-    deadLetters.removeIf(entry -> entry.getMessage().getStatus() != Status.DEAD);
-    for (Entry entry : deadLetters) {
-      QueuedMessage.Builder message = entry.getMessage().toBuilder();
-      message.setStatus(Status.QUEUED).setRedrivenAttempt(message.getAttempt());
-      backlog.putEntry(entry.toBuilder().setMessage(message).build());
-    }
-    return deadLetters.size();
+    cleaner.startIfNeeded();
+    return count;
   }
 }

@@ -1,48 +1,69 @@
 package dev.wayline.core.queue;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Run;
-import dev.wayline.core.runtime.EntryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers new messages, and joins adjacent runs so that the backlog has few entries. */
+/** Numbers new messages, and joins adjacent runs so that the backlog has few rows. */
 final class RunAppender {
+  /** Delayed runs are not read in the order of their item, so a small one is kept in its row. */
+  private static final int MAX_COPIED_BYTES = 128;
+
   private final Partition partition;
   private final Backlog backlog;
   private final List<LocatedRun> openRuns = new ArrayList<>();
+  private long firstOpenSequence;
   private int openBytes;
   private int openCount;
 
   /** A run at {@code offset} of {@code object}, or inline when that is null. */
-  record LocatedRun(NewRun run, @Nullable DataObject object, int offset) {}
+  record LocatedRun(NewRun run, @Nullable DataObject object, int offset) {
+    static List<LocatedRun> listInline(List<NewRun> runs) {
+      return Lists.transform(runs, run -> new LocatedRun(run, null, 0));
+    }
+
+    /** Locates {@code data}, which starts with this run. */
+    Payload toPayload(ByteString data) {
+      return object == null || (run.getDelayMs() != 0 && data.size() <= MAX_COPIED_BYTES)
+          ? Payloads.createInline(data)
+          : Payloads.createReference(object, offset, data);
+    }
+  }
 
   RunAppender(Partition partition, Backlog backlog) {
     this.partition = partition;
     this.backlog = backlog;
   }
 
-  long getNextSequence() {
-    return partition.getLastSequence() + openCount + 1;
-  }
-
-  void appendRun(LocatedRun located) {
-    if (!openRuns.isEmpty() && !canJoin(openRuns.getFirst(), located)) {
-      closeRun();
+  /** Returns the sequence number of the first message. */
+  long appendRuns(List<LocatedRun> runs) {
+    checkState(
+        partition.isOpen(), "messages were added to the closed partition %s", partition.getIndex());
+    long firstSequence = partition.allocateSequences(0);
+    for (LocatedRun located : runs) {
+      if (!openRuns.isEmpty() && !canJoin(openRuns.getFirst(), located)) {
+        closeRun();
+      }
+      firstOpenSequence = partition.allocateSequences(located.run.getMessageCount()) - openCount;
+      openRuns.add(located);
+      openBytes += located.run.getData().size();
+      openCount += located.run.getMessageCount();
     }
-    openRuns.add(located);
-    openBytes += located.run.getData().size();
-    openCount += located.run.getMessageCount();
+    return firstSequence;
   }
 
-  /** Adds the appended messages to the table. This must precede a commit. */
+  /** Adds the appended messages to their lane. This must precede a commit. */
   void closeRun() {
     if (openRuns.isEmpty()) {
       return;
@@ -50,21 +71,17 @@ final class RunAppender {
     LocatedRun first = openRuns.getFirst();
     ByteString data =
         Payloads.concatenateParts(Lists.transform(openRuns, located -> located.run.getData()));
-    long firstSequence = partition.allocateSequences(openCount);
-    backlog.putEntry(
-        new EntryId(Entry.RUN_FIELD_NUMBER, 0, firstSequence)
-            .newEntry()
-            .setPayload(
-                first.object == null
-                    ? Payloads.createInline(data)
-                    : Payloads.createReference(first.object, first.offset, data))
-            .setRun(
-                Run.newBuilder()
-                    .setNextSequence(firstSequence)
-                    .setRemainingCount(openCount)
-                    .setEnqueuedWallMs(partition.getWallMillis())
-                    .setDueWallMs(partition.getDueWallMillis(first.run.getDelayMs())))
-            .build());
+    long wallMillis = partition.getWallMillis();
+    Run.Builder run =
+        Run.newBuilder()
+            .setNextSequence(firstOpenSequence)
+            .setRemainingCount(openCount)
+            .setEnqueuedWallMs(wallMillis)
+            .setDueWallMs(MessageRules.computeDueWallMillis(wallMillis, first.run.getDelayMs()))
+            .setCommonKey(first.run.getCommonKey());
+    backlog
+        .getLanes()
+        .addEntry(Entry.newBuilder().setPayload(first.toPayload(data)).setRun(run).build());
     openRuns.clear();
     openBytes = 0;
     openCount = 0;
@@ -73,6 +90,7 @@ final class RunAppender {
   private boolean canJoin(LocatedRun first, LocatedRun next) {
     return openBytes < Runs.MAX_RUN_BYTES
         && first.run.getDelayMs() == next.run.getDelayMs()
+        && first.run.getCommonKey().equals(next.run.getCommonKey())
         && Objects.equals(first.object, next.object)
         && (first.object == null || first.offset + openBytes == next.offset);
   }

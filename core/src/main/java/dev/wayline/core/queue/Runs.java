@@ -1,11 +1,17 @@
 package dev.wayline.core.queue;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.proto.NewRuns;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.QueuedMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -15,6 +21,8 @@ import java.util.List;
 public final class Runs {
   /** A run is read whole, so it is closed once it has this size. */
   static final int MAX_RUN_BYTES = 512 << 10;
+
+  private static final int MAX_COPIED_BYTES = 128;
 
   private Runs() {}
 
@@ -35,6 +43,36 @@ public final class Runs {
       start = end;
     }
     return runs;
+  }
+
+  /** Returns a serialized {@link NewRuns}. */
+  public static ByteString serializeMessages(List<NewMessage> messages) {
+    return NewRuns.newBuilder().addAllRuns(encodeMessages(messages)).build().toByteString();
+  }
+
+  /** Returns the key that all messages have, or else the empty string. */
+  public static String findCommonKey(List<NewMessage> messages) {
+    String key = messages.getFirst().getKey();
+    return key.isEmpty() || Iterables.all(messages, message -> message.getKey().equals(key))
+        ? key
+        : "";
+  }
+
+  static List<NewMessage> decodeMessages(List<NewRun> runs) {
+    List<NewMessage> messages = new ArrayList<>();
+    for (NewRun run : runs) {
+      Reader reader = new Reader(run.getData(), 0);
+      for (int index = 0; index < run.getMessageCount(); index++) {
+        DecodedMessage message = reader.readMessage();
+        messages.add(
+            NewMessage.newBuilder()
+                .setKey(message.key)
+                .setBody(message.body)
+                .setDelayMs(run.getDelayMs())
+                .build());
+      }
+    }
+    return messages;
   }
 
   /** Returns runs of at most {@code maxCount} messages each. */
@@ -78,11 +116,34 @@ public final class Runs {
         .setMessageCount(messages.size())
         .setDelayMs(messages.getFirst().getDelayMs())
         .setHasTasks(hasTasks)
+        .setCommonKey(messages.size() > 1 ? findCommonKey(messages) : "")
         .setData(UnsafeByteOperations.unsafeWrap(data))
         .build();
   }
 
-  record DecodedMessage(String key, int bodyOffset, ByteString body) {}
+  record DecodedMessage(String key, int bodyOffset, ByteString body) {
+    /** Returns this message of the run whose payload is {@code run}. */
+    TakenMessage toTaken(Payload run, long sequence, long readyWallMillis) {
+      Payload payload;
+      if (run.hasObject() && body.size() > MAX_COPIED_BYTES / 4) {
+        payload = Payloads.createReference(run.getObject(), run.getOffset() + bodyOffset, body);
+      } else {
+        // A small body stays in its row, where a slice would keep the whole run in memory.
+        payload =
+            Payloads.createInline(
+                body.size() > MAX_COPIED_BYTES
+                    ? body
+                    : UnsafeByteOperations.unsafeWrap(body.toByteArray()));
+      }
+      QueuedMessage.Builder message =
+          QueuedMessage.newBuilder()
+              .setKey(key)
+              .setSequence(sequence)
+              .setReadyWallMs(readyWallMillis);
+      return new TakenMessage(
+          Entry.newBuilder().setPayload(payload).setMessage(message).build(), body);
+    }
+  }
 
   /** Reads a run's messages in order, without copying their bodies. */
   static final class Reader {

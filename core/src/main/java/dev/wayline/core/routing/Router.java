@@ -2,7 +2,7 @@ package dev.wayline.core.routing;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.key.KeyMachine;
+import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
@@ -16,17 +16,14 @@ import dev.wayline.core.proto.Forward;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.queue.CatalogMachine;
-import dev.wayline.core.queue.PartitionMachine;
-import dev.wayline.core.queue.QueueDirectory;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
-import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.RootHost;
 import dev.wayline.core.runtime.StateMachine;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Takes a loop's calls to the server that owns their root, and there to the root's loop. */
@@ -45,7 +42,7 @@ public final class Router implements CommandSender {
   private final LoopSelector<Router> routers;
   private final Consumer<String> onUnreachable;
   private final RootHost host;
-  private final QueueDirectory directory = new QueueDirectory(this);
+  private final QueueDirectory directory;
   private final Set<Forwarding> forwardings = new LinkedHashSet<>();
   private View view = View.EMPTY;
 
@@ -54,6 +51,7 @@ public final class Router implements CommandSender {
       Format format,
       PeerTransport transport,
       LoopSelector<Router> routers,
+      BiFunction<CommandSender, QueueDirectory, StateMachine.Factory> machines,
       Consumer<String> onUnreachable) {
     this.loop = storage.loop();
     this.storage = storage;
@@ -62,7 +60,8 @@ public final class Router implements CommandSender {
     this.transport = transport;
     this.routers = routers;
     this.onUnreachable = onUnreachable;
-    this.host = new RootHost(storage, this::createMachine, this::routeCall);
+    this.directory = new QueueDirectory(format, this);
+    this.host = new RootHost(storage, format, machines.apply(this, directory), this::routeCall);
   }
 
   public Loop getLoop() {
@@ -82,6 +81,7 @@ public final class Router implements CommandSender {
   }
 
   public void setView(View newView) {
+    View previous = view;
     view = newView;
     for (Forwarding forwarding : List.copyOf(forwardings)) {
       if (!view.reachableAddresses().contains(forwarding.peerAddress)) {
@@ -91,6 +91,11 @@ public final class Router implements CommandSender {
       }
     }
     host.retireRoots(root -> !view.isOwner(address, root));
+    host.onOwnersChanged(
+        root -> {
+          View.Owner owner = previous.placement().findOwner(root);
+          return owner == null || !newView.isOwner(owner.address(), root);
+        });
   }
 
   @Override
@@ -163,14 +168,6 @@ public final class Router implements CommandSender {
     } else {
       host.submitCall(call);
     }
-  }
-
-  private StateMachine createMachine(Root root) {
-    return switch (root.getId().kind()) {
-      case CATALOG -> new CatalogMachine(root);
-      case QUEUE -> new PartitionMachine(root, this, directory);
-      default -> new KeyMachine(root, this);
-    };
   }
 
   /** A call that is open on another server. */

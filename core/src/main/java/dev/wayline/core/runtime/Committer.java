@@ -19,11 +19,14 @@ import dev.wayline.core.runtime.RootWriter.Committed;
 import dev.wayline.core.runtime.RootWriter.Lost;
 import dev.wayline.core.runtime.RootWriter.Predicted;
 import dev.wayline.core.runtime.RootWriter.Refused;
+import dev.wayline.core.table.RequestRecords;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * the root again and applies the unanswered calls again: request records turn those that had been
  * committed into replays.
  */
-final class Committer {
+final class Committer implements Root.Writer {
   private static final Logger logger = LoggerFactory.getLogger(Committer.class);
   private static final long IDLE_CHECK_MILLIS = 4000;
 
@@ -45,8 +48,12 @@ final class Committer {
   private static final long RETIRE_TIMEOUT_MILLIS = 500;
   private static final int MAX_CONFLICT_COUNT = 6;
 
+  /** A root with more inline rows is flushed before it is committed, so that it stays readable. */
+  private static final int MAX_INLINE_BYTES = 64 << 20;
+
   private final RootId id;
-  private final RootHost host;
+  private final LoopContext context;
+  private final BiConsumer<Committer, List<Call>> onClosed;
   private final Storage storage;
   private final Loop loop;
 
@@ -82,12 +89,14 @@ final class Committer {
     CLOSED
   }
 
-  Committer(RootId id, RootHost host, Storage storage) {
+  /** Creates a committer that passes its unanswered calls to {@code onClosed} at its end. */
+  Committer(RootId id, LoopContext context, BiConsumer<Committer, List<Call>> onClosed) {
     this.id = id;
-    this.host = host;
-    this.storage = storage;
+    this.context = context;
+    this.onClosed = onClosed;
+    this.storage = context.storage();
     this.loop = storage.loop();
-    this.knownSequence = host.getKnownVersions().getSequence(id);
+    this.knownSequence = context.knownVersions().getSequence(id);
     this.lastReplyMillis = loop.getMonotonicMillis();
   }
 
@@ -121,9 +130,17 @@ final class Committer {
     return !openCalls.isEmpty();
   }
 
-  /** Returns an estimate of the size of the next version. */
-  long getPendingBytes() {
-    return (phase == Phase.WRITING ? rootBytes : 0) + uncommittedBytes;
+  /** Returns whether the next version would exceed {@code maxBytes}, or merges are behind. */
+  boolean isFull(long maxBytes) {
+    return (phase == Phase.WRITING ? rootBytes : 0) + uncommittedBytes > maxBytes
+        || (root != null && root.getCompactor().isBehind());
+  }
+
+  void onOwnersChanged(Predicate<RootId> hasMoved) {
+    Root current = root;
+    if (current != null) {
+      current.getScope().runTask(() -> current.getMachine().onOwnersChanged(hasMoved));
+    }
   }
 
   void addStatus(ServerStatus.Builder status) {
@@ -132,7 +149,8 @@ final class Committer {
     }
   }
 
-  void requestCommit() {
+  @Override
+  public void requestCommit() {
     isCommitRequested = true;
     if (phase == Phase.READY) {
       phase = Phase.SCHEDULED;
@@ -140,7 +158,37 @@ final class Committer {
     }
   }
 
-  boolean isIdle() {
+  @Override
+  public void onCompacted() {
+    Root current = requireNonNull(root);
+    current.afterCommit(
+        () -> {
+          if (isIdle()) {
+            current.getCompactor().onIdle();
+          }
+        });
+  }
+
+  void evictIfUnused() {
+    if (id.isSingleKey() || isIdle()) {
+      tryEvict();
+    }
+  }
+
+  /** Closes a root that has nothing to do, and returns whether it did. */
+  private boolean tryEvict() {
+    Root newestRoot = root != null ? root : discardedRoot;
+    boolean isEvictable =
+        (phase == Phase.READY || phase == Phase.LOADING)
+            && openCalls.isEmpty()
+            && (newestRoot == null || newestRoot.isEvictable());
+    if (isEvictable) {
+      close();
+    }
+    return isEvictable;
+  }
+
+  private boolean isIdle() {
     return loop.getMonotonicMillis() - lastReplyMillis >= IDLE_CHECK_MILLIS;
   }
 
@@ -157,37 +205,36 @@ final class Committer {
 
   private void loadRoot(Priority priority) {
     RootLoader loader =
-        new RootLoader(id, storage, knownSequence, this::onLoaded, this::onLoadFailure);
+        new RootLoader(
+            id,
+            storage,
+            version -> new Root(id, context, this, version),
+            this::onLoaded,
+            this::onLoadFailure);
     activity = loader;
-    loader.start(minSequence, priority);
+    loader.start(knownSequence, minSequence, priority);
   }
 
-  private void onLoaded(RootLoader.Loaded loaded) {
-    precondition = loaded.precondition();
-    recordSequence(loaded.version().getSequence());
-    Root newRoot;
-    try {
-      newRoot = new Root(id, storage, this, loaded);
-      root = newRoot;
-      newRoot.start(host.getMachineFactory(), discardedRoot);
-    } catch (RuntimeException e) {
-      recoverFromException(e);
-      return;
-    }
+  private void onLoaded(Root loaded, Precondition loadedPrecondition) {
+    root = loaded;
+    precondition = loadedPrecondition;
+    recordSequence(loaded.getTerm() - 1);
+    loaded.start(discardedRoot);
     discardedRoot = null;
     becomeReady();
-    List.copyOf(openCalls).forEach(newRoot::applyCall);
+    List.copyOf(openCalls).forEach(loaded::applyCall);
   }
 
   private void recordSequence(long sequence) {
     knownSequence = sequence;
-    host.getKnownVersions().recordSequence(id, sequence);
+    context.knownVersions().recordSequence(id, sequence);
   }
 
   /**
    * Discards tentative state that may be inconsistent. The calls fail, since one may be the cause.
    */
-  void recoverFromException(RuntimeException exception) {
+  @Override
+  public void recoverFromException(RuntimeException exception) {
     logger.error("The root {} is loaded again after an exception", id, exception);
     activity.cancel();
     discardRoot();
@@ -222,15 +269,19 @@ final class Committer {
     if (phase != Phase.SCHEDULED) {
       return;
     }
-    phase = Phase.WRITING;
-    Root.Commit commit;
-    try {
-      commit = requireNonNull(root).buildCommit();
-    } catch (RuntimeException e) {
-      recoverFromException(e);
-      return;
+    Root current = requireNonNull(root);
+    if (current.getTable().getInlineBytes() > MAX_INLINE_BYTES) {
+      phase = Phase.READY;
+      current.getScope().runTask(current.getCompactor()::startFlush);
+    } else {
+      phase = Phase.WRITING;
+      current.getScope().runTask(() -> writeVersion(current, current.buildCommit()));
     }
-    if (root == null) {
+  }
+
+  private void writeVersion(Root current, Root.Commit commit) {
+    // An exception in a nested task has discarded the content that this version was built from.
+    if (current.getScope().isClosed()) {
       return;
     }
     isCommitRequested = false;
@@ -262,15 +313,19 @@ final class Committer {
     // Shared roots are few, and each of their writes serves many calls.
     writer.start(
         precondition, id.isSingleKey() ? getPriority(commit.batch().calls) : Priority.URGENT);
+    current.getCompactor().onCommit(rootBytes);
   }
 
   private void onCommitted(String tag, long writeMillis) {
     storage.counters().incrementCounter(Counter.COMMITS);
     precondition = new IfMatch(tag);
     failureCount = 0;
-    requireNonNull(root).markConfirmed();
+    Root current = requireNonNull(root);
+    current.markConfirmed();
     expectedReleaseKey = null;
-    for (Batch batch : List.copyOf(unconfirmedBatches)) {
+    List<Batch> batches = List.copyOf(unconfirmedBatches);
+    unconfirmedBatches.clear();
+    for (Batch batch : batches) {
       if (!batch.calls.isEmpty()) {
         lastReplyMillis = loop.getMonotonicMillis();
       }
@@ -278,19 +333,11 @@ final class Committer {
         expectedReleaseKey = batch.expectedReleaseKey;
       }
       batch.calls.forEach(openCalls::remove);
-      for (Runnable action : batch.actions) {
-        try {
-          action.run();
-        } catch (RuntimeException e) {
-          recoverFromException(e);
-        }
-      }
+      batch.actions.forEach(current.getScope()::runTask);
     }
-    if (root == null) {
-      // An action threw, and the root is being loaded again.
+    if (current.getScope().isClosed()) {
       return;
     }
-    unconfirmedBatches.clear();
     // A release that just misses a write would halve the rate at which a hot key changes hands.
     long lingerMillis =
         expectedReleaseKey == null ? 0 : Math.min(Root.MAX_LINGER_MILLIS, writeMillis / 6);
@@ -345,16 +392,11 @@ final class Committer {
 
   private void checkIdle() {
     if (root != null && phase == Phase.READY && isIdle()) {
-      root.reclaimSpace();
+      root.getScope().runTask(root::reclaimSpace);
     }
     long idleMillis = loop.getMonotonicMillis() - lastReplyMillis;
-    Root newestRoot = root != null ? root : discardedRoot;
-    if (idleMillis >= (id.isSingleKey() ? KEY_EVICTION_MILLIS : SHARED_EVICTION_MILLIS)
-        && (phase == Phase.READY || phase == Phase.LOADING)
-        && openCalls.isEmpty()
-        && (newestRoot == null || newestRoot.isEvictable())) {
-      close();
-    } else {
+    if (idleMillis < (id.isSingleKey() ? KEY_EVICTION_MILLIS : SHARED_EVICTION_MILLIS)
+        || !tryEvict()) {
       idleTimer = loop.schedule(IDLE_CHECK_MILLIS, this::checkIdle);
     }
   }
@@ -364,7 +406,7 @@ final class Committer {
     activity.cancel();
     idleTimer.cancel();
     discardRoot();
-    host.onClosed(id, this, List.copyOf(openCalls));
+    onClosed.accept(this, List.copyOf(openCalls));
   }
 
   private static Priority getPriority(Collection<Call> calls) {

@@ -3,18 +3,16 @@ package dev.wayline.core.runtime;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
+import java.util.List;
 
 /** Creates the outcomes that request records hold, and the failures that every root shares. */
 public final class Outcomes {
   public static final Outcome ACCEPTED = Outcome.getDefaultInstance();
 
   private Outcomes() {}
-
-  public static Outcome createAcceptance(long value) {
-    return Outcome.newBuilder().addValues(value).build();
-  }
 
   public static Outcome createRefusal(FailureCode code) {
     return Outcome.newBuilder().setRefusal(code).build();
@@ -24,18 +22,30 @@ public final class Outcomes {
     return outcome.getRefusal() != FailureCode.FAILURE_CODE_UNSPECIFIED;
   }
 
-  public static Reply createNumberReply(long number) {
-    return Reply.newBuilder().setNumber(number).build();
+  public static Reply createReply(Outcome outcome) {
+    return Reply.newBuilder().setOutcome(outcome).build();
   }
 
   public static Reply createFailureReply(FailureCode code, String message) {
     return Reply.newBuilder().setFailure(Failures.create(code, message)).build();
   }
 
-  static Failure createTimeFailure(FailureCode code, String predicate, long clusterTimeMillis) {
-    return Failures.create(code, "The time in request_id " + predicate).toBuilder()
-        .setClusterTimeMs(clusterTimeMillis)
-        .build();
+  /** Names the values of a format 1 record, whose meaning depends on the operation. */
+  static Outcome upgradeOutcome(Outcome outcome, Command command) {
+    List<Long> values = outcome.getV1ValuesList();
+    if (values.isEmpty()) {
+      return outcome;
+    }
+    Outcome.Builder named = Outcome.newBuilder();
+    switch (command.getOperationCase()) {
+      case ACQUIRE -> named.setToken(values.getFirst());
+      case WRITE_STATE, COMPLETE -> named.setVersion(values.getFirst());
+      case ENQUEUE -> named.setFirstSequence(values.getFirst());
+      case PURGE, REDRIVE -> named.setMessageCount(values.getFirst());
+      case DEQUEUE -> named.addAllDeliveries(values);
+      default -> named.addAllFencedReceiptIndexes(values);
+    }
+    return named.build();
   }
 
   /** Restates {@code failure} for a request that may have been applied, wholly or in part. */

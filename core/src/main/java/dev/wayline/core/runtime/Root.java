@@ -1,26 +1,30 @@
 package dev.wayline.core.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
-import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.TaskScope;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
-import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.Compactor;
+import dev.wayline.core.table.ExpiryIndex;
+import dev.wayline.core.table.MemoryAccount;
+import dev.wayline.core.table.ObjectStager;
+import dev.wayline.core.table.RootContent;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.Table;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,58 +39,90 @@ public final class Root {
   /** The longest delay of {@link #expectRelease}. */
   public static final long MAX_LINGER_MILLIS = 10;
 
-  private final RootId id;
-  private final Storage storage;
-  private final Committer committer;
-  private final RootContent content = new RootContent(this::scheduleExpiry);
+  private static final int GENERATION_SHIFT = 40;
+
+  private final LoopContext context;
+  private final Writer writer;
+  private final TaskScope scope;
+  private final RootContent content;
+  private final RootClock clock;
+  private final Deduplicator deduplicator;
   private final Compactor compactor;
   private final long term;
-
-  /** The logical clock minus monotonic time. */
-  private final long clockOffsetMillis;
-
   private StateMachine machine = _ -> {};
   private Batch batch = new Batch();
   private Cancellable expiryTimer = Cancellable.NONE;
   private long expiryTimerMillis = Long.MAX_VALUE;
   private long committedChangeCount;
   private boolean isConfirmed;
-  private boolean isClosed;
+
+  /** Commits the root. */
+  interface Writer {
+    void requestCommit();
+
+    void onCompacted();
+
+    void recoverFromException(RuntimeException exception);
+  }
 
   /** A version that is ready to be written. */
   record Commit(long sequence, ByteString body, Batch batch) {}
 
-  Root(RootId id, Storage storage, Committer committer, RootLoader.Loaded loaded) {
-    this.id = id;
-    this.storage = storage;
-    this.committer = committer;
-    this.compactor = new Compactor(this, content, storage);
-    this.term = loaded.version().getSequence() + 1;
-    this.clockOffsetMillis = loaded.version().getClockMs() - loaded.knownSinceMillis();
-    storage.clusterClock().advanceTo(getLoop(), loaded.version().getClusterTimeMs());
-    content.loadVersion(loaded.version(), loaded.parts());
-    committedChangeCount = content.table.getChangeCount();
+  Root(RootId id, LoopContext context, Writer writer, RootVersion version) {
+    Storage storage = context.storage();
+    this.context = context;
+    this.writer = writer;
+    scope = new TaskScope(storage.loop(), writer::recoverFromException);
+    content = new RootContent(id, storage, scope, context.blockCache(), version, getNumberFloor());
+    clock = new RootClock(storage, version);
+    deduplicator = new Deduplicator(storage, content.getRecords(), clock, this::confirmReply);
+    compactor = new Compactor(content, storage, scope, writer::onCompacted);
+    term = version.getSequence() + 1;
   }
 
   public RootId getId() {
-    return id;
+    return content.getId();
   }
 
   public Storage getStorage() {
-    return storage;
+    return context.storage();
+  }
+
+  public Format getFormat() {
+    return context.format();
   }
 
   public Loop getLoop() {
-    return storage.loop();
+    return getStorage().loop();
+  }
+
+  public TaskScope getScope() {
+    return scope;
   }
 
   public Table getTable() {
-    return content.table;
+    return content.getTable();
   }
 
-  /** Returns the logical clock, which never runs faster than real time. */
+  public ObjectStager getStager() {
+    return content.getStager();
+  }
+
+  public MemoryAccount getMemory() {
+    return content.getMemory();
+  }
+
+  public Deduplicator getDeduplicator() {
+    return deduplicator;
+  }
+
   public long getClockMillis() {
-    return getLoop().getMonotonicMillis() + clockOffsetMillis;
+    return clock.getMillis();
+  }
+
+  /** Returns a number above all tokens, versions and sequences from before the last recovery. */
+  public long getNumberFloor() {
+    return (long) getFormat().getGeneration() << GENERATION_SHIFT;
   }
 
   /** Returns whether a CAS has succeeded since the load. */
@@ -97,43 +133,6 @@ public final class Root {
   /** Returns a number that is higher for each later load that gets confirmed, on any server. */
   public long getTerm() {
     return term;
-  }
-
-  public boolean isClosed() {
-    return isClosed;
-  }
-
-  public boolean hasRecord(Call call) {
-    return content.records.findOutcome(call.getCommand().getRequest()) != null;
-  }
-
-  /**
-   * Runs {@code rule} and records its outcome, unless the request has a record already. Either way
-   * {@code responder} builds the reply from the outcome, so a replay needs no code of its own.
-   */
-  public void applyOnce(Call call, Supplier<Outcome> rule, Consumer<Outcome> responder) {
-    RequestKey request = call.getCommand().getRequest();
-    Outcome outcome = content.records.findOutcome(request);
-    if (outcome == null) {
-      outcome = rule.get();
-      if (Outcomes.isRefusal(outcome) && isBelowHorizon(request)) {
-        refuseLateCall(call);
-        return;
-      }
-      // A recorded refusal keeps a delayed earlier attempt from being applied after it.
-      if (!Outcomes.isRefusal(outcome) || !call.isOnlyAttempt()) {
-        content.records.addRecord(request, outcome, getClockMillis());
-      }
-    }
-    if (outcome.getRefusal() == FailureCode.REQUEST_ID_CONFLICT) {
-      String message =
-          "The request_id was used for a different request on "
-              + call.describeSubject()
-              + "; use a new one";
-      confirmReply(call, Outcomes.createFailureReply(outcome.getRefusal(), message));
-    } else {
-      responder.accept(outcome);
-    }
   }
 
   /** Sends {@code reply} once a CAS has proved the content from which it was computed. */
@@ -150,16 +149,16 @@ public final class Root {
     requestCommit();
   }
 
-  /** Commits the present content, and then runs {@code action} unless the root has been closed. */
+  /** Commits the present content, and then runs {@code action}. */
   public void afterCommit(Runnable action) {
-    batch.actions.add(() -> runIfOpen(action));
+    batch.actions.add(action);
     requestCommit();
   }
 
   /** Without this call or a reply, a change waits for a write that happens anyway. */
   public void requestCommit() {
-    if (!isClosed) {
-      committer.requestCommit();
+    if (!scope.isClosed()) {
+      writer.requestCommit();
     }
   }
 
@@ -177,143 +176,68 @@ public final class Root {
     batch.expectedReleaseKey = key;
   }
 
-  /** Stores a lease under a new revision, and returns its {@code valid_for_ms} for {@code call}. */
-  public int putAndReportValidity(Entry.Builder entry, Call call) {
-    content.table.putEntry(entry.setRevision(getLoop().getRandom().nextLong()).build());
-    return call.getMillisUntil(entry.getDeadlineMs() - clockOffsetMillis);
+  /** Stores a lease under a new revision, and returns the monotonic time at which it ends. */
+  public long putNewRevision(RowKey key, Entry entry) {
+    getTable()
+        .putResident(key, entry.toBuilder().setRevision(getLoop().getRandom().nextLong()).build());
+    return clock.toMonotonicMillis(entry.getDeadlineMs());
   }
 
   /** Reads a payload. The callbacks run even if the root has been closed. */
   public void readPayload(
       Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
-    storage.reader().readPayload(id, payload, Extent.ADAPTIVE, onData, onFailure);
+    content.readPayload(payload, Extent.ADAPTIVE, onData, onFailure);
   }
 
-  public DataObject createDataObject(int size) {
-    long nonce = getLoop().getRandom().nextLong();
-    return DataObject.newBuilder().setEpoch(content.epoch).setNonce(nonce).setSize(size).build();
-  }
-
-  /** Writes a data object. No callback runs if the root has been closed. */
-  public void stageObject(
-      DataObject object, ByteString body, Runnable onWritten, Consumer<Failure> onFailure) {
-    String name = ObjectNames.getDataName(id, object);
-    Runnable finish =
+  /** Reads what {@code version} needs besides the root object. */
+  void loadParts(RootVersion version, Runnable onLoaded, Consumer<Failure> onFailure) {
+    Runnable onHalfLoaded = Join.afterTwoCalls(() -> scope.runTask(onLoaded));
+    Consumer<Failure> guarded = scope.guardCallback(onFailure);
+    scope.runTask(
         () -> {
-          if (isClosed) {
-            storage.deleter().deleteObject(name);
-          } else {
-            storage.reader().addToCache(object, body);
-            runIfOpen(onWritten);
-          }
-        };
-    storage.store().putData(name, body, finish, guardCallback(onFailure));
+          content.loadParts(version.getRecordLogsList(), onHalfLoaded, guarded);
+          context.machines().upgradeRoot(this, version, onHalfLoaded, guarded);
+        });
   }
 
-  /**
-   * Allows references to a staged object until the next commit, which deletes it if it has none.
-   * Returns false when its epoch has ended, because cleanup may then have deleted it.
-   */
-  public boolean tryAdopt(DataObject object) {
-    content.space.registerObject(object);
-    return object.getEpoch() == content.epoch;
-  }
-
-  /** Returns a callback that does nothing once the root has been closed. */
-  public <T> Consumer<T> guardCallback(Consumer<T> callback) {
-    return value -> runIfOpen(() -> callback.accept(value));
-  }
-
-  /** Runs {@code task} after the loop's queued tasks, unless the root has been closed. */
-  public void executeTask(Runnable task) {
-    getLoop().execute(() -> runIfOpen(task));
-  }
-
-  public Cancellable scheduleTask(long delayMillis, Runnable task) {
-    return getLoop().schedule(delayMillis, () -> runIfOpen(task));
-  }
-
-  void start(Function<Root, StateMachine> machineFactory, @Nullable Root previous) {
+  void start(@Nullable Root previous) {
+    ExpiryIndex expiries = getTable().getExpiries();
     if (previous != null) {
-      content.table.inheritExpiries(
-          previous.content.table, clockOffsetMillis - previous.clockOffsetMillis);
+      expiries.inheritFrom(previous.getTable().getExpiries(), clock.getLeadMillis(previous.clock));
     }
-    machine = machineFactory.apply(this);
+    expiries.setListener(this::scheduleExpiry);
+    committedChangeCount = getTable().getChangeCount();
+    machine = context.machines().createMachine(this);
   }
 
   StateMachine getMachine() {
     return machine;
   }
 
+  Compactor getCompactor() {
+    return compactor;
+  }
+
   void applyCall(Call call) {
-    runIfOpen(
-        () -> {
-          if (!call.isLive() || !checkRequestTime(call)) {
-            return;
-          }
-          expireEntries();
-          if (call.getCommand().hasCollect()) {
-            OrphanCollector.collectOrphans(this, content, call);
-          } else {
+    if (call.isLive()) {
+      scope.runTask(
+          () -> {
+            expireRows();
             machine.applyCall(call);
-          }
-        });
-  }
-
-  /** Returns false after it has failed a call whose generated request ID is too old or too new. */
-  private boolean checkRequestTime(Call call) {
-    RequestKey request = call.getCommand().getRequest();
-    long clusterTimeMillis = storage.clusterClock().getTimeMillis(getLoop());
-    boolean isEarly = request.getTimeMs() > clusterTimeMillis + RequestIds.MAX_LEAD_MILLIS;
-    boolean isLate = isBelowHorizon(request) && !call.isSelfOrdering();
-    if ((!isEarly && !isLate) || hasRecord(call)) {
-      return true;
+          });
     }
-    if (isEarly) {
-      call.sendFailure(
-          Outcomes.createTimeFailure(
-              FailureCode.UNAVAILABLE, "is ahead of the cluster time", clusterTimeMillis));
-    } else {
-      refuseLateCall(call);
-    }
-    return false;
-  }
-
-  private boolean isBelowHorizon(RequestKey request) {
-    return request.getTimeMs() != 0 && request.getTimeMs() <= content.records.getHorizonMillis();
-  }
-
-  private void refuseLateCall(Call call) {
-    call.sendFailure(
-        Outcomes.createTimeFailure(
-            FailureCode.OUTCOME_UNKNOWN,
-            "is so old that the record of an earlier attempt may have been dropped",
-            storage.clusterClock().getTimeMillis(getLoop())));
   }
 
   Commit buildCommit() {
     machine.prepareCommit();
-    long commitId = getLoop().getRandom().nextLong();
-    long clockMillis = getClockMillis();
-    RootVersion version =
-        content.buildNextVersion(commitId, clockMillis).toBuilder()
-            .setClusterTimeMs(storage.clusterClock().getTimeMillis(getLoop()))
-            .setProcessId(storage.processClocks().getLocalProcessId())
-            .setProcessClockMs(clockMillis - clockOffsetMillis)
-            .build();
-    committedChangeCount = content.table.getChangeCount();
-    for (DataObject object : content.space.removeUnreferenced()) {
-      batch.actions.add(
-          () -> {
-            storage.reader().removeFromCache(object);
-            storage.deleter().deleteObject(ObjectNames.getDataName(id, object));
-          });
-    }
-    Commit commit =
-        new Commit(
-            version.getSequence(), Envelope.encodeObject(Envelope.Kind.ROOT, version), batch);
+    RootContent.NextVersion next = content.buildNextVersion(getClockMillis());
+    clock.stampVersion(next.version().setCommitId(getLoop().getRandom().nextLong()));
+    committedChangeCount = getTable().getChangeCount();
+    next.unreferenced()
+        .forEach(object -> batch.actions.add(() -> getStager().deleteObject(object)));
+    ByteString body = Envelope.encodeObject(Envelope.Kind.ROOT, next.version().build());
+    Commit commit = new Commit(content.getSequence(), body, batch);
     batch = new Batch();
-    compactor.onCommit(commit.body.size());
     return commit;
   }
 
@@ -321,48 +245,35 @@ public final class Root {
     isConfirmed = true;
   }
 
-  boolean isIdle() {
-    return committer.isIdle();
-  }
-
   /** Frees the space that a busy root would free with its next writes. */
   void reclaimSpace() {
     // For millions of small roots, an extra write each costs more than the space.
-    if (id.isSingleKey() && content.space.getStoredBytes() == 0) {
+    if (getId().isSingleKey() && !content.hasDataObjects()) {
       return;
     }
-    if (content.table.getChangeCount() != committedChangeCount
-        || content.records.hasExpired(getClockMillis())) {
+    if (getTable().getChangeCount() != committedChangeCount
+        || content.getRecords().hasExpired(getClockMillis())) {
       requestCommit();
     }
     compactor.onIdle();
   }
 
   boolean isEvictable() {
-    return content.table.getDeadlineCount() == 0 && !machine.hasBackgroundWork();
+    return getTable().getExpiries().isEmpty() && !machine.hasBackgroundWork();
   }
 
   void close() {
-    isClosed = true;
+    scope.close();
+    content.close();
     expiryTimer.cancel();
   }
 
-  /** Runs {@code action} unless the root has been closed. An exception in it reloads the root. */
-  public void runIfOpen(Runnable action) {
-    if (isClosed) {
-      return;
-    }
-    try {
-      action.run();
-    } catch (RuntimeException e) {
-      committer.recoverFromException(e);
-    }
-  }
-
-  private void expireEntries() {
+  private void expireRows() {
+    ExpiryIndex expiries = getTable().getExpiries();
     long clockMillis = getClockMillis();
-    while (content.table.getNextExpiryMillis() <= clockMillis) {
-      machine.expireEntry(content.table.pollNextExpiry());
+    while (expiries.getNextMillis() <= clockMillis) {
+      RowKey key = expiries.pollNext();
+      machine.expireRow(key, requireNonNull(getTable().getResident(key)));
     }
   }
 
@@ -371,12 +282,12 @@ public final class Root {
       expiryTimer.cancel();
       expiryTimerMillis = expiryMillis;
       expiryTimer =
-          scheduleTask(
+          scope.scheduleTask(
               Math.max(0, expiryMillis - getClockMillis()),
               () -> {
                 expiryTimerMillis = Long.MAX_VALUE;
-                expireEntries();
-                scheduleExpiry(content.table.getNextExpiryMillis());
+                expireRows();
+                scheduleExpiry(getTable().getExpiries().getNextMillis());
               });
     }
   }

@@ -2,46 +2,59 @@ package dev.wayline.core.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Priority;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.StateMemory;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.table.BlockCache;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The committers of one loop, and the admission control in front of them. */
 public final class RootHost {
-  private static final int MAX_ROOT_COUNT = 200_000;
+  private static final long EVICTION_INTERVAL_MILLIS = 250;
   private static final long MAX_OPEN_BYTES = 128 << 20;
   private static final long MAX_ROOT_BYTES = 24 << 20;
   private static final int CALL_OVERHEAD_BYTES = 512;
 
   private final Storage storage;
-  private final Function<Root, StateMachine> machineFactory;
+  private final LoopContext context;
   private final Consumer<Call> rerouter;
-  private final KnownVersions knownVersions;
+
   private final Map<RootId, Committer> committers = new HashMap<>();
   private long openBytes;
+  private long nextEvictionMillis = Long.MIN_VALUE;
 
   /** Creates a host that passes the calls of a root that it has given up to {@code rerouter}. */
   public RootHost(
-      Storage storage, Function<Root, StateMachine> machineFactory, Consumer<Call> rerouter) {
+      Storage storage, Format format, StateMachine.Factory machines, Consumer<Call> rerouter) {
     this.storage = storage;
-    this.machineFactory = machineFactory;
+
     this.rerouter = rerouter;
-    this.knownVersions =
-        new KnownVersions(Math.clamp(storage.config().cacheBytes() >> 12, 16, 1 << 18));
+    long cacheBytes = storage.cacheBytes();
+    this.context =
+        new LoopContext(
+            storage,
+            format,
+            machines,
+            new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
+            new BlockCache(cacheBytes / 2));
   }
 
   public void submitCall(Call call) {
+    storage.counters().incrementCounter(Counter.COMMANDS);
+    evictUnderPressure();
     Committer committer = committers.get(call.getRootId());
     int dataBytes = getDataBytes(call.getCommand());
     if (isOverloaded(call, committer, dataBytes)) {
@@ -49,7 +62,8 @@ public final class RootHost {
       return;
     }
     if (committer == null) {
-      committer = new Committer(call.getRootId(), this, storage);
+      RootId id = call.getRootId();
+      committer = new Committer(id, context, (closed, calls) -> onClosed(id, closed, calls));
       committers.put(call.getRootId(), committer);
       committer.start(call.getPriority());
     }
@@ -70,11 +84,15 @@ public final class RootHost {
     ids.forEach(id -> requireNonNull(committers.remove(id)).retireRoot());
   }
 
-  /** Commits each root of keys that has open calls, which reveals the writes of another server. */
+  public void onOwnersChanged(Predicate<RootId> hasMoved) {
+    committers.values().forEach(committer -> committer.onOwnersChanged(hasMoved));
+  }
+
+  /** Commits each key that has open calls, which reveals the writes of another server. */
   public void confirmAwaitedKeys() {
     committers.forEach(
         (id, committer) -> {
-          if (id.kind() != RootRef.Kind.QUEUE && committer.hasOpenCalls()) {
+          if (id.isSingleKey() && committer.hasOpenCalls()) {
             committer.requestCommit();
           }
         });
@@ -86,15 +104,20 @@ public final class RootHost {
     return status.build();
   }
 
-  KnownVersions getKnownVersions() {
-    return knownVersions;
+  private void evictUnderPressure() {
+    long nowMillis = storage.loop().getMonotonicMillis();
+    if (storage.stateMemory().isUnderPressure() && nowMillis >= nextEvictionMillis) {
+      nextEvictionMillis = nowMillis + EVICTION_INTERVAL_MILLIS;
+      // A shard or the catalog would be loaded again at once, and has no memory that is only
+      // cached.
+      List.copyOf(
+              Maps.filterKeys(committers, id -> id.isSingleKey() || id.kind() == RootRef.Kind.QUEUE)
+                  .values())
+          .forEach(Committer::evictIfUnused);
+    }
   }
 
-  Function<Root, StateMachine> getMachineFactory() {
-    return machineFactory;
-  }
-
-  void onClosed(RootId id, Committer committer, List<Call> openCalls) {
+  private void onClosed(RootId id, Committer committer, List<Call> openCalls) {
     committers.remove(id, committer);
     for (Call call : openCalls) {
       openBytes -= getDataBytes(call.getCommand()) + CALL_OVERHEAD_BYTES;
@@ -109,11 +132,17 @@ public final class RootHost {
     if (openBytes > MAX_OPEN_BYTES * headroomFactor) {
       return true;
     }
-    if (committer != null) {
-      return dataBytes > 0 && committer.getPendingBytes() > MAX_ROOT_BYTES * headroomFactor;
-    }
-    return committers.size() > MAX_ROOT_COUNT * headroomFactor
-        || (!isUrgent && storage.store().isCongested());
+    StateMemory memory = storage.stateMemory();
+    boolean lacksMemory =
+        switch (call.getCommand().getOperationCase()) {
+          case ACQUIRE, ACQUIRE_TASK, ENQUEUE, DEQUEUE, STAGE_STATE -> memory.isFull();
+          case PURGE, RECORD_SPAN -> false;
+          default -> (committer == null || call.getCommand().hasRequest()) && memory.isExhausted();
+        };
+    return lacksMemory
+        || (committer != null
+            ? dataBytes > 0 && committer.isFull(MAX_ROOT_BYTES * headroomFactor)
+            : !isUrgent && storage.store().isCongested());
   }
 
   /** Returns the size of a command that adds its data to the root, or else 0. */

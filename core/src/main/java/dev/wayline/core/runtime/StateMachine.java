@@ -1,8 +1,13 @@
 package dev.wayline.core.runtime;
 
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.ServerStatus;
-import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.RowKey;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The logic of the entities in one {@link Root}. It lives as long as that root: after a lost CAS, a
@@ -12,16 +17,14 @@ public interface StateMachine {
   /** Applies a command, now or after a wait, and answers it through {@link Root#confirmReply}. */
   void applyCall(Call call);
 
-  /** Handles an entry whose deadline has passed. */
-  default void expireEntry(Entry entry) {}
+  /** Handles a resident row whose deadline has passed. */
+  default void expireRow(RowKey key, Entry entry) {}
 
   /** Makes the changes that are best made once for each commit. */
   default void prepareCommit() {}
 
-  /** Returns whether a blob is not referenced, and its token has ended. */
-  default boolean isBlobGarbage(Digest key, long token, long nonce) {
-    return false;
-  }
+  /** Settles the work that the previous owners of other roots may have left unfinished. */
+  default void onOwnersChanged(Predicate<RootId> hasMoved) {}
 
   /** Returns whether work remains that no call or deadline would restart after an eviction. */
   default boolean hasBackgroundWork() {
@@ -29,4 +32,12 @@ public interface StateMachine {
   }
 
   default void addStatus(ServerStatus.Builder status) {}
+
+  /** Supplies the logic for one loop's roots. */
+  interface Factory {
+    /** Adds the entries of a format 1 {@code version} to the root's table. */
+    void upgradeRoot(Root root, RootVersion version, Runnable onDone, Consumer<Failure> onFailure);
+
+    StateMachine createMachine(Root root);
+  }
 }

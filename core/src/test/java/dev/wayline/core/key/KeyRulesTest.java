@@ -7,12 +7,9 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
-import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.proto.Reservation;
 import dev.wayline.core.proto.TaskId;
-import dev.wayline.core.runtime.Outcomes;
 import org.junit.jupiter.api.Test;
 
 class KeyRulesTest {
@@ -23,12 +20,12 @@ class KeyRulesTest {
 
   @Test
   void tokensRiseAndOldOnesAreFenced() {
-    assertThat(acquireLease()).isEqualTo(Outcomes.createAcceptance(1));
+    assertThat(acquireLease()).isEqualTo(Outcome.newBuilder().setToken(1).build());
     assertThat(acquireLease().getRefusal()).isEqualTo(FailureCode.LEASE_HELD);
     entry = KeyRules.endLease(entry);
     assertThat(writeState(Command.WriteState.newBuilder()).getRefusal())
         .isEqualTo(FailureCode.FENCED);
-    assertThat(acquireLease()).isEqualTo(Outcomes.createAcceptance(2));
+    assertThat(acquireLease()).isEqualTo(Outcome.newBuilder().setToken(2).build());
     assertThat(writeState(Command.WriteState.newBuilder()).getRefusal())
         .isEqualTo(FailureCode.FENCED);
   }
@@ -59,7 +56,7 @@ class KeyRulesTest {
   void delayedWriteCannotReplaceALaterOne() {
     acquireLease();
     assertThat(writeState(Command.WriteState.newBuilder().setSequence(2)))
-        .isEqualTo(Outcomes.createAcceptance(1));
+        .isEqualTo(Outcome.newBuilder().setVersion(1).build());
     assertThat(writeState(Command.WriteState.newBuilder().setSequence(1)).getRefusal())
         .isEqualTo(FailureCode.SUPERSEDED);
   }
@@ -68,7 +65,7 @@ class KeyRulesTest {
   void versionsContinueAfterADelete() {
     acquireLease();
     assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)))
-        .isEqualTo(Outcomes.createAcceptance(1));
+        .isEqualTo(Outcome.newBuilder().setVersion(1).build());
     assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)).getRefusal())
         .isEqualTo(FailureCode.VERSION_MISMATCH);
     applyCommand(
@@ -77,7 +74,7 @@ class KeyRulesTest {
         0);
     assertThat(entry.getKey().hasValue()).isFalse();
     assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)))
-        .isEqualTo(Outcomes.createAcceptance(3));
+        .isEqualTo(Outcome.newBuilder().setVersion(3).build());
   }
 
   @Test
@@ -87,26 +84,6 @@ class KeyRulesTest {
         Command.Complete.newBuilder().setHolder(FIRST_HOLDER.toBuilder().setTask(TASK));
     assertThat(applyCommand(Command.newBuilder().setComplete(complete), 0).getRefusal())
         .isEqualTo(FailureCode.FENCED);
-  }
-
-  @Test
-  void onlyAnUnclaimedEarlierReservationIsSuperseded() {
-    KeyState key = KeyRules.grantLease(entry, reserveKey(10, 3, 0).getLease(), 0).getKey();
-    assertThat(KeyRules.isSuperseded(key, reserveKey(10, 4, 0))).isTrue();
-    assertThat(KeyRules.isSuperseded(key, reserveKey(11, 1, 0))).isTrue();
-    assertThat(KeyRules.isSuperseded(key, reserveKey(9, 99, 0))).isFalse();
-    assertThat(KeyRules.isSuperseded(key, reserveKey(11, 1, key.getToken()))).isFalse();
-  }
-
-  private static Command.AcquireTask reserveKey(long term, long number, long deliveredToken) {
-    Lease.Builder lease =
-        Lease.newBuilder()
-            .setTask(TASK)
-            .setReservation(Reservation.newBuilder().setTerm(term).setNumber(number));
-    return Command.AcquireTask.newBuilder()
-        .setLease(lease)
-        .setDeliveredToken(deliveredToken)
-        .build();
   }
 
   private Outcome acquireLease() {
@@ -123,7 +100,7 @@ class KeyRulesTest {
   }
 
   private Outcome applyCommand(Command.Builder command, long clockMillis) {
-    KeyRules.Change change = KeyRules.applyCommand(entry, command.build(), clockMillis);
+    KeyRules.Change change = KeyRules.applyCommand(entry, command.build(), clockMillis, 0);
     entry = change.entry();
     return change.outcome();
   }

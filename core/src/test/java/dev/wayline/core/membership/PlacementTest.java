@@ -2,7 +2,9 @@ package dev.wayline.core.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.RootRef;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,7 +12,10 @@ import org.junit.jupiter.api.Test;
 
 class PlacementTest {
   private static final List<RootId> PARTITIONS =
-      IntStream.range(0, 120).mapToObj(index -> RootId.forPartition("jobs", index)).toList();
+      IntStream.range(0, 120)
+          .mapToObj(
+              index -> new RootId(RootRef.Kind.QUEUE, Digests.hashText("jobs").high(), 0, index))
+          .toList();
   private static final List<View.Owner> OWNERS =
       IntStream.range(0, 6)
           .mapToObj(index -> new View.Owner("server-" + index, "", View.Owner.FULL_SHARE))

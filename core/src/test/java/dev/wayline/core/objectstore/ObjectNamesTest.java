@@ -2,10 +2,12 @@ package dev.wayline.core.objectstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
 import dev.wayline.core.proto.Blob;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.QueueEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +18,10 @@ class ObjectNamesTest {
           RootId.CATALOG,
           RootId.forKey(Format.getDefaultInstance(), HOSTILE_TEXT),
           RootId.forKey(Format.newBuilder().setShardCount(64).build(), HOSTILE_TEXT),
-          RootId.forPartition(HOSTILE_TEXT, 17));
+          QueueRoutes.of(
+                  Format.getDefaultInstance(),
+                  QueueEntry.newBuilder().setName(HOSTILE_TEXT).build())
+              .getRoot(17));
 
   @Test
   void rootNamesAreSafeAndParseBack() {

@@ -2,10 +2,26 @@ package dev.wayline.core.objectstore;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.CoreLimits;
+import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.port.ObjectStore.DeleteResult;
+import dev.wayline.core.port.ObjectStore.Deleted;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
+import dev.wayline.core.port.ObjectStore.ListResult;
+import dev.wayline.core.port.ObjectStore.NotFound;
+import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.port.ObjectStore.PutResult;
+import dev.wayline.core.port.ObjectStore.Range;
+import dev.wayline.core.port.ObjectStore.Written;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -13,7 +29,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** A store whose results a test computes, and its loop in virtual time. */
-final class ScriptedStore implements ObjectStore, Loop {
+public final class ScriptedStore implements ObjectStore, Loop {
   static final long LATENCY_MILLIS = 50;
 
   final List<Request> requests = new ArrayList<>();
@@ -35,7 +51,46 @@ final class ScriptedStore implements ObjectStore, Loop {
     return new StoreClient(this, this, counters);
   }
 
-  void runForMillis(long durationMillis) {
+  /** Returns storage without a payload cache. */
+  public Storage createStorage(int flushBytes, CoreLimits limits) {
+    NodeConfig config =
+        new NodeConfig(
+            "server:1", List.of(), Layout.PACKED, 1, true, 0, 600_000, flushBytes, 1 << 20, limits);
+    return Storage.create(
+        this,
+        this,
+        config,
+        new Counters(),
+        new ClusterClock(),
+        new ProcessClocks(1),
+        new StateMemory(limits.stateBytes()),
+        0);
+  }
+
+  /** Makes reads return what was written, and returns the objects by name. */
+  public Map<String, ByteString> keepObjects() {
+    Map<String, ByteString> objects = new HashMap<>();
+    onPut =
+        request -> {
+          objects.put(request.name, request.body);
+          return new Written("tag");
+        };
+    onGet =
+        request -> {
+          ByteString body = objects.get(request.name);
+          Range range = request.range;
+          return body == null
+              ? new NotFound()
+              : new Found(
+                  range == null
+                      ? body
+                      : body.substring((int) range.offset(), (int) range.offset() + range.length()),
+                  "tag");
+        };
+    return objects;
+  }
+
+  public void runForMillis(long durationMillis) {
     long endMillis = nowMillis + durationMillis;
     while (!tasks.isEmpty() && tasks.firstKey() >> 32 <= endMillis) {
       nowMillis = tasks.firstKey() >> 32;

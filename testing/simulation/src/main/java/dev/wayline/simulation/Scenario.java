@@ -1,5 +1,6 @@
 package dev.wayline.simulation;
 
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.simulator.model.Profile;
@@ -19,7 +20,8 @@ record Scenario(
     long cacheBytes,
     int cleanupIntervalMillis,
     int rootFlushBytes,
-    int chunkBytes) {
+    int chunkBytes,
+    CoreLimits limits) {
 
   /** Draws sizes so small that flushes, merges, evictions and cleanups happen all the time. */
   static Scenario draw(RandomSource random) {
@@ -35,7 +37,13 @@ record Scenario(
         random.drawLogUniform(1 << 8, 1 << 22),
         random.drawLogUniform(2_000, 60_000),
         random.drawLogUniform(64, 8 << 10),
-        random.drawLogUniform(2 << 10, 64 << 10));
+        random.drawLogUniform(2 << 10, 64 << 10),
+        new CoreLimits(
+            random.drawLogUniform(512 << 10, 64 << 20),
+            random.drawLogUniform(64, 4 << 10),
+            random.drawLogUniform(512, 64 << 10),
+            random.drawLogUniform(2, 200),
+            random.drawLogUniform(500, 10_000)));
   }
 
   List<String> getAddresses() {
@@ -52,6 +60,7 @@ record Scenario(
         cacheBytes,
         cleanupIntervalMillis,
         rootFlushBytes,
-        chunkBytes);
+        chunkBytes,
+        limits);
   }
 }

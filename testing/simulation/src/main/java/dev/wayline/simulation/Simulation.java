@@ -2,9 +2,12 @@ package dev.wayline.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.base.Throwables;
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Multiset;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +23,20 @@ final class Simulation {
   record Result(long seed, @Nullable RuntimeException failure, Multiset<String> counters) {
     String describeFailure() {
       return "seed %d: %s%nReplay: testing/simulation/run --first-seed %d --seeds 1 --trace"
-          .formatted(
-              seed, failure instanceof VerifyException ? failure.getMessage() : failure, seed);
+          .formatted(seed, describeException(Objects.requireNonNull(failure)), seed);
+    }
+
+    private static String describeException(Throwable exception) {
+      Throwable cause = Throwables.getRootCause(exception);
+      return cause instanceof VerifyException
+          ? String.valueOf(cause.getMessage())
+          : cause
+              + " at "
+              + Arrays.stream(cause.getStackTrace())
+                  .filter(frame -> frame.getClassName().startsWith("dev.wayline"))
+                  .limit(6)
+                  .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+                  .toList();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.wayline.simulation;
 
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.simulator.model.Profile;
@@ -23,7 +24,8 @@ final class Simulations {
             1 << 20,
             600_000,
             NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
-            NodeConfig.DEFAULT_CHUNK_BYTES),
+            NodeConfig.DEFAULT_CHUNK_BYTES,
+            CoreLimits.forHeap(1 << 30)),
         null);
   }
 }

@@ -10,6 +10,7 @@ import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Profile;
 import dev.wayline.simulator.model.StoreRequest;
@@ -79,7 +80,8 @@ final class TaskCrashTest {
               1 << 20,
               30_000,
               4096,
-              64 << 10);
+              64 << 10,
+              CoreLimits.forHeap(1 << 30));
       this.testCase = testCase;
       this.crashIndex = crashIndex;
       // One seed for all runs, so that they have the same writes up to the crash.

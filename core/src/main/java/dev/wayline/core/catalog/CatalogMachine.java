@@ -1,0 +1,145 @@
+package dev.wayline.core.catalog;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ListQueuesRequest;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.StateMachine;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@link CatalogRules}. Entries are paged rows in name order, and deleted queues have a kind
+ * of their own, so no listing visits them.
+ */
+public final class CatalogMachine implements StateMachine {
+  private static final int PAGE_SIZE = 1000;
+  private static final int SCAN_BYTES = 128 << 10;
+
+  private final Root root;
+
+  public CatalogMachine(Root root) {
+    this.root = root;
+  }
+
+  /** Stores {@code queue} in place of {@code previous}, whose version is 0 if there was none. */
+  public static void replaceQueue(Root root, QueueEntry previous, QueueEntry queue) {
+    for (RowKind kind : List.of(RowKind.QUEUE, RowKind.DELETED_QUEUE, RowKind.ROOT_QUEUE)) {
+      root.getTable()
+          .replacePaged(
+              toRowKey(kind, queue.getName()),
+              toEntry(root, kind, previous),
+              toEntry(root, kind, queue));
+    }
+  }
+
+  @Override
+  public void applyCall(Call call) {
+    Command command = call.getCommand();
+    String name = command.getQueue().getName();
+    switch (command.getOperationCase()) {
+      case LIST_QUEUES -> listQueues(call, RowKind.QUEUE, command.getListQueues());
+      case LIST_ROOT_QUEUES -> listQueues(call, RowKind.ROOT_QUEUE, command.getListRootQueues());
+      default ->
+          root.getTable()
+              .readPaged(
+                  reader ->
+                      reader
+                          .findEntry(toRowKey(RowKind.QUEUE, name))
+                          .or(() -> reader.findEntry(toRowKey(RowKind.DELETED_QUEUE, name)))
+                          .map(Entry::getQueue)
+                          .orElseGet(() -> QueueEntry.newBuilder().setName(name).build()),
+                  queue -> runRules(queue, call),
+                  call::sendFailure);
+    }
+  }
+
+  private void runRules(QueueEntry queue, Call call) {
+    Command command = call.getCommand();
+    boolean isNew = command.hasRequest() ? root.getDeduplicator().isNew(call) : call.isLive();
+    QueueEntry next =
+        isNew
+            ? CatalogRules.applyCommand(
+                queue, command, QueueRoutes.of(root.getFormat(), queue).getMaxCount())
+            : queue;
+    Outcome result =
+        next.getVersion() == 0
+            ? Outcomes.createRefusal(FailureCode.NOT_FOUND)
+            : Outcome.newBuilder().setSpan(next.getSpan()).build();
+    Supplier<Outcome> store =
+        () -> {
+          if (next.getVersion() != queue.getVersion()) {
+            replaceQueue(root, queue, next);
+          }
+          return result;
+        };
+    Outcome outcome =
+        command.hasRequest() ? root.getDeduplicator().applyOnce(call, store) : store.get();
+    if (outcome == null) {
+      return;
+    }
+    root.confirmReply(
+        call,
+        Outcomes.isRefusal(outcome) || (command.hasFindQueue() && next.getDeleted())
+            ? Outcomes.createFailureReply(
+                FailureCode.NOT_FOUND, "The " + call.describeSubject() + " does not exist")
+            : Reply.newBuilder().setOutcome(outcome).addQueues(next).build());
+  }
+
+  private void listQueues(Call call, RowKind kind, ListQueuesRequest request) {
+    RowKey prefix = toRowKey(kind, request.getPrefix());
+    scanQueues(
+        call,
+        Comparators.max(prefix, toRowKey(kind, request.getPageToken())),
+        prefix.getPrefixEnd(),
+        Reply.newBuilder());
+  }
+
+  private void scanQueues(Call call, RowKey start, RowKey end, Reply.Builder reply) {
+    root.getTable()
+        .readPaged(
+            reader -> reader.scanRows(start, end, SCAN_BYTES),
+            page -> {
+              for (Row row : page.rows()) {
+                QueueEntry queue = row.getEntry().getQueue();
+                if (reply.getQueuesCount() == PAGE_SIZE) {
+                  root.confirmReply(call, reply.setNextPageToken(queue.getName()).build());
+                  return;
+                }
+                reply.addQueues(queue);
+              }
+              RowKey next = page.next();
+              if (next == null) {
+                root.confirmReply(call, reply.build());
+              } else if (call.isLive()) {
+                root.getScope().executeTask(() -> scanQueues(call, next, end, reply));
+              }
+            },
+            call::sendFailure);
+  }
+
+  private static RowKey toRowKey(RowKind kind, String name) {
+    return kind.toKey().withBytes(ByteString.copyFromUtf8(name));
+  }
+
+  /** Returns null unless {@code queue} has a row of that kind. */
+  private static @Nullable Entry toEntry(Root root, RowKind kind, QueueEntry queue) {
+    boolean hasRow =
+        kind == RowKind.ROOT_QUEUE
+            ? queue.getSpan() > 0 && !QueueRoutes.of(root.getFormat(), queue).isInShard(0)
+            : queue.getVersion() > 0 && queue.getDeleted() == (kind == RowKind.DELETED_QUEUE);
+    return hasRow ? Entry.newBuilder().setQueue(queue).build() : null;
+  }
+}

@@ -1,0 +1,80 @@
+package dev.wayline.core.catalog;
+
+import com.google.common.primitives.Ints;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.QueueEntry;
+
+/**
+ * The changes of a queue's catalog entry, as pure functions. An entry is never removed, and every
+ * change raises its version. A queue that was never used has version 0.
+ */
+final class CatalogRules {
+  private CatalogRules() {}
+
+  /** Returns the next entry; it is {@code queue} itself if the command changes nothing. */
+  static QueueEntry applyCommand(QueueEntry queue, Command command, int maxPartitionCount) {
+    boolean isSenderCurrent = command.getQueue().getVersion() == queue.getVersion();
+    return switch (command.getOperationCase()) {
+      case CREATE_QUEUE ->
+          queue.getVersion() > 0
+              ? queue
+              : configureQueue(queue, QueueSettings.getDefaultInstance(), 1);
+      case CONFIGURE_QUEUE -> configureQueue(queue, command.getConfigureQueue(), maxPartitionCount);
+      case DELETE_QUEUE ->
+          queue.getVersion() == 0
+              ? queue
+              : buildNext(
+                  queue.toBuilder()
+                      .setDeleted(true)
+                      .setSettings(QueueSettings.newBuilder().setPartitions(1))
+                      .setPartitionCount(1));
+      case OPEN_PARTITION -> openPartition(queue, command.getOpenPartition(), isSenderCurrent);
+      case SET_PARTITION_COUNT ->
+          isSenderCurrent && !queue.getDeleted()
+              ? buildNext(withCount(queue.toBuilder(), command.getSetPartitionCount()))
+              : queue;
+      // The sender has closed the partitions at this version, so they are empty until a later one.
+      case REDUCE_SPAN ->
+          isSenderCurrent
+              ? buildNext(queue.toBuilder().setSpan(QueueRoutes.getNeededSpan(queue)))
+              : queue;
+      default -> queue;
+    };
+  }
+
+  private static QueueEntry configureQueue(
+      QueueEntry queue, QueueSettings settings, int maxPartitionCount) {
+    int previousMinimum = queue.getSettings().getPartitions();
+    int minimum =
+        settings.getPartitions() != 0 ? settings.getPartitions() : Math.max(1, previousMinimum);
+    int count =
+        Math.min(
+            maxPartitionCount,
+            minimum < previousMinimum ? minimum : Math.max(minimum, queue.getPartitionCount()));
+    return buildNext(
+        withCount(queue.toBuilder(), count)
+            .setDeleted(false)
+            .setSettings(settings.toBuilder().setPartitions(minimum))
+            .setInitialPartitionCount(
+                queue.getVersion() == 0 ? count : queue.getInitialPartitionCount()));
+  }
+
+  /** A sender that knows this version is closed at it, and needs a higher one. */
+  private static QueueEntry openPartition(QueueEntry queue, int index, boolean isSenderCurrent) {
+    return queue.getDeleted() || index >= queue.getSpan() || isSenderCurrent
+        ? buildNext(
+            queue.toBuilder()
+                .setDeleted(false)
+                .setSpan(Ints.max(queue.getSpan(), queue.getPartitionCount(), index + 1)))
+        : queue;
+  }
+
+  private static QueueEntry.Builder withCount(QueueEntry.Builder queue, int count) {
+    return queue.setPartitionCount(count).setSpan(Math.max(queue.getSpan(), count));
+  }
+
+  private static QueueEntry buildNext(QueueEntry.Builder queue) {
+    return queue.setVersion(queue.getVersion() + 1).build();
+  }
+}

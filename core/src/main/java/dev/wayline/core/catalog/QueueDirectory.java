@@ -1,0 +1,75 @@
+package dev.wayline.core.catalog;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.runtime.CommandSender;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/**
+ * One loop's cache of the catalog. An entry may be out of date: commands carry it to partitions,
+ * whose replies carry a newer one back.
+ */
+public final class QueueDirectory {
+  private static final int MAX_CACHED_COUNT = 20_000;
+
+  private final Format format;
+  private final CommandSender sender;
+  private final SequencedMap<String, QueueRoutes> cache = new LinkedHashMap<>();
+
+  public QueueDirectory(Format format, CommandSender sender) {
+    this.format = format;
+    this.sender = sender;
+  }
+
+  public static Command.Builder newCommand(String name) {
+    return Command.newBuilder().setQueue(QueueEntry.newBuilder().setName(name));
+  }
+
+  /** Returns the cached routes, or else routes whose entry has only the name. */
+  public QueueRoutes getRoutes(String name) {
+    QueueRoutes cached = cache.get(name);
+    return cached != null
+        ? cached
+        : QueueRoutes.of(format, QueueEntry.newBuilder().setName(name).build());
+  }
+
+  /** Caches a committed entry unless a newer one is known, and returns the newest. */
+  public QueueRoutes updateQueue(QueueEntry entry) {
+    QueueRoutes routes = getRoutes(entry.getName());
+    if (entry.getVersion() > routes.entry().getVersion()) {
+      routes = routes.withEntry(entry);
+      cache.put(entry.getName(), routes);
+      if (cache.size() > MAX_CACHED_COUNT) {
+        cache.pollFirstEntry();
+      }
+    }
+    return routes;
+  }
+
+  /** Finds or creates a queue. {@code onOpen} runs at once when it is cached. */
+  public void openQueue(
+      String name, int timeoutMillis, Consumer<QueueRoutes> onOpen, Consumer<Failure> onFailure) {
+    QueueRoutes cached = cache.get(name);
+    if (cached != null) {
+      onOpen.accept(cached);
+      return;
+    }
+    sender.sendCommand(
+        RootId.CATALOG,
+        newCommand(name)
+            .setCreateQueue(Command.Empty.getDefaultInstance())
+            .setTimeoutMs(timeoutMillis),
+        reply -> {
+          if (reply.hasFailure()) {
+            onFailure.accept(reply.getFailure());
+          } else {
+            onOpen.accept(updateQueue(reply.getQueues(0)));
+          }
+        });
+  }
+}

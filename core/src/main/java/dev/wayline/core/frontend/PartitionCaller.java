@@ -1,0 +1,100 @@
+package dev.wayline.core.frontend;
+
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RequestKey;
+import dev.wayline.core.proto.RootRef;
+import java.util.function.Consumer;
+
+/** Sends a request's commands to partitions, and follows their redirects. */
+final class PartitionCaller {
+  // Each step of a request needs its own record, also when several steps meet in one root.
+  private static final long SHARD_SALT = 1L << 62;
+  private static final long NEXT_SALT = 1L << 61;
+
+  private final QueueDirectory directory;
+
+  /** Receives the reply of the partition that has not redirected a command. */
+  interface Callback {
+    void onReply(QueueRoutes queue, int partitionIndex, Reply reply);
+  }
+
+  PartitionCaller(QueueDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Sends a command to one partition, and returns the key of its record. */
+  static RequestKey sendCommand(
+      Attempt attempt,
+      QueueRoutes queue,
+      PartitionRef partition,
+      Command.Builder command,
+      Consumer<Reply> onReply) {
+    return sendStep(attempt, queue, partition, command, 0, onReply);
+  }
+
+  void followRedirects(
+      Attempt attempt, QueueRoutes queue, int index, Command.Builder command, Callback callback) {
+    followRedirects(attempt, queue, index, command, 0, callback);
+  }
+
+  private void followRedirects(
+      Attempt attempt,
+      QueueRoutes queue,
+      int index,
+      Command.Builder command,
+      int redirectCount,
+      Callback callback) {
+    sendStep(
+        attempt,
+        queue,
+        queue.getPartition(index),
+        command,
+        redirectCount,
+        reply -> {
+          QueueRoutes newest =
+              reply.getQueuesCount() == 0 ? queue : directory.updateQueue(reply.getQueues(0));
+          Outcome outcome = reply.getOutcome();
+          if (outcome.hasRedirectPartition()
+              && (command.hasEnqueue() || command.getDequeue().getFollowsRedirects())) {
+            followRedirects(
+                attempt,
+                newest,
+                outcome.getRedirectPartition(),
+                command,
+                redirectCount + 1,
+                callback);
+          } else {
+            callback.onReply(newest, index, reply);
+          }
+        });
+  }
+
+  static DequeueResponse toDequeueResponse(Reply reply) {
+    Outcome outcome = reply.getOutcome();
+    return outcome.hasRedirectPartition()
+        ? DequeueResponse.newBuilder().setHintPartition(outcome.getRedirectPartition()).build()
+        : reply.getDeliveries();
+  }
+
+  private static RequestKey sendStep(
+      Attempt attempt,
+      QueueRoutes queue,
+      PartitionRef partition,
+      Command.Builder command,
+      int redirectCount,
+      Consumer<Reply> onReply) {
+    RootId root = RootId.forPartition(queue.format(), partition);
+    long salt =
+        (root.kind() == RootRef.Kind.SHARD ? SHARD_SALT : 0)
+            + (command.getDequeue().getIsNext() ? NEXT_SALT : 0)
+            + redirectCount;
+    return attempt.sendCommand(root, command.setQueue(queue.entry()), salt, onReply);
+  }
+}

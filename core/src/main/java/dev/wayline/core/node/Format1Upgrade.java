@@ -1,0 +1,198 @@
+package dev.wayline.core.node;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.catalog.CatalogMachine;
+import dev.wayline.core.key.KeyRow;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Pipeline;
+import dev.wayline.core.port.ObjectStore.Range;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.proto.TaskResult;
+import dev.wayline.core.proto.V1Segment;
+import dev.wayline.core.queue.PartitionImporter;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.task.TaskKeys;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the entries of a format 1 root into rows. No payload is read or moved, and the root's next
+ * commit stores format 2.
+ */
+final class Format1Upgrade {
+  /** Format 1 put no limit on the size of a segment. */
+  private static final int READ_BYTES = 8 << 20;
+
+  private static final int CONCURRENCY = 8;
+
+  private final Root root;
+  private final CommandSender sender;
+  private final Map<EntryId, Entry> entries =
+      new TreeMap<>(
+          Comparator.comparingInt(EntryId::kind)
+              .thenComparingLong(EntryId::high)
+              .thenComparingLong(EntryId::low));
+  private @Nullable PartitionImporter importer;
+  private @Nullable Failure failure;
+
+  private record EntryId(int kind, long high, long low) {}
+
+  Format1Upgrade(Root root, CommandSender sender) {
+    this.root = root;
+    this.sender = sender;
+  }
+
+  void start(RootVersion version, Runnable onDone, Consumer<Failure> onFailure) {
+    Join.<Payload, V1Segment>runAll(
+        version.getV1SegmentsList(),
+        this::readSegment,
+        root.getScope()
+            .guardCallback(
+                segments -> {
+                  segments.forEach(segment -> segment.getEntriesList().forEach(this::mergeEntry));
+                  version.getV1EntriesList().forEach(this::mergeEntry);
+                  entries.forEach(this::convertEntry);
+                  if (importer != null) {
+                    importer.finish();
+                  }
+                  // The next commit deletes the segments that hold no payload.
+                  version
+                      .getV1SegmentsList()
+                      .forEach(segment -> root.getStager().tryAdopt(segment.getObject()));
+                  onDone.run();
+                }),
+        onFailure);
+  }
+
+  private void readSegment(
+      Payload location, Consumer<V1Segment> onSegment, Consumer<Failure> onFailure) {
+    Consumer<ByteString> parse =
+        data -> onSegment.accept(Envelope.parseCopy(data, V1Segment.parser()));
+    if (location.getLength() <= READ_BYTES) {
+      root.readPayload(location, parse, onFailure);
+      return;
+    }
+    String name = ObjectNames.getDataName(root.getId(), location.getObject());
+    ByteString[] parts = new ByteString[Math.ceilDiv(location.getLength(), READ_BYTES)];
+    Pipeline.runSteps(
+        Iterables.filter(IntStream.range(0, parts.length).boxed().toList(), _ -> failure == null),
+        CONCURRENCY,
+        (index, onRead) -> {
+          int length = Math.min(READ_BYTES, location.getLength() - index * READ_BYTES);
+          root.getStorage()
+              .store()
+              .getData(
+                  name,
+                  new Range(location.getOffset() + (long) index * READ_BYTES, length),
+                  length,
+                  data -> data,
+                  data -> {
+                    parts[index] = data;
+                    onRead.run();
+                  },
+                  readFailure -> {
+                    failure = readFailure;
+                    onRead.run();
+                  });
+        },
+        () -> {
+          if (failure != null) {
+            onFailure.accept(failure);
+          } else if (Digests.computeCrc32c(parts) != location.getCrc32C()) {
+            onFailure.accept(
+                root.getStorage().store().reportCorruption(name, "its checksum does not match"));
+          } else {
+            parse.accept(ByteString.copyFrom(Arrays.asList(parts)));
+          }
+        });
+  }
+
+  private void mergeEntry(Entry entry) {
+    entries.put(new EntryId(entry.getV1Kind(), entry.getV1High(), entry.getV1Low()), entry);
+  }
+
+  private void convertEntry(EntryId id, Entry stored) {
+    Entry.Builder entry = stored.toBuilder().clearV1Kind().clearV1High().clearV1Low();
+    switch (stored.getValueCase()) {
+      case KEY ->
+          KeyRow.createRow(root, KeyRow.toRowKey(new Digest(id.high, id.low)), "")
+              .putEntry(entry.build());
+      case TASK_RESULT -> {
+        TaskResult result = stored.getTaskResult();
+        root.getTable()
+            .putResident(
+                TaskKeys.toResultKey(
+                    KeyRow.toRowKey(Digests.hashText(result.getKey())), result.getTask()),
+                entry.build());
+      }
+      case QUEUE ->
+          CatalogMachine.replaceQueue(
+              root, QueueEntry.getDefaultInstance(), upgradeQueue(stored.getQueue()));
+      case PARTITION -> {
+        PartitionState state = stored.getPartition();
+        getImporter()
+            .setCounters(
+                upgradeQueue(state.getQueue()),
+                state.getLastSequence(),
+                state.getV1LastOutgoingNumber());
+      }
+      case RUN -> getImporter().addMessages(entry.build());
+      case MESSAGE ->
+          getImporter()
+              .addMessages(
+                  entry.setMessage(stored.getMessage().toBuilder().setSequence(id.low)).build());
+      case OUTGOING ->
+          getImporter()
+              .addOutgoing(
+                  id.low,
+                  entry
+                      .setOutgoing(
+                          stored.getOutgoing().toBuilder().setSourceQueue(root.getId().high()))
+                      .build());
+      case OUTGOING_NUMBER -> getImporter().addRelayMark(id.high, id.low, entry.build());
+      default ->
+          checkState(
+              stored.getValueCase() == Entry.ValueCase.VALUE_NOT_SET,
+              "format 1 has no %s",
+              stored.getValueCase());
+    }
+  }
+
+  private PartitionImporter getImporter() {
+    if (importer == null) {
+      importer = new PartitionImporter(root, sender);
+    }
+    return importer;
+  }
+
+  /**
+   * The queue keeps its partitions as roots of their own, so that receipts and retries find them.
+   */
+  private QueueEntry upgradeQueue(QueueEntry queue) {
+    int count = queue.getSettings().getPartitions();
+    return queue.toBuilder()
+        .setPartitionCount(count)
+        .setSpan(count)
+        .setInitialPartitionCount(count)
+        .setRootPartitionCount(root.getFormat().getShardCount() > 0 ? count : 0)
+        .build();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.wayline.core.node;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.catalog.CatalogMachine;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.gc.OrphanCollector;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.queue.Partitions;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.StateMachine;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.task.KeyClient;
+import dev.wayline.core.task.TaskKeys;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Assembles the state machines that each kind of root has, for one loop. */
+final class RootMachines implements StateMachine.Factory {
+  private static final StateMachine UNSUPPORTED =
+      call -> call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by its owner");
+
+  private final CommandSender sender;
+  private final QueueDirectory directory;
+
+  RootMachines(CommandSender sender, QueueDirectory directory) {
+    this.sender = sender;
+    this.directory = directory;
+  }
+
+  @Override
+  public void upgradeRoot(
+      Root root, RootVersion version, Runnable onDone, Consumer<Failure> onFailure) {
+    if (version.getV1SegmentsCount() + version.getV1EntriesCount() == 0) {
+      onDone.run();
+    } else {
+      new Format1Upgrade(root, sender).start(version, onDone, onFailure);
+    }
+  }
+
+  @Override
+  public StateMachine createMachine(Root root) {
+    return new CombinedMachine(root);
+  }
+
+  private final class CombinedMachine implements StateMachine {
+    private final Root root;
+    private final TaskKeys keys;
+
+    /** The partitions, or the catalog. */
+    private final StateMachine queues;
+
+    CombinedMachine(Root root) {
+      this.root = root;
+      keys = new TaskKeys(root, sender, this::applyLocalResult);
+      queues =
+          switch (root.getId().kind()) {
+            case CATALOG -> new CatalogMachine(root);
+            case SHARD, QUEUE ->
+                new Partitions(root, sender, directory, new KeyClient(root, sender, keys));
+            default -> UNSUPPORTED;
+          };
+    }
+
+    @Override
+    public void applyCall(Call call) {
+      Command command = call.getCommand();
+      switch (command.getOperationCase()) {
+        case COLLECT -> OrphanCollector.collectOrphans(root, call);
+        case CONFIRM -> root.confirmReply(call, Reply.getDefaultInstance());
+        case OPERATION_NOT_SET -> UNSUPPORTED.applyCall(call);
+        default -> (command.getKey().isEmpty() ? queues : keys).applyCall(call);
+      }
+    }
+
+    @Override
+    public void expireRow(RowKey key, Entry entry) {
+      (entry.hasKey() ? keys : queues).expireRow(key, entry);
+    }
+
+    @Override
+    public void prepareCommit() {
+      queues.prepareCommit();
+      keys.prepareCommit();
+    }
+
+    @Override
+    public void onOwnersChanged(Predicate<RootId> hasMoved) {
+      keys.onOwnersChanged(hasMoved);
+      queues.onOwnersChanged(hasMoved);
+    }
+
+    @Override
+    public boolean hasBackgroundWork() {
+      return keys.hasBackgroundWork() || queues.hasBackgroundWork();
+    }
+
+    @Override
+    public void addStatus(ServerStatus.Builder status) {
+      keys.addStatus(status);
+      queues.addStatus(status);
+    }
+
+    private void applyLocalResult(Command.HandOver handOver) {
+      ((Partitions) queues).applyResult(handOver);
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package dev.wayline.core.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.proto.BlockedKey;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.LaneState;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import dev.wayline.core.task.KeyClient;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets one task of each key proceed, and keeps the key's other tasks in a lane of their own, where
+ * they delay nobody. This only avoids useless attempts; the key's lease is what excludes.
+ *
+ * <p>A key with a lane is in one of three states. It is <em>locked</em> by one of this partition's
+ * deliveries, or <em>watched</em> by a long poll on its owner, or <em>woken</em>.
+ */
+final class BlockedTasks {
+  private static final int HEAD_COUNT = 2;
+  private static final int LANE_MEMORY_BYTES = 1500;
+  private static final long RETRY_MILLIS = 1000;
+
+  private final Partition partition;
+  private final KeyClient keys;
+  private final Lane.Listener listener;
+  private final Consumer<LaneCursor> onUnreadable;
+  private final Map<String, Long> lockingSequences = new HashMap<>();
+  private final Map<String, LaneCursor> cursors = new HashMap<>();
+  private final SequencedSet<String> wokenKeys = new LinkedHashSet<>();
+  private final Set<String> changedKeys = new LinkedHashSet<>();
+  private long messageCount;
+
+  BlockedTasks(
+      Partition partition,
+      KeyClient keys,
+      Lane.Listener listener,
+      Consumer<LaneCursor> onUnreadable) {
+    this.partition = partition;
+    this.keys = keys;
+    this.listener = listener;
+    this.onUnreadable = onUnreadable;
+  }
+
+  /** Restores a stored lane, after the locks of the deliveries. */
+  void loadKey(BlockedKey stored) {
+    openLane(stored.getKey(), stored.getLane());
+    messageCount += stored.getLane().getMessageCount();
+  }
+
+  long getMessageCount() {
+    return messageCount;
+  }
+
+  /** Returns the number of tasks whose key was held at the last sight. */
+  long countBlocked() {
+    return messageCount
+        - wokenKeys.stream().mapToLong(key -> getCursor(key).lane.getMessageCount()).sum();
+  }
+
+  int getWokenKeyCount() {
+    return wokenKeys.size();
+  }
+
+  long getFirstReadyWallMillis() {
+    return cursors.values().stream()
+        .mapToLong(cursor -> cursor.lane.getFirstReadyWallMillis())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  boolean isLoading() {
+    return !wokenKeys.isEmpty() && getCursor(wokenKeys.getFirst()).isLoading();
+  }
+
+  boolean isBusy(String key) {
+    return lockingSequences.containsKey(key) || cursors.containsKey(key);
+  }
+
+  void lockKey(Entry task) {
+    lockingSequences.putIfAbsent(task.getMessage().getKey(), task.getMessage().getSequence());
+  }
+
+  /** Lets the next task of the key proceed, if {@code task} had the lock. */
+  void unlockKey(Entry task) {
+    String key = task.getMessage().getKey();
+    if (lockingSequences.remove(key, task.getMessage().getSequence()) && cursors.containsKey(key)) {
+      wakeKey(key);
+    }
+  }
+
+  /** Stores a task whose key has turned out to be held. */
+  void addRefused(Entry task) {
+    String key = task.getMessage().getKey();
+    addEntry(key, task);
+    if (lockingSequences.remove(key, task.getMessage().getSequence())) {
+      watchKey(key, getCursor(key));
+    }
+  }
+
+  /** Stores a task of {@code key}, or a run of them. */
+  void addEntry(String key, Entry entry) {
+    LaneCursor cursor =
+        cursors.containsKey(key) ? getCursor(key) : openLane(key, LaneState.getDefaultInstance());
+    cursor.lane.addRow(getLanePrefix(key).withLong(MessageRules.getLastSequence(entry)), entry);
+    messageCount += MessageRules.countMessages(entry);
+    changedKeys.add(key);
+  }
+
+  /** Removes the first task of the first woken key, and locks the key for it. */
+  @Nullable TakenMessage takeWoken() {
+    if (wokenKeys.isEmpty()) {
+      return null;
+    }
+    String key = wokenKeys.getFirst();
+    LaneCursor cursor = getCursor(key);
+    Entry first = cursor.lane.peekEntry();
+    List<TakenMessage> tasks = first == null ? List.of() : cursor.takeMessages(first, 1);
+    if (tasks.isEmpty()) {
+      if (!cursor.isLoading()) {
+        wokenKeys.addLast(key);
+      }
+      return null;
+    }
+    wokenKeys.remove(key);
+    lockKey(tasks.getFirst().entry());
+    onRemoved(key, 1);
+    return tasks.getFirst();
+  }
+
+  void releaseData() {
+    cursors.values().forEach(LaneCursor::releaseData);
+  }
+
+  /** Forgets the lanes, whose rows a purge has made unreachable. */
+  void clearLanes() {
+    List.copyOf(cursors.keySet()).forEach(this::closeLane);
+    messageCount = 0;
+  }
+
+  void saveChanges() {
+    for (String key : changedKeys) {
+      RowKey rowKey = partition.getRowPrefix(RowKind.BLOCKED_KEY).withDigest(Digests.hashText(key));
+      LaneCursor cursor = cursors.get(key);
+      if (cursor == null) {
+        partition.table.removeResident(rowKey);
+      } else {
+        partition.table.putResident(
+            rowKey,
+            Entry.newBuilder()
+                .setBlockedKey(BlockedKey.newBuilder().setKey(key).setLane(cursor.lane.toStored()))
+                .build());
+      }
+    }
+    changedKeys.clear();
+  }
+
+  private LaneCursor openLane(String key, LaneState stored) {
+    Lane lane =
+        new Lane(partition, listener, stored, getLanePrefix(key).getPrefixEnd(), HEAD_COUNT);
+    LaneCursor cursor =
+        new LaneCursor(
+            partition,
+            lane,
+            listener,
+            unreadable -> {
+              long previousCount = lane.getMessageCount();
+              onUnreadable.accept(unreadable);
+              onRemoved(key, previousCount - lane.getMessageCount());
+            });
+    cursors.put(key, cursor);
+    partition.root.getMemory().addBytes(LANE_MEMORY_BYTES);
+    if (!lockingSequences.containsKey(key)) {
+      watchKey(key, cursor);
+    }
+    return cursor;
+  }
+
+  private void onRemoved(String key, long count) {
+    messageCount -= count;
+    changedKeys.add(key);
+    if (getCursor(key).lane.getMessageCount() == 0) {
+      closeLane(key);
+    }
+  }
+
+  private void closeLane(String key) {
+    requireNonNull(cursors.remove(key)).close();
+    partition.root.getMemory().addBytes(-LANE_MEMORY_BYTES);
+    wokenKeys.remove(key);
+    changedKeys.add(key);
+  }
+
+  private void watchKey(String key, LaneCursor cursor) {
+    Command.Builder command =
+        Command.newBuilder()
+            .setAwaitRelease(partition.getReference())
+            .setWaitMs(Limits.MAX_WAIT_MILLIS);
+    keys.queryKey(
+        key,
+        command,
+        answer -> {
+          Reply reply = answer.reply();
+          partition.scope.scheduleTask(
+              reply.hasFailure() ? RETRY_MILLIS : 0,
+              () -> {
+                if (!cursor.equals(cursors.get(key))) {
+                  return;
+                }
+                if (reply.getLease().getHeld()
+                    || Failures.isRetryable(reply.getFailure().getCode())) {
+                  watchKey(key, cursor);
+                } else {
+                  wakeKey(key);
+                }
+              });
+        });
+  }
+
+  private void wakeKey(String key) {
+    wokenKeys.add(key);
+    listener.onMessagesReady();
+  }
+
+  private LaneCursor getCursor(String key) {
+    return requireNonNull(cursors.get(key));
+  }
+
+  private RowKey getLanePrefix(String key) {
+    return partition
+        .getLanePrefix()
+        .withByte(LaneKind.BLOCKED.code)
+        .withDigest(Digests.hashText(key));
+  }
+}

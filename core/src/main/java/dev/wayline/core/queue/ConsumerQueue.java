@@ -1,0 +1,285 @@
+package dev.wayline.core.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Transfer;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.task.KeyClient;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dequeue calls that wait on a partition, at no cost in store requests. Messages are matched to
+ * them when a commit is prepared, which delays no reply and fills each batch. Only tasks whose keys
+ * are in other roots are matched at once, so that their acquisitions overlap that commit.
+ */
+final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
+  /** Gives the coordinator time to find messages in other partitions, before an empty reply. */
+  private static final long MATCH_MILLIS = 400;
+
+  final Backlog backlog;
+  final Claimer claimer;
+  private final Partition partition;
+  private final Root root;
+  private final Runnable onLoadChange;
+
+  /** By request hash, so that a retry takes the position of its earlier attempt. */
+  private final SequencedMap<Long, Call> waiters = new LinkedHashMap<>();
+
+  private final List<Call> endedWaits = new ArrayList<>();
+
+  /** The calls that wait for the commit of their acknowledgement or completion, and no longer. */
+  private final List<Call> nextCalls = new ArrayList<>();
+
+  private Transfer forcedTransfer = Transfer.getDefaultInstance();
+  private boolean isDispatchScheduled;
+
+  ConsumerQueue(Partition partition, KeyClient keys, Runnable onLoadChange) {
+    this.partition = partition;
+    this.root = partition.root;
+    this.onLoadChange = onLoadChange;
+    backlog = new Backlog(partition, keys, this);
+    claimer = new Claimer(partition, keys, backlog, this);
+  }
+
+  int getWaiterCount() {
+    return waiters.size();
+  }
+
+  /** Returns the number of consumers that have found nothing here. */
+  int countIdle() {
+    return backlog.isLoading() || !root.isConfirmed()
+        ? 0
+        : Math.max(0, waiters.size() - nextCalls.size());
+  }
+
+  void dequeueMessages(Call call) {
+    Command.Dequeue dequeue = call.getCommand().getDequeue();
+    if (dequeue.hasAfterRequest()
+        && !root.getDeduplicator().hasAccepted(dequeue.getAfterRequest())) {
+      call.sendReply(
+          Outcomes.createFailureReply(
+              FailureCode.NOT_FOUND, "The preceding request has no record"));
+    } else if (!root.getDeduplicator().isNew(call)) {
+      replyOnce(call, Outcomes.ACCEPTED);
+    } else if (forcedTransfer.getConsumerCount() > 0) {
+      forcedTransfer =
+          forcedTransfer.toBuilder()
+              .setConsumerCount(forcedTransfer.getConsumerCount() - 1)
+              .build();
+      redirectCall(call, forcedTransfer.getTargetPartition());
+    } else if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
+      call.sendFailure(
+          FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
+    } else if (replaceEarlierAttempt(call)) {
+      addWaiter(call);
+    }
+  }
+
+  void applyTransfer(Transfer transfer) {
+    if (transfer.getIsForced()) {
+      forcedTransfer = transfer;
+      return;
+    }
+    for (int count = Math.min(transfer.getConsumerCount(), countIdle()); count > 0; count--) {
+      redirectCall(
+          requireNonNull(waiters.pollLastEntry()).getValue(), transfer.getTargetPartition());
+    }
+  }
+
+  /** Removes and returns a waiting call that has nothing else to take, or returns null. */
+  @Nullable Call pollIdleWaiter() {
+    boolean isIdle = countIdle() > 0 && !backlog.hasReady() && getFirstWaiter().isLive();
+    return isIdle ? pollWaiter() : null;
+  }
+
+  void prepareCommit() {
+    endedWaits.addAll(nextCalls);
+    nextCalls.clear();
+    dispatchMessages(true);
+  }
+
+  @Override
+  public void onMessagesReady() {
+    if (!isDispatchScheduled) {
+      isDispatchScheduled = true;
+      partition.scope.executeTask(
+          () -> {
+            isDispatchScheduled = false;
+            if (!nextCalls.isEmpty()) {
+              requestDispatch();
+            }
+            dispatchMessages(claimer.hasRemoteKeys());
+          });
+    }
+  }
+
+  @Override
+  public void onReadFailure(Failure failure) {
+    if (!waiters.isEmpty()) {
+      pollWaiter().sendFailure(failure);
+    }
+    onMessagesReady();
+  }
+
+  /** Answers a retry that arrived while the keys for {@code call} were being acquired. */
+  @Override
+  public void onClaimed(Call call) {
+    Call retry = waiters.remove(getRequestHash(call));
+    if (retry != null) {
+      replyOnce(retry, Outcomes.ACCEPTED);
+    }
+  }
+
+  @Override
+  public void onNothingClaimed(Call call) {
+    dequeueMessages(call);
+  }
+
+  /** Returns false if {@code call} is itself the earlier attempt. */
+  private boolean replaceEarlierAttempt(Call call) {
+    Call other = waiters.get(getRequestHash(call));
+    if (other == null) {
+      return true;
+    }
+    // A first attempt that arrives after its retry is the one that nobody waits for.
+    Call replaced = call.isOnlyAttempt() ? call : other;
+    replaced.sendFailure(
+        FailureCode.UNAVAILABLE, "was replaced by another attempt with its request_id");
+    return replaced.equals(other);
+  }
+
+  private void addWaiter(Call call) {
+    Command command = call.getCommand();
+    // A consumer that gets its next messages with its reply saves a call.
+    if (command.getDequeue().getIsNext()) {
+      waiters.putFirst(getRequestHash(call), call);
+    } else {
+      waiters.put(getRequestHash(call), call);
+    }
+    root.checkFreshness(call);
+    Runnable endWait =
+        () -> {
+          endedWaits.add(call);
+          onMessagesReady();
+        };
+    if (command.getDequeue().hasAfterRequest()) {
+      nextCalls.add(call);
+      partition.markChanged();
+    } else if (command.getWaitMs() < MATCH_MILLIS
+        && partition.getQueue().getSpan() > 1
+        && !command.getDequeue().getIsNext()) {
+      partition.scope.scheduleTask(Math.min(MATCH_MILLIS, command.getTimeoutMs() / 2), endWait);
+    } else {
+      call.awaitWaitEnd(endWait);
+    }
+    onMessagesReady();
+  }
+
+  private void requestDispatch() {
+    partition.markChanged();
+    root.requestCommit();
+  }
+
+  private void dispatchMessages(boolean mayClaim) {
+    // A stale version could look empty, and its term must not be used for claims.
+    if (!root.isConfirmed()) {
+      return;
+    }
+    onLoadChange.run();
+    if (mayClaim) {
+      serveWaiters();
+    } else if (!waiters.isEmpty() && backlog.hasReady()) {
+      requestDispatch();
+      return;
+    }
+    if (backlog.isLoading()) {
+      return;
+    }
+    for (Call call : endedWaits) {
+      if (waiters.remove(getRequestHash(call), call)) {
+        replyEmpty(call, Outcomes.ACCEPTED);
+      }
+    }
+    endedWaits.clear();
+    while (partition.isRetired() && !waiters.isEmpty()) {
+      Call call = pollWaiter();
+      redirectCall(
+          call,
+          partition
+              .getRoutes()
+              .selectIndex(
+                  partition.getQueue().getPartitionCount(),
+                  call.getCommand().getDequeue().getSelector(),
+                  ""));
+    }
+  }
+
+  private void serveWaiters() {
+    while (!waiters.isEmpty()) {
+      Call call = getFirstWaiter();
+      if (!call.isLive()) {
+        pollWaiter();
+        continue;
+      }
+      if (root.getStorage().stateMemory().isFull() && backlog.hasReady()) {
+        pollWaiter()
+            .sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for deliveries");
+        continue;
+      }
+      List<TakenMessage> messages =
+          backlog.takeMessages(call.getCommand().getDequeue().getMaxMessages());
+      if (messages.isEmpty()) {
+        return;
+      }
+      claimer.startDelivery(pollWaiter(), messages).run();
+    }
+  }
+
+  private void redirectCall(Call call, int targetIndex) {
+    replyEmpty(call, Outcome.newBuilder().setRedirectPartition(targetIndex).build());
+  }
+
+  private void replyEmpty(Call call, Outcome outcome) {
+    boolean continuesElsewhere =
+        outcome.hasRedirectPartition() && call.getCommand().getDequeue().getFollowsRedirects();
+    if (call.isOnlyAttempt() && !continuesElsewhere && root.getDeduplicator().isNew(call)) {
+      call.sendReply(partition.newReply(call).setOutcome(outcome).build());
+    } else {
+      replyOnce(call, outcome);
+    }
+  }
+
+  /** Answers with the request's recorded outcome, or else records {@code emptyOutcome}. */
+  private void replyOnce(Call call, Outcome emptyOutcome) {
+    call.clearWaitListener();
+    Outcome outcome = root.getDeduplicator().applyOnce(call, () -> emptyOutcome);
+    if (outcome != null && outcome.getDeliveriesCount() > 0) {
+      claimer.replayDequeue(call, outcome);
+    } else if (outcome != null) {
+      root.confirmReply(call, partition.newReply(call).setOutcome(outcome).build());
+    }
+  }
+
+  private Call getFirstWaiter() {
+    return requireNonNull(waiters.firstEntry()).getValue();
+  }
+
+  private Call pollWaiter() {
+    return requireNonNull(waiters.pollFirstEntry()).getValue();
+  }
+
+  private static long getRequestHash(Call call) {
+    return call.getCommand().getRequest().getHigh();
+  }
+}

@@ -1,0 +1,178 @@
+package dev.wayline.core.queue;
+
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.queue.RunAppender.LocatedRun;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.task.KeyClient;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds messages to a partition. Opening a closed partition and writing an item both take time, so
+ * every condition is checked again in the task that publishes the messages.
+ */
+final class Enqueuer {
+  final RunAppender appender;
+  private final Partition partition;
+  private final Root root;
+  private final KeyClient keys;
+  private final ConsumerQueue consumers;
+  private final LoadReporter load;
+  private final ItemStager stager;
+  private final Consumer<QueueEntry> onQueueEntry;
+  private int openingCount;
+
+  Enqueuer(
+      Partition partition,
+      KeyClient keys,
+      ConsumerQueue consumers,
+      LoadReporter load,
+      Consumer<QueueEntry> onQueueEntry) {
+    this.partition = partition;
+    this.root = partition.root;
+    this.keys = keys;
+    this.consumers = consumers;
+    this.load = load;
+    this.onQueueEntry = onQueueEntry;
+    appender = new RunAppender(partition, consumers.backlog);
+    stager = new ItemStager(partition);
+  }
+
+  boolean isIdle() {
+    return openingCount == 0 && stager.isIdle();
+  }
+
+  void enqueueMessages(Call call) {
+    Command.Enqueue enqueue = call.getCommand().getEnqueue();
+    int targetIndex =
+        partition.isRetired() || (enqueue.getIsUnpinned() && load.isOverloaded())
+            ? partition
+                .getRoutes()
+                .selectIndex(
+                    partition.getQueue().getPartitionCount(),
+                    enqueue.getSelector(),
+                    enqueue.getCommonKey())
+            : partition.getIndex();
+    if (targetIndex != partition.getIndex()) {
+      applyOnce(call, () -> Outcome.newBuilder().setRedirectPartition(targetIndex).build());
+    } else if (!root.getDeduplicator().isNew(call)) {
+      applyOnce(call, () -> Outcomes.ACCEPTED);
+    } else if (!partition.isOpen()) {
+      openPartition(partition.getQueue().getName(), call, () -> enqueueMessages(call));
+    } else if (!tryClaimWhileStaging(call)) {
+      locateRuns(
+          call,
+          enqueue.getRunsList(),
+          runs -> {
+            if (runs == null) {
+              enqueueMessages(call);
+            } else {
+              applyOnce(
+                  call, () -> Outcome.newBuilder().setFirstSequence(appendRuns(runs)).build());
+            }
+          });
+      if (!enqueue.getCommonKey().isEmpty() && consumers.getWaiterCount() > 0) {
+        keys.prefetchKey(enqueue.getCommonKey());
+      }
+    }
+  }
+
+  /** Gets a catalog entry under which the partition is open, or fails {@code call}. */
+  void openPartition(String queue, Call call, Runnable onOpened) {
+    openingCount++;
+    partition.sender.sendCommand(
+        RootId.CATALOG,
+        Command.newBuilder()
+            .setQueue(partition.getQueue().toBuilder().setName(queue))
+            .setOpenPartition(partition.getIndex()),
+        partition.scope.guardCallback(
+            reply -> {
+              openingCount--;
+              if (reply.hasFailure()) {
+                call.sendFailure(reply.getFailure());
+              } else {
+                onQueueEntry.accept(reply.getQueues(0));
+                onOpened.run();
+              }
+            }));
+  }
+
+  /** Stages runs if the layout has items. Null means that the caller must start again. */
+  void locateRuns(Call call, List<NewRun> runs, Consumer<@Nullable List<LocatedRun>> callback) {
+    if (partition.getRoutes().isPacked()) {
+      callback.accept(LocatedRun.listInline(runs));
+    } else {
+      stager.stageRuns(call, runs, located -> callback.accept(partition.isOpen() ? located : null));
+    }
+  }
+
+  /** Returns the sequence number of the first message. */
+  long appendRuns(List<LocatedRun> runs) {
+    long firstSequence = appender.appendRuns(runs);
+    runs.forEach(located -> load.recordRun(located.run()));
+    if (consumers.claimer.hasRemoteKeys() && consumers.countIdle() > 0) {
+      appender.closeRun();
+    }
+    return firstSequence;
+  }
+
+  /** Acquires a single task's key for an idle consumer, while the task's item is being written. */
+  private boolean tryClaimWhileStaging(Call call) {
+    Command.Enqueue enqueue = call.getCommand().getEnqueue();
+    NewRun run = enqueue.getRuns(0);
+    boolean isEligible =
+        !partition.getRoutes().isPacked()
+            && enqueue.getRunsCount() == 1
+            && run.getMessageCount() == 1
+            && !enqueue.getCommonKey().isEmpty()
+            && run.getDelayMs() == 0
+            && !consumers.backlog.blocked.isBusy(enqueue.getCommonKey());
+    Call consumer = isEligible ? consumers.pollIdleWaiter() : null;
+    if (consumer == null) {
+      return false;
+    }
+    appender.closeRun();
+    long sequence = partition.allocateSequences(1);
+    Runs.DecodedMessage message = new Runs.Reader(run.getData(), 0).readMessage();
+    TakenMessage task = message.toTaken(Payload.getDefaultInstance(), sequence, 0);
+    consumers.backlog.blocked.lockKey(task.entry());
+    Runnable onPublished = consumers.claimer.startDelivery(consumer, List.of(task));
+    locateRuns(
+        call,
+        enqueue.getRunsList(),
+        runs -> {
+          if (runs != null) {
+            applyOnce(
+                call,
+                () -> {
+                  load.recordRun(run);
+                  Payload payload = runs.getFirst().toPayload(run.getData());
+                  partition.replaceDelivery(
+                      null, message.toTaken(payload, sequence, partition.getWallMillis()).entry());
+                  return Outcome.newBuilder().setFirstSequence(sequence).build();
+                });
+          }
+          onPublished.run();
+          if (runs == null) {
+            enqueueMessages(call);
+          }
+        });
+    return true;
+  }
+
+  private void applyOnce(Call call, Supplier<Outcome> rule) {
+    Outcome outcome = root.getDeduplicator().applyOnce(call, rule);
+    if (outcome != null) {
+      root.confirmReply(call, partition.newReply(call).setOutcome(outcome).build());
+    }
+  }
+}

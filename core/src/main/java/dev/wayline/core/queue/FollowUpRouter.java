@@ -1,0 +1,81 @@
+package dev.wayline.core.queue;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.proto.FollowUps;
+import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.proto.NewRuns;
+import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.runtime.Root;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Selects the partitions of follow-ups: a task's key's shard, or else this root if possible. */
+final class FollowUpRouter {
+  /** A source keeps one destination for this long, so that its relays are few and large. */
+  private static final long ROTATION_MILLIS = 1000;
+
+  private final Root root;
+  private final QueueDirectory directory;
+
+  /** Receives a serialized {@link NewRuns} for one partition. */
+  interface Sink {
+    void acceptRuns(QueueRoutes routes, int partitionIndex, ByteString runs, int messageCount);
+  }
+
+  FollowUpRouter(Root root, QueueDirectory directory) {
+    this.root = root;
+    this.directory = directory;
+  }
+
+  void routeBatch(FollowUps.Batch batch, Sink sink) {
+    QueueRoutes routes = getRoutes(batch);
+    int count = routes.entry().getPartitionCount();
+    int localIndex =
+        root.getId().kind() == RootRef.Kind.SHARD ? routes.getIndexIn(root.getId()) : count;
+    int index =
+        localIndex < count
+            ? localIndex
+            : Math.floorMod(
+                root.getId().getStableHash() + root.getClockMillis() / ROTATION_MILLIS, count);
+    List<NewRun> runs =
+        routes.isPacked() && count == routes.getMaxCount()
+            ? Envelope.parseVerified(batch.getRuns(), NewRuns.parser()).getRunsList()
+            : List.of();
+    if (!Iterables.any(runs, NewRun::getHasTasks)) {
+      sink.acceptRuns(routes, index, batch.getRuns(), batch.getMessageCount());
+      return;
+    }
+    Map<Integer, List<NewMessage>> messagesByIndex = new TreeMap<>();
+    for (NewMessage message : Runs.decodeMessages(runs)) {
+      messagesByIndex
+          .computeIfAbsent(
+              routes.selectIndex(count, index, message.getKey()), _ -> new ArrayList<>())
+          .add(message);
+    }
+    messagesByIndex.forEach(
+        (target, messages) ->
+            sink.acceptRuns(routes, target, Runs.serializeMessages(messages), messages.size()));
+  }
+
+  private QueueRoutes getRoutes(FollowUps.Batch batch) {
+    QueueRoutes routes = directory.getRoutes(batch.getQueue());
+    if (routes.entry().getVersion() > 0) {
+      return routes;
+    }
+    return routes.withEntry(
+        routes.entry().toBuilder()
+            .setPartitionCount(batch.getPartitionCount())
+            .setRootPartitionCount(
+                batch.hasRootPartitionCount()
+                    ? batch.getRootPartitionCount()
+                    : batch.getPartitionCount())
+            .build());
+  }
+}

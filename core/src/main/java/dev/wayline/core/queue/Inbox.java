@@ -1,0 +1,133 @@
+package dev.wayline.core.queue;
+
+import com.google.common.collect.Iterables;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.proto.Command.Relay.Part;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.proto.NewRuns;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.queue.RunAppender.LocatedRun;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Accepts another root's follow-ups exactly once, by a high-water mark that never expires. */
+final class Inbox {
+  private final Root root;
+  private final Join.Step<String, PartitionMachine> partitionLoader;
+
+  /** The new follow-ups for one partition. */
+  private record Arrival(PartitionMachine machine, Part firstPart, List<LocatedRun> runs) {}
+
+  Inbox(Root root, Join.Step<String, PartitionMachine> partitionLoader) {
+    this.root = root;
+    this.partitionLoader = partitionLoader;
+  }
+
+  static RowKey toMarkKey(long sourceHigh, long sourceLow) {
+    return RowKind.RELAY_MARK.toKey().withDigest(new Digest(sourceHigh, sourceLow));
+  }
+
+  void acceptRelay(Call call) {
+    readMark(
+        call,
+        mark -> {
+          Map<String, List<Part>> partsByQueue = new LinkedHashMap<>(2);
+          for (Part part : call.getCommand().getRelay().getPartsList()) {
+            if (part.getNumber() > mark) {
+              partsByQueue.computeIfAbsent(part.getQueue(), _ -> new ArrayList<>()).add(part);
+            }
+          }
+          Join.<List<Part>, Arrival>runAll(
+              List.copyOf(partsByQueue.values()),
+              (parts, onArrival, onFailure) ->
+                  partitionLoader.run(
+                      parts.getFirst().getQueue(),
+                      machine -> prepareArrival(call, machine, parts, onArrival),
+                      onFailure),
+              arrivals ->
+                  readMark(call, presentMark -> publishArrivals(call, arrivals, mark, presentMark)),
+              call::sendFailure);
+        });
+  }
+
+  /** Reports an arrival without runs if the relay must start again. */
+  private static void prepareArrival(
+      Call call, PartitionMachine machine, List<Part> parts, Consumer<Arrival> callback) {
+    if (!machine.isOpen()) {
+      machine.enqueuer.openPartition(
+          parts.getFirst().getQueue(),
+          call,
+          () -> callback.accept(new Arrival(machine, parts.getFirst(), List.of())));
+      return;
+    }
+    List<NewRun> runs = new ArrayList<>();
+    parts.forEach(
+        part ->
+            runs.addAll(Envelope.parseVerified(part.getRuns(), NewRuns.parser()).getRunsList()));
+    machine.enqueuer.locateRuns(
+        call,
+        runs,
+        located ->
+            callback.accept(
+                new Arrival(machine, parts.getFirst(), located == null ? List.of() : located)));
+  }
+
+  private void publishArrivals(Call call, List<Arrival> arrivals, long selectedMark, long mark) {
+    if (mark != selectedMark || !Iterables.all(arrivals, this::isPublishable)) {
+      acceptRelay(call);
+      return;
+    }
+    Reply.Builder reply = Reply.newBuilder();
+    for (Arrival arrival : arrivals) {
+      arrival.machine.enqueuer.appendRuns(arrival.runs);
+      if (arrival.machine.getQueue().getVersion() > arrival.firstPart.getKnownQueueVersion()) {
+        reply.addQueues(arrival.machine.getQueue());
+      }
+    }
+    if (!arrivals.isEmpty()) {
+      long newMark = call.getCommand().getRelay().getPartsList().getLast().getNumber();
+      root.getTable()
+          .replacePaged(getMarkKey(call), mark == 0 ? null : toEntry(mark), toEntry(newMark));
+    }
+    root.confirmReply(call, reply.build());
+  }
+
+  private boolean isPublishable(Arrival arrival) {
+    // A commit while the mark was read has deleted the items, since nothing referenced them.
+    return !arrival.runs.isEmpty()
+        && arrival.machine.isOpen()
+        && Iterables.all(
+            arrival.runs, run -> run.object() == null || root.getStager().isAdopted(run.object()));
+  }
+
+  private void readMark(Call call, Consumer<Long> onMark) {
+    if (call.isLive()) {
+      RowKey key = getMarkKey(call);
+      root.getTable()
+          .readPaged(
+              reader -> reader.findEntry(key).map(Entry::getOutgoingNumber).orElse(0L),
+              onMark,
+              call::sendFailure);
+    }
+  }
+
+  private static RowKey getMarkKey(Call call) {
+    RootRef source = call.getCommand().getRelay().getSource();
+    return toMarkKey(source.getHigh(), source.getLow() + source.getIndex());
+  }
+
+  private static Entry toEntry(long mark) {
+    return Entry.newBuilder().setOutgoingNumber(mark).build();
+  }
+}

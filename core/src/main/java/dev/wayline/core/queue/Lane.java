@@ -1,0 +1,221 @@
+package dev.wayline.core.queue;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.LaneState;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.Table;
+import dev.wayline.core.table.TreeReader;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted range of paged rows, of any length, that is consumed from its start. Only its first rows
+ * are in memory. Scans begin at the stored start, so they never visit the tombstones before it.
+ */
+final class Lane {
+  private static final int SCAN_BYTES_PER_ROW = 128;
+  private static final long RETRY_MILLIS = 1000;
+
+  private final Partition partition;
+  private final Table table;
+  private final Listener listener;
+  private final RowKey prefix;
+  private final RowKey end;
+  private final int maxHeadCount;
+
+  /** The keys of all rows before {@code headEnd}. Their rows are pinned. */
+  private final NavigableSet<RowKey> head = new TreeSet<>();
+
+  private RowKey start;
+  private RowKey headEnd;
+  private long messageCount;
+  private long firstReadyWallMillis;
+  private Phase phase = Phase.IDLE;
+
+  private enum Phase {
+    IDLE,
+    SCANNING,
+    BACKING_OFF,
+    CLOSED
+  }
+
+  /** Is notified when a read has ended. */
+  interface Listener {
+    void onMessagesReady();
+
+    void onReadFailure(Failure failure);
+  }
+
+  Lane(Partition partition, Listener listener, LaneState stored, RowKey end, int maxHeadCount) {
+    this.partition = partition;
+    this.table = partition.table;
+    this.listener = listener;
+    this.end = end;
+    this.maxHeadCount = maxHeadCount;
+    prefix = partition.getLanePrefix();
+    start = prefix.withBytes(stored.getStart());
+    headEnd = start;
+    messageCount = stored.getMessageCount();
+    firstReadyWallMillis = stored.getFirstReadyWallMs();
+  }
+
+  LaneState toStored() {
+    return messageCount == 0
+        ? LaneState.getDefaultInstance()
+        : LaneState.newBuilder()
+            .setMessageCount(messageCount)
+            .setStart(start.getSuffixAfter(prefix))
+            .setFirstReadyWallMs(firstReadyWallMillis)
+            .build();
+  }
+
+  long getMessageCount() {
+    return messageCount;
+  }
+
+  RowKey getStart() {
+    return start;
+  }
+
+  /** Returns {@link Long#MAX_VALUE} for an empty lane. */
+  long getFirstReadyWallMillis() {
+    return messageCount == 0 ? Long.MAX_VALUE : firstReadyWallMillis;
+  }
+
+  boolean isLoading() {
+    return messageCount > 0 && head.isEmpty() && phase == Phase.SCANNING;
+  }
+
+  void addRow(RowKey key, Entry entry) {
+    if (messageCount == 0) {
+      headEnd = end;
+    }
+    if (messageCount == 0 || !start.isBefore(key)) {
+      setFirst(key, entry);
+    }
+    messageCount += MessageRules.countMessages(entry);
+    table.replacePaged(key, null, entry);
+    if (key.isBefore(headEnd)) {
+      addToHead(key, entry);
+    }
+    partition.markChanged();
+  }
+
+  /** Returns the first row's entry, or null if there is none or it must be read first. */
+  @Nullable Entry peekEntry() {
+    if (head.isEmpty()) {
+      fillHead();
+    }
+    return head.isEmpty() ? null : table.getPinned(head.first());
+  }
+
+  List<Entry> listHead() {
+    return head.stream().map(table::getPinned).toList();
+  }
+
+  /** Replaces the entry from {@link #peekEntry} with what remains of it. */
+  void replaceFirst(Entry first, @Nullable Entry remainder) {
+    table.replacePaged(head.first(), first, remainder);
+    messageCount -= MessageRules.countMessages(first);
+    partition.markChanged();
+    if (remainder != null) {
+      messageCount += MessageRules.countMessages(remainder);
+      return;
+    }
+    head.removeFirst();
+    updateStart();
+    if (head.size() <= maxHeadCount / 2) {
+      fillHead();
+    }
+  }
+
+  void close() {
+    phase = Phase.CLOSED;
+    head.forEach(table::unpinRow);
+    head.clear();
+  }
+
+  private void fillHead() {
+    if (phase != Phase.IDLE || messageCount == 0) {
+      return;
+    }
+    if (!headEnd.isBefore(end)) {
+      checkState(
+          !head.isEmpty(),
+          "the lane before %s counts %s messages, but has no row",
+          end,
+          messageCount);
+      return;
+    }
+    phase = Phase.SCANNING;
+    scanRows();
+  }
+
+  private void scanRows() {
+    table.readPaged(
+        reader -> reader.scanRows(headEnd, end, maxHeadCount * SCAN_BYTES_PER_ROW),
+        this::acceptPage,
+        this::backOff);
+  }
+
+  private void acceptPage(TreeReader.RowPage page) {
+    if (phase == Phase.CLOSED) {
+      return;
+    }
+    headEnd = requireNonNullElse(page.next(), end);
+    for (Row row : page.rows()) {
+      if (row.getKey().isBefore(headEnd)) {
+        addToHead(row.getKey(), row.getEntry());
+      }
+    }
+    updateStart();
+    if (head.isEmpty() && page.next() != null) {
+      partition.scope.executeTask(this::scanRows);
+    } else {
+      phase = Phase.IDLE;
+      listener.onMessagesReady();
+    }
+  }
+
+  private void backOff(Failure failure) {
+    if (phase == Phase.SCANNING) {
+      phase = Phase.BACKING_OFF;
+      listener.onReadFailure(failure);
+      partition.scope.scheduleTask(
+          RETRY_MILLIS,
+          () -> {
+            phase = phase == Phase.CLOSED ? phase : Phase.IDLE;
+            listener.onMessagesReady();
+          });
+    }
+  }
+
+  private void addToHead(RowKey key, Entry entry) {
+    head.add(key);
+    table.pinRow(key, entry);
+    if (head.size() > maxHeadCount) {
+      headEnd = head.removeLast();
+      table.unpinRow(headEnd);
+    }
+  }
+
+  private void updateStart() {
+    if (head.isEmpty()) {
+      start = headEnd;
+    } else {
+      setFirst(head.first(), table.getPinned(head.first()));
+    }
+  }
+
+  private void setFirst(RowKey key, Entry entry) {
+    start = key;
+    firstReadyWallMillis = MessageRules.getReadyWallMillis(entry);
+  }
+}

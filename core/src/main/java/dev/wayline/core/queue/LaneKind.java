@@ -1,0 +1,21 @@
+package dev.wayline.core.queue;
+
+/** The kinds of a partition's paged rows. A row's key continues as each constant says. */
+enum LaneKind {
+  /** The last sequence number. */
+  FRESH(1),
+  /** A counter, so that a message that fails again goes to the back. */
+  RETRIED(2),
+  /** The due time, and the last sequence number. */
+  DELAYED(3),
+  /** The redrive count, and the sequence number. Rows with an earlier count are ready again. */
+  DEAD(4),
+  /** The digest of the tasks' key, and the last sequence number. */
+  BLOCKED(5);
+
+  final int code;
+
+  LaneKind(int code) {
+    this.code = code;
+  }
+}

@@ -1,0 +1,205 @@
+package dev.wayline.core.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.LaneState;
+import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.table.RowKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's stored messages, apart from its deliveries and blocked tasks. */
+final class Lanes {
+  private static final int BLOCK_BYTES_PER_HEAD_ROW = 256;
+  private static final int UNREADABLE_DELAY_MILLIS = 1000;
+
+  /** Bounds the effect of a jump of the wall clock. */
+  private static final long MAX_TIMER_MILLIS = 10_000;
+
+  final DueCounter dueCounter;
+  private final Partition partition;
+  private final Lane.Listener listener;
+  private final RowKey prefix;
+  private final LaneCursor fresh;
+  private final LaneCursor retried;
+  private final LaneCursor delayed;
+  private LaneCursor redriven;
+  private Lane dead;
+  private Cancellable dueTimer = Cancellable.NONE;
+  private long dueTimerWallMillis = Long.MAX_VALUE;
+
+  Lanes(Partition partition, Lane.Listener listener) {
+    this.partition = partition;
+    this.listener = listener;
+    prefix = partition.getLanePrefix();
+    PartitionState.Builder state = partition.state;
+    fresh = openCursor(state.getFresh(), getPrefix(LaneKind.FRESH).getPrefixEnd());
+    retried = openCursor(state.getRetried(), getPrefix(LaneKind.RETRIED).getPrefixEnd());
+    delayed = openCursor(state.getDelayed(), getPrefix(LaneKind.DELAYED).getPrefixEnd());
+    redriven = openCursor(state.getRedriven(), getDeadPrefix());
+    dead = openDeadLane(state.getDead());
+    dueCounter = new DueCounter(partition, delayed.lane);
+  }
+
+  List<LaneCursor> listCursors() {
+    return List.of(retried, delayed, redriven, fresh);
+  }
+
+  /** Stores a run, or a message that is not in flight. */
+  void addEntry(Entry entry) {
+    LaneKind kind = MessageRules.selectLane(entry);
+    long sequence = MessageRules.getLastSequence(entry);
+    switch (kind) {
+      case DEAD -> dead.addRow(getDeadPrefix().withLong(sequence), entry);
+      case DELAYED -> {
+        RowKey key =
+            getPrefix(kind).withLong(MessageRules.getDueWallMillis(entry)).withLong(sequence);
+        delayed.lane.addRow(key, entry);
+        dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
+      }
+      case RETRIED -> {
+        partition.state.setLastRetryNumber(partition.state.getLastRetryNumber() + 1);
+        retried.lane.addRow(getPrefix(kind).withLong(partition.state.getLastRetryNumber()), entry);
+      }
+      default -> fresh.lane.addRow(getPrefix(kind).withLong(sequence), entry);
+    }
+    listener.onMessagesReady();
+  }
+
+  /** Returns a lane's first entry if it is in memory and due. The listener is told when it is. */
+  @Nullable Entry peekReady(LaneCursor cursor) {
+    Entry first = cursor.lane.peekEntry();
+    long dueWallMillis = first == null ? 0 : MessageRules.getDueWallMillis(first);
+    if (dueWallMillis == 0 || dueWallMillis <= partition.getWallMillis()) {
+      return first;
+    }
+    if (dueWallMillis < dueTimerWallMillis) {
+      dueTimer.cancel();
+      dueTimerWallMillis = dueWallMillis;
+      dueTimer =
+          partition.scope.scheduleTask(
+              Math.min(MAX_TIMER_MILLIS, dueWallMillis - partition.getWallMillis()),
+              () -> {
+                dueTimerWallMillis = Long.MAX_VALUE;
+                listener.onMessagesReady();
+              });
+    }
+    return null;
+  }
+
+  List<TakenMessage> takeMessages(LaneCursor cursor, Entry first, int maxCount) {
+    RowKey key = cursor.lane.getStart();
+    List<TakenMessage> messages = cursor.takeMessages(first, maxCount);
+    countRemoval(cursor, key, messages.size());
+    return messages;
+  }
+
+  void removeFirst(LaneCursor cursor, Entry first) {
+    countRemoval(cursor, cursor.lane.getStart(), MessageRules.countMessages(first));
+    cursor.releaseData();
+    cursor.lane.replaceFirst(first, null);
+  }
+
+  /** Delays a cursor's first run, which must not block the rows behind it. */
+  void postponeUnreadable(LaneCursor cursor) {
+    Entry first = requireNonNull(cursor.lane.peekEntry());
+    removeFirst(cursor, first);
+    addEntry(
+        first.toBuilder()
+            .setRun(
+                first.getRun().toBuilder()
+                    .setDueWallMs(partition.getWallMillis() + UNREADABLE_DELAY_MILLIS))
+            .build());
+  }
+
+  /** Makes the dead letters ready without touching their rows, and returns their number. */
+  long redriveDeadLetters() {
+    long count = dead.getMessageCount();
+    if (count > 0) {
+      LaneState earlier = redriven.lane.toStored();
+      LaneState first = earlier.getMessageCount() > 0 ? earlier : dead.toStored();
+      redriven.close();
+      partition.state.setRedriveCount(partition.state.getRedriveCount() + 1);
+      partition.markChanged();
+      redriven =
+          openCursor(
+              first.toBuilder().setMessageCount(earlier.getMessageCount() + count).build(),
+              getDeadPrefix());
+      dead = openDeadLane(LaneState.getDefaultInstance());
+      listener.onMessagesReady();
+    }
+    return count;
+  }
+
+  long countReady() {
+    return fresh.lane.getMessageCount()
+        + retried.lane.getMessageCount()
+        + redriven.lane.getMessageCount()
+        + dueCounter.getCount();
+  }
+
+  long countDelayed() {
+    return delayed.lane.getMessageCount() - dueCounter.getCount();
+  }
+
+  long countDead() {
+    return dead.getMessageCount();
+  }
+
+  long getFirstFreshWallMillis() {
+    return fresh.lane.getFirstReadyWallMillis();
+  }
+
+  long getFirstReadyWallMillis() {
+    return listCursors().stream()
+        .filter(cursor -> !cursor.equals(delayed) || dueCounter.getCount() > 0)
+        .mapToLong(cursor -> cursor.lane.getFirstReadyWallMillis())
+        .min()
+        .orElseThrow();
+  }
+
+  void saveState() {
+    partition
+        .state
+        .setFresh(fresh.lane.toStored())
+        .setRetried(retried.lane.toStored())
+        .setDelayed(delayed.lane.toStored())
+        .setRedriven(redriven.lane.toStored())
+        .setDead(dead.toStored());
+    dueCounter.saveState();
+  }
+
+  void close() {
+    listCursors().forEach(LaneCursor::close);
+    dueTimer.cancel();
+  }
+
+  private void countRemoval(LaneCursor cursor, RowKey key, int count) {
+    if (cursor.equals(delayed)) {
+      dueCounter.onRowChanged(key, -count);
+    }
+  }
+
+  private LaneCursor openCursor(LaneState stored, RowKey end) {
+    int headCount = Math.ceilDiv(partition.getLimits().blockBytes(), BLOCK_BYTES_PER_HEAD_ROW);
+    return new LaneCursor(
+        partition,
+        new Lane(partition, listener, stored, end, headCount),
+        listener,
+        this::postponeUnreadable);
+  }
+
+  private Lane openDeadLane(LaneState stored) {
+    return new Lane(partition, listener, stored, getDeadPrefix().getPrefixEnd(), 0);
+  }
+
+  private RowKey getDeadPrefix() {
+    return getPrefix(LaneKind.DEAD).withInt(partition.state.getRedriveCount());
+  }
+
+  private RowKey getPrefix(LaneKind kind) {
+    return prefix.withByte(kind.code);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.wayline.core.queue;
+
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.proto.QueuedMessage.Status;
+
+/** The life of a message, as pure functions of its entry. Some also apply to a run. */
+final class MessageRules {
+  private MessageRules() {}
+
+  static boolean isTask(Entry message) {
+    return !message.getMessage().getKey().isEmpty();
+  }
+
+  static boolean isInFlight(Entry message) {
+    return message.getMessage().getStatus() == Status.IN_FLIGHT;
+  }
+
+  static int countMessages(Entry entry) {
+    return entry.hasRun() ? entry.getRun().getRemainingCount() : 1;
+  }
+
+  /** Returns a number that stays the same while a run is consumed. */
+  static long getLastSequence(Entry entry) {
+    return entry.hasRun()
+        ? entry.getRun().getNextSequence() + countMessages(entry) - 1
+        : entry.getMessage().getSequence();
+  }
+
+  /** Returns the time at which a delay ends, or 0. */
+  static long getDueWallMillis(Entry entry) {
+    return entry.hasRun() ? entry.getRun().getDueWallMs() : entry.getMessage().getDueWallMs();
+  }
+
+  static long computeDueWallMillis(long wallMillis, int delayMillis) {
+    return delayMillis == 0 ? 0 : wallMillis + delayMillis;
+  }
+
+  static long getReadyWallMillis(Entry entry) {
+    return entry.hasRun()
+        ? Math.max(entry.getRun().getEnqueuedWallMs(), getDueWallMillis(entry))
+        : entry.getMessage().getReadyWallMs();
+  }
+
+  static LaneKind selectLane(Entry entry) {
+    if (entry.getMessage().getStatus() == Status.DEAD) {
+      return LaneKind.DEAD;
+    }
+    if (getDueWallMillis(entry) != 0) {
+      return LaneKind.DELAYED;
+    }
+    return entry.hasRun() ? LaneKind.FRESH : LaneKind.RETRIED;
+  }
+
+  /** Makes a row that has left its lane a candidate for delivery. */
+  static Entry takeMessage(Entry entry) {
+    QueuedMessage message = entry.getMessage();
+    return message.getStatus() != Status.DEAD
+        ? entry
+        : entry.toBuilder()
+            .setMessage(
+                message.toBuilder()
+                    .setStatus(Status.QUEUED)
+                    .setUncountedAttempts(message.getAttempt()))
+            .build();
+  }
+
+  static Entry claimMessage(Entry entry, long token, long deadlineMillis) {
+    QueuedMessage message = entry.getMessage();
+    return entry.toBuilder()
+        .setMessage(
+            message.toBuilder()
+                .setStatus(Status.IN_FLIGHT)
+                .setAttempt(message.getAttempt() + 1)
+                .setToken(token)
+                .clearDueWallMs())
+        .setDeadlineMs(deadlineMillis)
+        .build();
+  }
+
+  /** The deadline always changes, so that an expired one is scheduled again. */
+  static Entry extendDelivery(Entry entry, long deadlineMillis) {
+    return entry.toBuilder()
+        .setDeadlineMs(Math.max(entry.getDeadlineMs() + 1, deadlineMillis))
+        .build();
+  }
+
+  static Entry endDelivery(Entry entry, QueueSettings settings, long dueWallMillis) {
+    QueuedMessage.Builder message = entry.getMessage().toBuilder();
+    int maxAttempts = settings.getMaxAttempts();
+    if (maxAttempts != 0 && message.getAttempt() - message.getUncountedAttempts() >= maxAttempts) {
+      message.setStatus(Status.DEAD);
+    } else {
+      message.setStatus(Status.QUEUED).setDueWallMs(dueWallMillis);
+    }
+    return entry.toBuilder().clearDeadlineMs().clearRevision().setMessage(message).build();
+  }
+}

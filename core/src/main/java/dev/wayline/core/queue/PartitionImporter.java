@@ -1,0 +1,58 @@
+package dev.wayline.core.queue;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+
+/** Writes the rows of a new partition that is its own root, from entries in any order. */
+public final class PartitionImporter implements Lane.Listener {
+  private final Partition partition;
+  private final Lanes lanes;
+
+  public PartitionImporter(Root root, CommandSender sender) {
+    Digest digest = new Digest(root.getId().high(), root.getId().low());
+    partition = new Partition(root, sender, digest, PartitionState.getDefaultInstance(), () -> {});
+    lanes = new Lanes(partition, this);
+  }
+
+  public void setCounters(QueueEntry queue, long lastSequence, long lastOutgoingNumber) {
+    partition.state.setQueue(queue).setLastSequence(lastSequence);
+    partition.table.putResident(
+        Outbox.COUNTER_KEY, Entry.newBuilder().setOutgoingNumber(lastOutgoingNumber).build());
+  }
+
+  /** Adds a run or a message. */
+  public void addMessages(Entry entry) {
+    if (MessageRules.isInFlight(entry)) {
+      partition.replaceDelivery(null, entry);
+    } else {
+      lanes.addEntry(entry);
+    }
+  }
+
+  public void addOutgoing(long number, Entry entry) {
+    partition.table.putResident(Outbox.toRowKey(number), entry);
+  }
+
+  public void addRelayMark(long sourceHigh, long sourceLow, Entry entry) {
+    partition.table.replacePaged(Inbox.toMarkKey(sourceHigh, sourceLow), null, entry);
+  }
+
+  public void finish() {
+    lanes.saveState();
+    lanes.close();
+    partition.table.putResident(
+        Partitions.toRowKey(partition.getRoutes().digest()),
+        Entry.newBuilder().setPartition(partition.state).build());
+  }
+
+  @Override
+  public void onMessagesReady() {}
+
+  @Override
+  public void onReadFailure(Failure failure) {}
+}

@@ -1,0 +1,234 @@
+package dev.wayline.core.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.NewRuns;
+import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.proto.TaskId;
+import dev.wayline.core.queue.RunAppender.LocatedRun;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.StateMachine;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import dev.wayline.core.table.Table;
+import dev.wayline.core.task.KeyClient;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The partitions of one root, at most one for each queue. A partition's row is resident while it is
+ * in use or has messages to show in the status, and is paged otherwise.
+ */
+public final class Partitions implements StateMachine {
+  private static final long MAINTENANCE_MILLIS = 2000;
+  private static final int MACHINE_MEMORY_BYTES = 4000;
+
+  private final Root root;
+  private final CommandSender sender;
+  private final QueueDirectory directory;
+  private final KeyClient keys;
+  private final Outbox outbox;
+  private final Inbox inbox;
+  private final Map<Digest, PartitionMachine> machines = new LinkedHashMap<>();
+  private final SequencedSet<PartitionMachine> changedMachines = new LinkedHashSet<>();
+  private boolean isMaintenanceScheduled;
+
+  public Partitions(Root root, CommandSender sender, QueueDirectory directory, KeyClient keys) {
+    this.root = root;
+    this.sender = sender;
+    this.directory = directory;
+    this.keys = keys;
+    outbox = new Outbox(root, sender, directory, this::tryAppend);
+    inbox =
+        new Inbox(
+            root,
+            (queue, onLoaded, onFailure) ->
+                loadMachine(directory.getRoutes(queue).digest(), onLoaded, onFailure));
+    Table table = root.getTable();
+    table
+        .listResident(RowKind.PARTITION.toKey())
+        .forEach(row -> addMachine(row.getKey().getDigest(), row.getEntry()));
+    for (RowKind kind : List.of(RowKind.DELIVERY, RowKind.BLOCKED_KEY)) {
+      table
+          .listResident(kind.toKey())
+          .forEach(row -> getMachine(row.getKey().getDigest()).loadRow(row.getEntry()));
+    }
+    machines.values().forEach(PartitionMachine::start);
+    outbox.resendAll();
+  }
+
+  @Override
+  public void applyCall(Call call) {
+    Command command = call.getCommand();
+    if (command.hasRelay()) {
+      inbox.acceptRelay(call);
+      return;
+    }
+    Digest digest =
+        switch (command.getOperationCase()) {
+          case HAND_OVER -> getDigest(command.getHandOver().getResult().getTask());
+          case VERIFY_CLAIM -> getDigest(command.getVerifyClaim().getHolder().getTask());
+          default -> directory.updateQueue(command.getQueue()).digest();
+        };
+    loadMachine(
+        digest,
+        machine -> {
+          if (call.isLive()) {
+            machine.applyCall(call);
+          }
+        },
+        call::sendFailure);
+  }
+
+  /** Applies the result of a task whose key is in this root. */
+  public void applyResult(Command.HandOver handOver) {
+    PartitionMachine machine = machines.get(getDigest(handOver.getResult().getTask()));
+    // A partition with a delivery is never evicted.
+    if (machine != null) {
+      machine.settlement.applyResult(handOver);
+    }
+  }
+
+  @Override
+  public void expireRow(RowKey key, Entry entry) {
+    getMachine(key.getDigest()).settlement.expireDelivery(entry);
+  }
+
+  @Override
+  public void prepareCommit() {
+    while (!changedMachines.isEmpty()) {
+      PartitionMachine machine = changedMachines.getFirst();
+      if (machine.equals(machines.get(machine.getDigest()))) {
+        machine.prepareCommit();
+        root.getTable().putResident(toRowKey(machine.getDigest()), machine.saveState());
+      }
+      changedMachines.remove(machine);
+    }
+    outbox.prepareCommit();
+  }
+
+  @Override
+  public void onOwnersChanged(Predicate<RootId> hasMoved) {
+    machines.values().forEach(machine -> machine.onOwnersChanged(hasMoved));
+  }
+
+  @Override
+  public boolean hasBackgroundWork() {
+    return outbox.isRelaying()
+        || Iterables.any(machines.values(), PartitionMachine::hasBackgroundWork);
+  }
+
+  @Override
+  public void addStatus(ServerStatus.Builder status) {
+    machines.values().stream()
+        .filter(machine -> !machine.isEmpty())
+        .forEach(machine -> status.addQueues(machine.countMessages()));
+  }
+
+  static RowKey toRowKey(Digest queue) {
+    return RowKind.PARTITION.toKey().withDigest(queue);
+  }
+
+  private boolean tryAppend(QueueRoutes routes, ByteString runs) {
+    PartitionMachine machine = machines.get(routes.digest());
+    if (machine == null || !machine.isOpen() || !routes.isPacked()) {
+      return false;
+    }
+    machine.enqueuer.appendRuns(
+        LocatedRun.listInline(Envelope.parseVerified(runs, NewRuns.parser()).getRunsList()));
+    return true;
+  }
+
+  private void loadMachine(
+      Digest digest, Consumer<PartitionMachine> onLoaded, Consumer<Failure> onFailure) {
+    PartitionMachine cached = machines.get(digest);
+    if (cached != null) {
+      onLoaded.accept(cached);
+      return;
+    }
+    RowKey key = toRowKey(digest);
+    root.getTable()
+        .readPaged(
+            reader -> reader.findEntry(key),
+            stored -> {
+              if (!machines.containsKey(digest)) {
+                if (stored.isPresent()) {
+                  root.getTable().replacePaged(key, stored.get(), null);
+                  root.getTable().putResident(key, stored.get());
+                }
+                addMachine(digest, stored.orElse(Entry.getDefaultInstance())).start();
+              }
+              onLoaded.accept(getMachine(digest));
+            },
+            onFailure);
+  }
+
+  private PartitionMachine addMachine(Digest digest, Entry stored) {
+    PartitionMachine machine =
+        new PartitionMachine(
+            root, sender, keys, outbox, digest, stored.getPartition(), changedMachines::add);
+    machines.put(digest, machine);
+    root.getMemory().addBytes(MACHINE_MEMORY_BYTES);
+    scheduleMaintenance();
+    return machine;
+  }
+
+  private void scheduleMaintenance() {
+    if (!isMaintenanceScheduled && !machines.isEmpty()) {
+      isMaintenanceScheduled = true;
+      root.getScope().scheduleTask(MAINTENANCE_MILLIS, this::runMaintenance);
+    }
+  }
+
+  private void runMaintenance() {
+    isMaintenanceScheduled = false;
+    for (PartitionMachine machine : List.copyOf(machines.values())) {
+      if (root.getId().kind() == RootRef.Kind.SHARD
+          && machine.isEvictable()
+          && (machine.isEmpty() || root.getStorage().stateMemory().isUnderPressure())) {
+        evictMachine(machine);
+      } else {
+        machine.runMaintenance();
+      }
+    }
+    scheduleMaintenance();
+  }
+
+  private void evictMachine(PartitionMachine machine) {
+    RowKey key = toRowKey(machine.getDigest());
+    root.getTable().removeResident(key);
+    // Without a version, it has only answered commands for messages that it never had.
+    if (machine.getQueue().getVersion() > 0) {
+      root.getTable().replacePaged(key, null, machine.saveState());
+    }
+    machine.evict();
+    machines.remove(machine.getDigest());
+    root.getMemory().addBytes(-MACHINE_MEMORY_BYTES);
+  }
+
+  private PartitionMachine getMachine(Digest digest) {
+    return requireNonNull(machines.get(digest));
+  }
+
+  private static Digest getDigest(TaskId task) {
+    return new Digest(task.getPartition().getHigh(), task.getPartition().getLow());
+  }
+}

@@ -1,0 +1,119 @@
+package dev.wayline.core.runtime;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.RequestIds;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RequestKey;
+import dev.wayline.core.table.RequestRecords;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies each request at most once, by committing a record with its effect. A generated request ID
+ * carries a time. Once the record of such a request is dropped, every request without a record and
+ * with that time or an earlier one is answered as unknown, which is safe under any clocks.
+ */
+public final class Deduplicator {
+  private final Storage storage;
+  private final RequestRecords records;
+  private final RootClock clock;
+  private final BiConsumer<Call, Reply> confirmReply;
+
+  Deduplicator(
+      Storage storage,
+      RequestRecords records,
+      RootClock clock,
+      BiConsumer<Call, Reply> confirmReply) {
+    this.storage = storage;
+    this.records = records;
+    this.clock = clock;
+    this.confirmReply = confirmReply;
+  }
+
+  public boolean hasRecord(Call call) {
+    return records.findOutcome(call.getCommand().getRequest()) != null;
+  }
+
+  public boolean hasAccepted(RequestKey request) {
+    Outcome outcome = records.findOutcome(request);
+    return outcome != null && !Outcomes.isRefusal(outcome);
+  }
+
+  /** Returns whether {@link #applyOnce} would now run its rule. */
+  public boolean isNew(Call call) {
+    return call.isLive() && !hasRecord(call) && findTimeFailure(call) == null;
+  }
+
+  /**
+   * Runs {@code rule} and records its outcome, unless the request has a record already. Either way
+   * the caller builds the reply from the outcome, so a replay needs no code of its own.
+   *
+   * @return null if the call needs no reply from the caller
+   */
+  public @Nullable Outcome applyOnce(Call call, Supplier<Outcome> rule) {
+    if (!call.isLive()) {
+      return null;
+    }
+    RequestKey request = call.getCommand().getRequest();
+    Outcome recorded = records.findOutcome(request);
+    if (recorded != null) {
+      return replayOutcome(call, recorded);
+    }
+    Failure failure = findTimeFailure(call);
+    if (failure != null) {
+      call.sendFailure(failure);
+      return null;
+    }
+    Outcome outcome = rule.get();
+    if (Outcomes.isRefusal(outcome) && records.isBelowHorizon(request)) {
+      call.sendFailure(createLateFailure());
+      return null;
+    }
+    // A recorded refusal keeps a delayed earlier attempt from being applied after it.
+    if (!Outcomes.isRefusal(outcome) || !call.isOnlyAttempt()) {
+      records.addRecord(request, outcome, clock.getMillis());
+    }
+    return outcome;
+  }
+
+  private @Nullable Outcome replayOutcome(Call call, Outcome recorded) {
+    if (recorded.getRefusal() == FailureCode.REQUEST_ID_CONFLICT) {
+      String message =
+          "The request_id was used for a different request on "
+              + call.describeSubject()
+              + "; use a new one";
+      confirmReply.accept(call, Outcomes.createFailureReply(recorded.getRefusal(), message));
+      return null;
+    }
+    return Outcomes.upgradeOutcome(recorded, call.getCommand());
+  }
+
+  private @Nullable Failure findTimeFailure(Call call) {
+    RequestKey request = call.getCommand().getRequest();
+    if (request.getTimeMs() > getClusterTimeMillis() + RequestIds.MAX_LEAD_MILLIS) {
+      return createTimeFailure(FailureCode.UNAVAILABLE, "is ahead of the cluster time");
+    }
+    return records.isBelowHorizon(request) && !call.isSelfOrdering() ? createLateFailure() : null;
+  }
+
+  private Failure createLateFailure() {
+    return createTimeFailure(
+        FailureCode.OUTCOME_UNKNOWN,
+        "is so old that the record of an earlier attempt may have been dropped");
+  }
+
+  private Failure createTimeFailure(FailureCode code, String predicate) {
+    return Failures.create(code, "The time in request_id " + predicate).toBuilder()
+        .setClusterTimeMs(getClusterTimeMillis())
+        .build();
+  }
+
+  private long getClusterTimeMillis() {
+    return storage.clusterClock().getTimeMillis(storage.loop());
+  }
+}

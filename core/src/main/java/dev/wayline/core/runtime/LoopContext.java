@@ -1,0 +1,13 @@
+package dev.wayline.core.runtime;
+
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.table.BlockCache;
+
+/** What the roots of one loop share. */
+record LoopContext(
+    Storage storage,
+    Format format,
+    StateMachine.Factory machines,
+    KnownVersions knownVersions,
+    BlockCache blockCache) {}

@@ -1,0 +1,77 @@
+package dev.wayline.core.table;
+
+import dev.wayline.core.proto.SegmentIndex;
+import dev.wayline.core.proto.SegmentRef;
+import java.util.Arrays;
+import java.util.List;
+
+/** Locates the blocks of one segment, and rules out most keys that it does not have. */
+final class BlockIndex {
+  /** With one 64-bit word for each probe, 16 bits a key give about 0.5% false positives. */
+  private static final int KEYS_PER_FILTER_WORD = 4;
+
+  private static final int FILTER_BITS_PER_PROBE = 5;
+
+  private final SegmentIndex stored;
+  private final RowKey[] lastKeys;
+  private final int[] offsets;
+
+  BlockIndex(SegmentRef segment, SegmentIndex stored) {
+    this.stored = stored;
+    lastKeys = stored.getLastKeysList().stream().map(RowKey::copyOf).toArray(RowKey[]::new);
+    offsets = new int[lastKeys.length + 1];
+    offsets[0] = segment.getIndex().getOffset() - segment.getBlockBytes();
+    for (int block = 0; block < lastKeys.length; block++) {
+      offsets[block + 1] = offsets[block] + stored.getLengths(block);
+    }
+  }
+
+  static void addFilter(SegmentIndex.Builder index, List<Row> rows) {
+    long[] words = new long[Math.ceilDiv(rows.size(), KEYS_PER_FILTER_WORD)];
+    for (Row row : rows) {
+      long fingerprint = row.getKey().computeFingerprint();
+      words[selectWord(fingerprint, words.length)] |= computeMask(fingerprint);
+    }
+    Arrays.stream(words).forEach(index::addFilter);
+  }
+
+  boolean mayContain(long fingerprint) {
+    long mask = computeMask(fingerprint);
+    return (stored.getFilter(selectWord(fingerprint, stored.getFilterCount())) & mask) == mask;
+  }
+
+  /** Returns the first block that has a key at or above {@code key}, or else the block count. */
+  int findBlock(RowKey key) {
+    int index = Arrays.binarySearch(lastKeys, key);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  int getBlockCount() {
+    return lastKeys.length;
+  }
+
+  /** Returns where a block starts in its object; for the block count, where the last one ends. */
+  int getOffset(int block) {
+    return offsets[block];
+  }
+
+  int getChecksum(int block) {
+    return stored.getCrc32C(block);
+  }
+
+  int estimateMemoryBytes() {
+    return 400 + stored.getSerializedSize() + 128 * lastKeys.length;
+  }
+
+  private static int selectWord(long fingerprint, int wordCount) {
+    return (int) (((fingerprint >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+  }
+
+  private static long computeMask(long fingerprint) {
+    long mask = 0;
+    for (int probe = 0; probe < FILTER_BITS_PER_PROBE; probe++) {
+      mask |= 1L << (fingerprint >>> (6 * probe));
+    }
+    return mask;
+  }
+}

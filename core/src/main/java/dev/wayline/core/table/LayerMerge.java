@@ -1,0 +1,119 @@
+package dev.wayline.core.table;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.objectstore.TaskScope;
+import dev.wayline.core.proto.StoredLayer;
+import dev.wayline.core.proto.StoredTree;
+import dev.wayline.core.table.TreeReader.RowPage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Merges adjacent layers of any size into one, a page in each task and a segment in each write. */
+final class LayerMerge {
+  private final RootContent content;
+  private final Table table;
+  private final TaskScope scope;
+  private final int segmentBytes;
+  private final Tree tree;
+  private final List<Layer> inputs;
+  private final boolean dropsTombstones;
+  private final Runnable onDone;
+  private final StoredLayer.Builder output = StoredLayer.newBuilder();
+  private final List<Row> rows = new ArrayList<>();
+  private int rowBytes;
+
+  LayerMerge(
+      RootContent content,
+      TaskScope scope,
+      int segmentBytes,
+      Tree tree,
+      List<Layer> inputs,
+      Runnable onDone) {
+    this.content = content;
+    this.table = content.getTable();
+    this.scope = scope;
+    this.segmentBytes = segmentBytes;
+    this.tree = tree;
+    this.inputs = inputs;
+    this.dropsTombstones = inputs.getFirst().equals(tree.layers.getFirst());
+    this.onDone = onDone;
+  }
+
+  /** Reads the newest rows and tombstones of {@code layers}. */
+  static void readPage(
+      Table table,
+      List<Layer> layers,
+      RowKey start,
+      int maxBytes,
+      Consumer<RowPage> onPage,
+      Consumer<Failure> onFailure) {
+    Tree view = new Tree(StoredTree.getDefaultInstance());
+    view.layers.addAll(layers);
+    new TreeReader(table.fetcher, view)
+        .runQuery(reader -> reader.scanRows(start, RowKey.MAX, maxBytes, true), onPage, onFailure);
+  }
+
+  /** Damaged layers stay locked, so that the newer ones are still merged. */
+  static void unlockAfterFailure(List<Layer> layers, Failure failure) {
+    layers.forEach(layer -> layer.isLocked = failure.getCode() == FailureCode.DATA_CORRUPTED);
+  }
+
+  void start() {
+    inputs.forEach(layer -> layer.isLocked = true);
+    continueAt(RowKey.MIN);
+  }
+
+  private void continueAt(@Nullable RowKey start) {
+    if (start == null) {
+      table.replaceLayers(tree, inputs, output.build());
+      onDone.run();
+    } else {
+      // A timer, unlike a queued task, lets the loop read its sockets first.
+      scope.scheduleTask(
+          1,
+          () ->
+              readPage(
+                  table, inputs, start, segmentBytes / 16, this::acceptPage, this::abortMerge));
+    }
+  }
+
+  private void acceptPage(RowPage page) {
+    for (Row row : page.rows()) {
+      if (!dropsTombstones || !row.isTombstone()) {
+        // A slice would keep its whole block in memory, however few of its rows survive.
+        rows.add(row.detachFromBlock());
+        rowBytes += row.getSize();
+      }
+    }
+    RowKey next = page.next();
+    if (rows.isEmpty() || (rowBytes < segmentBytes && next != null)) {
+      continueAt(next);
+      return;
+    }
+    ObjectBuilder builder = content.getStager().createBuilder(rowBytes);
+    builder.appendSegment(output, rows);
+    rows.clear();
+    rowBytes = 0;
+    content
+        .getStager()
+        .stageObject(
+            builder,
+            isAdopted -> {
+              table.space.addSegment(output.getSegmentsList().getLast());
+              if (isAdopted) {
+                continueAt(next);
+              } else {
+                abortMerge(Failure.getDefaultInstance());
+              }
+            });
+  }
+
+  private void abortMerge(Failure failure) {
+    unlockAfterFailure(inputs, failure);
+    output.getSegmentsList().forEach(table::releaseSegment);
+    onDone.run();
+  }
+}

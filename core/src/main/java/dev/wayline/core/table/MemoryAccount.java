@@ -1,0 +1,34 @@
+package dev.wayline.core.table;
+
+import dev.wayline.core.objectstore.StateMemory;
+
+/** One root's part of the server's {@link StateMemory}. */
+public final class MemoryAccount {
+  /** Keeps the loops from contending for the shared counter. */
+  private static final int MAX_UNREPORTED_BYTES = 16 << 10;
+
+  private final StateMemory total;
+  private long reportedBytes;
+  private long unreportedBytes;
+  private boolean isClosed;
+
+  MemoryAccount(StateMemory total) {
+    this.total = total;
+  }
+
+  public void addBytes(long byteCount) {
+    unreportedBytes += byteCount;
+    if (!isClosed
+        && Math.abs(unreportedBytes) > Math.min(MAX_UNREPORTED_BYTES, reportedBytes / 4)) {
+      total.addBytes(unreportedBytes);
+      reportedBytes += unreportedBytes;
+      unreportedBytes = 0;
+    }
+  }
+
+  void close() {
+    total.addBytes(-reportedBytes);
+    reportedBytes = 0;
+    isClosed = true;
+  }
+}

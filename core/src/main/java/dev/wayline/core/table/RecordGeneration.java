@@ -1,0 +1,204 @@
+package dev.wayline.core.table;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.RecordLog;
+import dev.wayline.core.proto.RequestKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request records of one period: an append-only log in its stored form, and a hash index. A
+ * server holds millions of records, so none of them is an object.
+ *
+ * <pre>
+ * request hash (12) | fingerprint (4) | length-delimited Outcome
+ * </pre>
+ */
+final class RecordGeneration {
+  private static final long PERIOD_MILLIS = 75_000;
+  private static final int LOW_OFFSET = 8;
+  private static final int FINGERPRINT_OFFSET = 12;
+  private static final int OUTCOME_OFFSET = 16;
+  private static final int POSITION_MASK = (1 << 24) - 1;
+  private static final int MAX_LOG_BYTES = 4 << 20;
+
+  /** The stored prefix of the log. */
+  final List<Payload> parts = new ArrayList<>();
+
+  private final long firstClockMillis;
+  private final boolean hasPublicFingerprints;
+  private long lastClockMillis;
+  private long maxRequestTimeMillis;
+  private byte[] log;
+  private int logBytes;
+  private int recordCount;
+
+  /** Open addressing. A cell is 8 hash bits, which spare most log reads, and the offset plus 1. */
+  private int[] index = new int[8];
+
+  RecordGeneration(long clockMillis) {
+    firstClockMillis = clockMillis;
+    hasPublicFingerprints = true;
+    log = new byte[64];
+  }
+
+  RecordGeneration(RecordLog stored, ByteString content) {
+    firstClockMillis = stored.getFirstClockMs();
+    hasPublicFingerprints = stored.getHasPublicFingerprints();
+    lastClockMillis = stored.getLastClockMs();
+    maxRequestTimeMillis = stored.getMaxRequestTimeMs();
+    parts.addAll(stored.getPartsList());
+    log = content.toByteArray();
+    logBytes = log.length;
+    rebuildIndex(Integer.highestOneBit(logBytes / OUTCOME_OFFSET + 2) * 2);
+  }
+
+  long getLastClockMillis() {
+    return lastClockMillis;
+  }
+
+  long getMaxRequestTimeMillis() {
+    return maxRequestTimeMillis;
+  }
+
+  boolean isFull(long clockMillis) {
+    return clockMillis - firstClockMillis >= PERIOD_MILLIS
+        || logBytes >= MAX_LOG_BYTES
+        || !hasPublicFingerprints;
+  }
+
+  long getMemoryBytes() {
+    return log.length + (long) Integer.BYTES * index.length;
+  }
+
+  void trimToSize() {
+    log = Arrays.copyOf(log, logBytes);
+  }
+
+  @Nullable Outcome findOutcome(RequestKey request) {
+    // This spares a new request the cache misses in all older generations.
+    if (hasPublicFingerprints && request.getTimeMs() > maxRequestTimeMillis) {
+      return null;
+    }
+    long hash = request.getHigh();
+    for (int cell = getFirstCell(hash); index[cell] != 0; cell = getNextCell(cell)) {
+      if ((index[cell] & ~POSITION_MASK) != getTag(hash)) {
+        continue;
+      }
+      int offset = (index[cell] & POSITION_MASK) - 1;
+      ByteBuffer buffer = ByteBuffer.wrap(log);
+      if (buffer.getLong(offset) == hash
+          && buffer.getInt(offset + LOW_OFFSET) == request.getLow()) {
+        return !hasPublicFingerprints
+                || buffer.getInt(offset + FINGERPRINT_OFFSET) == request.getFingerprint()
+            ? readOutcome(offset + OUTCOME_OFFSET)
+            : Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build();
+      }
+    }
+    return null;
+  }
+
+  void addRecord(RequestKey request, Outcome outcome, long clockMillis) {
+    int offset = logBytes;
+    int outcomeBytes = CodedOutputStream.computeMessageSizeNoTag(outcome);
+    logBytes += OUTCOME_OFFSET + outcomeBytes;
+    if (logBytes > log.length) {
+      log = Arrays.copyOf(log, logBytes + logBytes / 2);
+    }
+    ByteBuffer.wrap(log, offset, OUTCOME_OFFSET)
+        .putLong(request.getHigh())
+        .putInt(request.getLow())
+        .putInt(request.getFingerprint());
+    try {
+      CodedOutputStream.newInstance(log, offset + OUTCOME_OFFSET, outcomeBytes)
+          .writeMessageNoTag(outcome);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    lastClockMillis = clockMillis;
+    maxRequestTimeMillis = Math.max(maxRequestTimeMillis, request.getTimeMs());
+    if (recordCount >= index.length - index.length / 4) {
+      rebuildIndex(index.length * 2);
+    } else {
+      addToIndex(request.getHigh(), offset);
+    }
+  }
+
+  /** Returns the log after its first {@code partCount} parts. */
+  ByteString getBytesAfter(int partCount) {
+    int offset = 0;
+    for (int part = 0; part < partCount; part++) {
+      offset += parts.get(part).getLength();
+    }
+    // Safe, because written bytes never change.
+    return UnsafeByteOperations.unsafeWrap(log, offset, logBytes - offset);
+  }
+
+  RecordLog toStored() {
+    return RecordLog.newBuilder()
+        .setFirstClockMs(firstClockMillis)
+        .setLastClockMs(lastClockMillis)
+        .setMaxRequestTimeMs(maxRequestTimeMillis)
+        .setHasPublicFingerprints(hasPublicFingerprints)
+        .addAllParts(parts)
+        .setTail(getBytesAfter(parts.size()))
+        .build();
+  }
+
+  private Outcome readOutcome(int offset) {
+    try {
+      return Outcome.parseFrom(
+          CodedInputStream.newInstance(log, offset, logBytes - offset).readBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void rebuildIndex(int cellCount) {
+    index = new int[cellCount];
+    recordCount = 0;
+    ByteBuffer buffer = ByteBuffer.wrap(log);
+    CodedInputStream input = CodedInputStream.newInstance(log, 0, logBytes);
+    try {
+      while (!input.isAtEnd()) {
+        addToIndex(buffer.getLong(input.getTotalBytesRead()), input.getTotalBytesRead());
+        input.skipRawBytes(OUTCOME_OFFSET);
+        input.skipRawBytes(input.readRawVarint32());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void addToIndex(long hash, int offset) {
+    int cell = getFirstCell(hash);
+    while (index[cell] != 0) {
+      cell = getNextCell(cell);
+    }
+    index[cell] = getTag(hash) | (offset + 1);
+    recordCount++;
+  }
+
+  private int getFirstCell(long hash) {
+    return (int) hash & (index.length - 1);
+  }
+
+  private int getNextCell(int cell) {
+    return (cell + 1) & (index.length - 1);
+  }
+
+  private static int getTag(long hash) {
+    return (int) (hash >>> 32) & ~POSITION_MASK;
+  }
+}

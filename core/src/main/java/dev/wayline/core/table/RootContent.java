@@ -1,0 +1,132 @@
+package dev.wayline.core.table;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.objectstore.PayloadReader.Extent;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.TaskScope;
+import dev.wayline.core.proto.DataObject;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.RecordLog;
+import dev.wayline.core.proto.RootVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Everything that a root stores, in mutable form: a loaded version plus the changes since. */
+public final class RootContent {
+  /** The objects of an empty root, its committer and its state machines. */
+  private static final int ROOT_MEMORY_BYTES = 3000;
+
+  private final RootId id;
+  private final Storage storage;
+  private final MemoryAccount memory;
+  private final SpaceMap space;
+  private final Table table;
+  private final RequestRecords records;
+  private final ObjectStager stager;
+  private long sequence;
+  private long accountedInlineBytes;
+
+  /** The next version, and the objects to delete once it is committed. */
+  public record NextVersion(RootVersion.Builder version, List<DataObject> unreferenced) {}
+
+  /** Creates content that is usable once {@link #loadParts} has succeeded. */
+  public RootContent(
+      RootId id,
+      Storage storage,
+      TaskScope scope,
+      BlockCache cache,
+      RootVersion version,
+      long minEpoch) {
+    this.id = id;
+    this.storage = storage;
+    sequence = version.getSequence();
+    memory = new MemoryAccount(storage.stateMemory());
+    memory.addBytes(ROOT_MEMORY_BYTES);
+    space = new SpaceMap(memory);
+    table = new Table(version, space, new SegmentFetcher(id, storage, scope, cache), memory);
+    records = new RequestRecords(space, memory, version.getRequestHorizonMs());
+    // A new writer must not publish what an earlier one staged: cleanup may have deleted it.
+    stager =
+        new ObjectStager(
+            id, storage, scope, space, cache, Math.max(version.getEpoch(), minEpoch) + 1);
+    for (Layer layer : Iterables.concat(table.resident.layers, table.paged.layers)) {
+      layer.getSegments().forEach(space::addSegment);
+    }
+  }
+
+  /** Reads the resident rows and the request records. Each failure is reported. */
+  public void loadParts(List<RecordLog> logs, Runnable onLoaded, Consumer<Failure> onFailure) {
+    Runnable onHalfLoaded = Join.afterTwoCalls(onLoaded);
+    table.loadResident(
+        RowKey.MIN, storage.config().limits().segmentBytes(), onHalfLoaded, onFailure);
+    List<Payload> parts = new ArrayList<>(0);
+    logs.forEach(log -> parts.addAll(log.getPartsList()));
+    Join.<Payload, ByteString>runAll(
+        parts,
+        (part, onData, onPartFailure) -> readPayload(part, Extent.RANGE, onData, onPartFailure),
+        values -> {
+          records.loadLogs(logs, values.iterator());
+          onHalfLoaded.run();
+        },
+        onFailure);
+  }
+
+  public RootId getId() {
+    return id;
+  }
+
+  public long getSequence() {
+    return sequence;
+  }
+
+  public Table getTable() {
+    return table;
+  }
+
+  public RequestRecords getRecords() {
+    return records;
+  }
+
+  public ObjectStager getStager() {
+    return stager;
+  }
+
+  public MemoryAccount getMemory() {
+    return memory;
+  }
+
+  public boolean hasDataObjects() {
+    return space.getStoredBytes() > 0;
+  }
+
+  public void readPayload(
+      Payload payload, Extent extent, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
+    storage.reader().readPayload(id, payload, extent, onData, onFailure);
+  }
+
+  public NextVersion buildNextVersion(long clockMillis) {
+    records.removeExpired(clockMillis);
+    List<DataObject> unreferenced = space.saveChanges(table.resident);
+    // An inline row is in memory both decoded and encoded.
+    memory.addBytes(2 * (table.getInlineBytes() - accountedInlineBytes));
+    accountedInlineBytes = table.getInlineBytes();
+    RootVersion.Builder version =
+        RootVersion.newBuilder()
+            .setSequence(++sequence)
+            .setEpoch(stager.getEpoch())
+            .setClockMs(clockMillis)
+            .setResident(table.resident.toStored())
+            .setPaged(table.paged.toStored());
+    records.addToVersion(version);
+    return new NextVersion(version, unreferenced);
+  }
+
+  public void close() {
+    memory.close();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.wayline.core.table;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.core.objectstore.Digests.Digest;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable byte string. Rows are sorted by it, with unsigned bytes and big-endian numbers. */
+public final class RowKey implements Comparable<RowKey> {
+  static final RowKey MIN = new RowKey(new byte[0]);
+  static final RowKey MAX = new RowKey(new byte[] {-1});
+
+  final byte[] bytes;
+
+  RowKey(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  public static RowKey copyOf(ByteString bytes) {
+    return new RowKey(bytes.toByteArray());
+  }
+
+  public RowKey withByte(int value) {
+    return new RowKey(extendBy(1).put((byte) value).array());
+  }
+
+  public RowKey withInt(int value) {
+    return new RowKey(extendBy(Integer.BYTES).putInt(value).array());
+  }
+
+  public RowKey withLong(long value) {
+    return new RowKey(extendBy(Long.BYTES).putLong(value).array());
+  }
+
+  public RowKey withDigest(Digest digest) {
+    return new RowKey(
+        extendBy(2 * Long.BYTES).putLong(digest.high()).putLong(digest.low()).array());
+  }
+
+  public RowKey withBytes(ByteString suffix) {
+    return new RowKey(Bytes.concat(bytes, suffix.toByteArray()));
+  }
+
+  /** Returns the lowest key above this one. */
+  public RowKey getSuccessor() {
+    return withByte(0);
+  }
+
+  /** Returns the lowest key above all those that start with this one. */
+  public RowKey getPrefixEnd() {
+    int length = bytes.length;
+    while (bytes[length - 1] == -1) {
+      length--;
+    }
+    byte[] end = Arrays.copyOf(bytes, length);
+    end[length - 1]++;
+    return new RowKey(end);
+  }
+
+  public boolean startsWith(RowKey prefix) {
+    int length = prefix.bytes.length;
+    return bytes.length >= length && Arrays.equals(bytes, 0, length, prefix.bytes, 0, length);
+  }
+
+  /** Returns the digest that follows the kind. */
+  public Digest getDigest() {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return new Digest(buffer.getLong(1), buffer.getLong(1 + Long.BYTES));
+  }
+
+  public long getLastLong() {
+    return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES);
+  }
+
+  public ByteString getSuffixAfter(RowKey prefix) {
+    return ByteString.copyFrom(bytes, prefix.bytes.length, bytes.length - prefix.bytes.length);
+  }
+
+  public ByteString toByteString() {
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  /** Returns a hash that is part of the storage format. */
+  long computeFingerprint() {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
+  }
+
+  @Override
+  public int compareTo(RowKey other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  public boolean isBefore(RowKey other) {
+    return compareTo(other) < 0;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RowKey key && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    // Arrays.hashCode collides on consecutive big-endian numbers.
+    return Long.hashCode(computeFingerprint());
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private ByteBuffer extendBy(int byteCount) {
+    return ByteBuffer.wrap(Arrays.copyOf(bytes, bytes.length + byteCount)).position(bytes.length);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.wayline.core.table;
+
+/** The first byte of a row's key. docs/storage-format.md gives the rest of each key. */
+public enum RowKind {
+  USAGE(1),
+  KEY(2),
+  TASK_RESULT(3),
+  PARTITION(4),
+  DELIVERY(5),
+  BLOCKED_KEY(6),
+  LANE(7),
+  OUTGOING(8),
+  OUTGOING_COUNTER(9),
+  RELAY_MARK(10),
+  QUEUE(11),
+  DELETED_QUEUE(12),
+  ROOT_QUEUE(13);
+
+  final byte code;
+
+  RowKind(int code) {
+    this.code = (byte) code;
+  }
+
+  /** Returns the prefix of all keys of this kind. */
+  public RowKey toKey() {
+    return new RowKey(new byte[] {code});
+  }
+}

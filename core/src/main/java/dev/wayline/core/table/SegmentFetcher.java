@@ -1,0 +1,134 @@
+package dev.wayline.core.table;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.TaskScope;
+import dev.wayline.core.port.ObjectStore.Range;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.SegmentIndex;
+import dev.wayline.core.proto.SegmentRef;
+import dev.wayline.core.table.BlockCache.Address;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and verifies the indexes and blocks of one root. Readers of one range share a request. */
+final class SegmentFetcher {
+  final BlockCache cache;
+  private final RootId root;
+  private final Storage storage;
+  private final TaskScope scope;
+  private final Map<Address, List<Reader>> readersByAddress = new HashMap<>(0);
+
+  /** A missing block, or the segment's index if {@code index} is null. */
+  record Miss(SegmentRef segment, @Nullable BlockIndex index, int block, int readAheadBytes) {
+    Address getAddress() {
+      return index == null ? Address.ofIndex(segment) : Address.of(segment, index.getOffset(block));
+    }
+  }
+
+  /** Indexes and blocks that their holder can use whatever the cache evicts. */
+  record Parts(Map<Address, BlockIndex> indexes, Map<Address, Block> blocks) {
+    Parts() {
+      this(new HashMap<>(), new HashMap<>());
+    }
+  }
+
+  private record Reader(Consumer<Parts> onParts, Consumer<Failure> onFailure) {}
+
+  SegmentFetcher(RootId root, Storage storage, TaskScope scope, BlockCache cache) {
+    this.root = root;
+    this.storage = storage;
+    this.scope = scope;
+    this.cache = cache;
+  }
+
+  /** Returns the read-ahead of a lookup. A request costs more than bytes, but evictions do too. */
+  int getLookupReadAheadBytes() {
+    return cache.blocks.hasFreeSpace() ? storage.config().limits().segmentBytes() / 8 : 0;
+  }
+
+  void fetchParts(Miss miss, Consumer<Parts> onParts, Consumer<Failure> onFailure) {
+    Address address = miss.getAddress();
+    List<Reader> readers = readersByAddress.computeIfAbsent(address, _ -> new ArrayList<>());
+    readers.add(new Reader(scope.guardCallback(onParts), scope.guardCallback(onFailure)));
+    if (readers.size() > 1) {
+      return;
+    }
+    Range range = selectRange(miss);
+    storage.counters().incrementCounter(Counter.SEGMENT_READS);
+    storage
+        .store()
+        .getData(
+            ObjectNames.getDataName(root, miss.segment.getIndex().getObject()),
+            range,
+            range.length(),
+            data -> decodeParts(miss.segment, miss.index, range, data),
+            parts -> {
+              readersByAddress.remove(address);
+              parts.indexes.forEach(cache.indexes::put);
+              parts.blocks.forEach(cache.blocks::put);
+              readers.forEach(reader -> reader.onParts.accept(parts));
+            },
+            failure -> {
+              readersByAddress.remove(address);
+              readers.forEach(reader -> reader.onFailure.accept(failure));
+            });
+  }
+
+  private static Range selectRange(Miss miss) {
+    BlockIndex index = miss.index;
+    if (index == null) {
+      Payload location = miss.segment.getIndex();
+      int blockBytes =
+          miss.segment.getBlockBytes() <= miss.readAheadBytes ? miss.segment.getBlockBytes() : 0;
+      return new Range(location.getOffset() - blockBytes, location.getLength() + blockBytes);
+    }
+    int offset = index.getOffset(miss.block);
+    int end = miss.block + 1;
+    while (end < index.getBlockCount() && index.getOffset(end) - offset < miss.readAheadBytes) {
+      end++;
+    }
+    return new Range(offset, index.getOffset(end) - offset);
+  }
+
+  /** Decodes the blocks in {@code range}, and the index at its end unless that is known. */
+  static Parts decodeParts(
+      SegmentRef segment, @Nullable BlockIndex knownIndex, Range range, ByteString data)
+      throws CorruptObjectException {
+    if (data.size() != range.length()) {
+      throw new CorruptObjectException(
+          "it ends before offset " + (range.offset() + range.length()));
+    }
+    Parts parts = new Parts();
+    int start = (int) range.offset();
+    BlockIndex index = knownIndex;
+    if (index == null) {
+      Payload location = segment.getIndex();
+      ByteString encoded = data.substring(location.getOffset() - start);
+      Payloads.verifyChecksum(encoded, location.getCrc32C(), location.getOffset());
+      index = new BlockIndex(segment, Envelope.parseKnownFields(encoded, SegmentIndex.parser()));
+      parts.indexes.put(Address.ofIndex(segment), index);
+    }
+    for (int block = 0; block < index.getBlockCount(); block++) {
+      int offset = index.getOffset(block);
+      int end = index.getOffset(block + 1);
+      if (offset >= start && end <= start + data.size()) {
+        ByteString encoded = data.substring(offset - start, end - start);
+        Payloads.verifyChecksum(encoded, index.getChecksum(block), offset);
+        parts.blocks.put(Address.of(segment, offset), new Block(encoded.toByteArray()));
+      }
+    }
+    return parts;
+  }
+}

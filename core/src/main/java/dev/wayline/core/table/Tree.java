@@ -1,0 +1,133 @@
+package dev.wayline.core.table;
+
+import com.google.common.collect.Iterators;
+import dev.wayline.core.proto.StoredLayer;
+import dev.wayline.core.proto.StoredTree;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A log-structured merge tree: layers in the store, and newer rows inline in the root. */
+final class Tree {
+  /** A layer is merged once the newer ones are this many times its size. */
+  static final int MERGE_FACTOR = 4;
+
+  /** Oldest first. */
+  final List<Layer> layers = new ArrayList<>();
+
+  private final NavigableMap<RowKey, Slot> inlineSlots = new TreeMap<>();
+  private long inlineBytes;
+
+  private static final class Slot {
+    final Row row;
+
+    /** Whether a removal needs a tombstone. */
+    boolean mayBeInLayer;
+
+    Slot(Row row, boolean mayBeInLayer) {
+      this.row = row;
+      this.mayBeInLayer = mayBeInLayer;
+    }
+  }
+
+  Tree(StoredTree stored) {
+    stored.getLayersList().forEach(layer -> layers.add(new Layer(layer)));
+    stored.getRowsList().forEach(encoded -> putRow(new Row(encoded), !layers.isEmpty()));
+  }
+
+  StoredTree toStored() {
+    StoredTree.Builder stored = StoredTree.newBuilder();
+    layers.forEach(layer -> stored.addLayers(layer.stored));
+    inlineSlots.values().forEach(slot -> stored.addRows(slot.row.getEncoded()));
+    return stored.build();
+  }
+
+  /** Stores a row or a tombstone. {@code isReplacement} says whether its key had an entry. */
+  void putRow(Row row, boolean isReplacement) {
+    Slot slot = new Slot(row, isReplacement);
+    Slot previous = inlineSlots.put(row.getKey(), slot);
+    inlineBytes += row.getSize();
+    if (previous != null) {
+      inlineBytes -= previous.row.getSize();
+      slot.mayBeInLayer = previous.mayBeInLayer;
+    }
+    if (!slot.mayBeInLayer && row.isTombstone()) {
+      removeInline(row);
+    }
+  }
+
+  @Nullable Row getInline(RowKey key) {
+    Slot slot = inlineSlots.get(key);
+    return slot == null ? null : slot.row;
+  }
+
+  Iterator<Row> iterateInline(RowKey start) {
+    return Iterators.transform(
+        inlineSlots.tailMap(start, true).values().iterator(), slot -> slot.row);
+  }
+
+  long getInlineBytes() {
+    return inlineBytes;
+  }
+
+  /** Returns the first inline rows, up to about {@code maxBytes}, for a new layer. */
+  List<Row> beginFlush(long maxBytes) {
+    List<Row> rows = new ArrayList<>();
+    long byteCount = 0;
+    for (Slot slot : inlineSlots.values()) {
+      if (byteCount >= maxBytes) {
+        break;
+      }
+      slot.mayBeInLayer = true;
+      rows.add(slot.row);
+      byteCount += slot.row.getSize();
+    }
+    return rows;
+  }
+
+  void removeInline(Row row) {
+    inlineSlots.remove(row.getKey());
+    inlineBytes -= row.getSize();
+  }
+
+  /**
+   * The size-tiered merge policy. Returns the newest layers that should become one.
+   *
+   * @param newBytes the size of further rows that join the merge
+   * @param maxBytes the most that the returned layers may have together
+   */
+  List<Layer> selectMerge(long newBytes, long maxBytes) {
+    int start = layers.size();
+    long newerBytes = newBytes;
+    long rowCount = 0;
+    long tombstoneCount = 0;
+    for (int index = layers.size() - 1; index >= 0; index--) {
+      Layer layer = layers.get(index);
+      if (layer.isLocked || newerBytes - newBytes + layer.getByteCount() > maxBytes) {
+        break;
+      }
+      rowCount += layer.stored.getRowCount();
+      tombstoneCount += layer.stored.getTombstoneCount();
+      // Only a merge with the oldest layer drops tombstones, and it drops most replaced rows.
+      if (index == 0
+          ? newerBytes >= layer.getByteCount() || 4 * tombstoneCount > rowCount
+          : newerBytes >= MERGE_FACTOR * layer.getByteCount()) {
+        start = index;
+      }
+      newerBytes += layer.getByteCount();
+    }
+    return List.copyOf(layers.subList(start, layers.size()));
+  }
+
+  /** Replaces adjacent layers with {@code merged}; without any, that becomes the newest layer. */
+  void replaceLayers(List<Layer> replaced, StoredLayer merged) {
+    int start = replaced.isEmpty() ? layers.size() : layers.indexOf(replaced.getFirst());
+    layers.subList(start, start + replaced.size()).clear();
+    if (merged.getSegmentsCount() > 0) {
+      layers.add(start, new Layer(merged));
+    }
+  }
+}

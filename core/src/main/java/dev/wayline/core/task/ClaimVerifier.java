@@ -1,0 +1,100 @@
+package dev.wayline.core.task;
+
+import dev.wayline.core.key.KeyRow;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Frees keys that are leased to nobody. A key is acquired before its task is claimed, and even
+ * before the task's enqueue is committed, so a lost owner of the partition can leave such a lease.
+ * The key asks the partition when that has moved, or when someone else is interested in the key.
+ */
+final class ClaimVerifier {
+  /** Most leases are claimed well within this time, and many have ended. */
+  private static final long DELAY_MILLIS = 1000;
+
+  private final Root root;
+  private final CommandSender sender;
+  private final Consumer<KeyRow> onUnclaimed;
+
+  /** The token of each lease that has been verified, or is being verified. */
+  private final Map<RowKey, Long> tokens = new HashMap<>(0);
+
+  ClaimVerifier(Root root, CommandSender sender, Consumer<KeyRow> onUnclaimed) {
+    this.root = root;
+    this.sender = sender;
+    this.onUnclaimed = onUnclaimed;
+  }
+
+  void verifyLease(RowKey rowKey, KeyState key) {
+    long token = key.getToken();
+    if (key.getLease().hasTask() && !Objects.equals(tokens.put(rowKey, token), token)) {
+      scheduleQuery(rowKey, token);
+    }
+  }
+
+  void verifyLeases(Predicate<RootId> isSelectedPartition) {
+    for (Row row : root.getTable().listResident(RowKind.KEY.toKey())) {
+      KeyState key = row.getEntry().getKey();
+      if (key.getLease().hasTask() && isSelectedPartition.test(getPartitionRoot(key))) {
+        verifyLease(row.getKey(), key);
+      }
+    }
+  }
+
+  void forgetLease(RowKey rowKey) {
+    if (!tokens.isEmpty()) {
+      tokens.remove(rowKey);
+    }
+  }
+
+  private void scheduleQuery(RowKey rowKey, long token) {
+    root.getScope()
+        .scheduleTask(DELAY_MILLIS, () -> runIfHeld(rowKey, token, this::queryPartition));
+  }
+
+  private void queryPartition(KeyRow row) {
+    KeyState key = row.getState();
+    Command.VerifyClaim.Builder query =
+        Command.VerifyClaim.newBuilder()
+            .setHolder(
+                Holder.newBuilder().setToken(key.getToken()).setTask(key.getLease().getTask()))
+            .setKey(key.getName())
+            .setClaim(key.getLease().getClaim());
+    sender.sendCommand(
+        getPartitionRoot(key),
+        Command.newBuilder().setVerifyClaim(query),
+        root.getScope()
+            .guardCallback(
+                reply -> {
+                  if (reply.hasFailure()) {
+                    scheduleQuery(row.getRowKey(), key.getToken());
+                  } else if (reply.getToken() == 0) {
+                    runIfHeld(row.getRowKey(), key.getToken(), onUnclaimed);
+                  }
+                }));
+  }
+
+  private void runIfHeld(RowKey rowKey, long token, Consumer<KeyRow> action) {
+    KeyRow key = KeyRow.findResident(root, rowKey);
+    if (key != null && key.getState().hasLease() && key.getState().getToken() == token) {
+      action.accept(key);
+    }
+  }
+
+  private RootId getPartitionRoot(KeyState key) {
+    return RootId.forPartition(root.getFormat(), key.getLease().getTask().getPartition());
+  }
+}

@@ -1,0 +1,174 @@
+package dev.wayline.core.task;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.key.KeyMachine;
+import dev.wayline.core.key.KeyReplies;
+import dev.wayline.core.key.KeyRow;
+import dev.wayline.core.key.KeyRules;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.TaskId;
+import dev.wayline.core.proto.TaskResult;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.StateMachine;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import dev.wayline.core.task.TaskRules.KeyAnswer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of one root: their clients' commands, and their side of the task protocol. */
+public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListener {
+  private final Root root;
+  private final KeyMachine keys;
+  private final TaskResults results;
+  private final ClaimVerifier verifier;
+
+  /** Creates keys that give the results of this root's own tasks to {@code localPartitions}. */
+  public TaskKeys(Root root, CommandSender sender, Consumer<Command.HandOver> localPartitions) {
+    this.root = root;
+    keys = new KeyMachine(root, this);
+    results = new TaskResults(root, sender, localPartitions);
+    verifier = new ClaimVerifier(root, sender, this::cancelLease);
+    results.resendAll();
+    if (!root.getId().isSingleKey()) {
+      verifier.verifyLeases(_ -> true);
+    }
+  }
+
+  /** The key is included because an uncommitted task's ID can be reused for another key. */
+  public static RowKey toResultKey(RowKey keyRow, TaskId task) {
+    PartitionRef partition = task.getPartition();
+    return RowKind.TASK_RESULT
+        .toKey()
+        .withDigest(keyRow.getDigest())
+        .withLong(partition.getHigh() + partition.getIndex())
+        .withLong(task.getSequence());
+  }
+
+  @Override
+  public void applyCall(Call call) {
+    String name = call.getCommand().getKey();
+    RootId id = root.getId();
+    Digest digest = id.isSingleKey() ? new Digest(id.high(), id.low()) : Digests.hashText(name);
+    KeyRow.loadRow(
+        root, KeyRow.toRowKey(digest), name, key -> applyCall(key, call), call::sendFailure);
+  }
+
+  private void applyCall(KeyRow key, Call call) {
+    if (!call.isLive()) {
+      return;
+    }
+    Command command = call.getCommand();
+    switch (command.getOperationCase()) {
+      case ACQUIRE_TASK -> {
+        Entry result =
+            results.findResult(key.getRowKey(), command.getAcquireTask().getLease().getTask());
+        confirmAnswer(
+            key, call, acquireKey(key, result.getTaskResult(), command.getAcquireTask()), result);
+      }
+      case CHECK_TASK -> checkTask(key, call, command.getCheckTask());
+      case PROBE_TASK -> checkTask(key, call, command.getProbeTask());
+      case ABANDON_TASK -> {
+        if (KeyRules.isHolder(key.getState(), command.getAbandonTask(), true)) {
+          cancelLease(key);
+        }
+        root.confirmReply(call, Reply.getDefaultInstance());
+      }
+      case AWAIT_RELEASE -> {
+        onKeyRequested(key);
+        keys.awaitTurn(key, call);
+      }
+      default -> keys.applyCall(key, call);
+    }
+  }
+
+  @Override
+  public void expireRow(RowKey rowKey, Entry entry) {
+    keys.expireLease(requireNonNull(KeyRow.findResident(root, rowKey)));
+  }
+
+  @Override
+  public void prepareCommit() {
+    keys.prepareCommit();
+  }
+
+  @Override
+  public void onOwnersChanged(Predicate<RootId> hasMoved) {
+    verifier.verifyLeases(hasMoved);
+  }
+
+  @Override
+  public boolean hasBackgroundWork() {
+    return !results.isEmpty();
+  }
+
+  @Override
+  public void addStatus(ServerStatus.Builder status) {
+    keys.addStatus(status);
+  }
+
+  @Override
+  public void onLeaseEnded(RowKey rowKey, KeyState key, @Nullable Command command) {
+    verifier.forgetLease(rowKey);
+    results.addResult(rowKey, key, command);
+  }
+
+  @Override
+  public void onKeyRequested(KeyRow key) {
+    verifier.verifyLease(key.getRowKey(), key.getState());
+  }
+
+  KeyAnswer acquireKey(KeyRow key, TaskResult result, Command.AcquireTask request) {
+    KeyAnswer answer = TaskRules.answerAcquire(key.getState(), result, request);
+    if (answer == KeyAnswer.GRANT) {
+      if (!keys.tryTakeTurn(key, request.getLease().getTask().getPartition())) {
+        return KeyAnswer.NONE;
+      }
+      key.putEntry(
+          KeyRules.grantLease(
+              key.getEntry(), request.getLease(), root.getClockMillis(), root.getNumberFloor()));
+    }
+    return answer;
+  }
+
+  void cancelLease(KeyRow key) {
+    verifier.forgetLease(key.getRowKey());
+    keys.cancelLease(key);
+  }
+
+  private void checkTask(KeyRow key, Call call, Holder holder) {
+    Entry result = results.findResult(key.getRowKey(), holder.getTask());
+    KeyAnswer answer = TaskRules.answerCheck(key.getState(), result.getTaskResult(), holder);
+    if (answer == KeyAnswer.LEASE && call.getCommand().hasProbeTask() && root.isConfirmed()) {
+      int remainingMillis =
+          (int) Math.max(0, key.getEntry().getDeadlineMs() - root.getClockMillis());
+      call.sendReply(
+          Reply.newBuilder().setToken(holder.getToken()).setValidForMs(remainingMillis).build());
+    } else {
+      confirmAnswer(key, call, answer, result);
+    }
+  }
+
+  private void confirmAnswer(KeyRow key, Call call, KeyAnswer answer, Entry result) {
+    switch (answer) {
+      case GRANT, LEASE ->
+          KeyReplies.confirmWithState(
+              root, key, call, KeyReplies.reportValidity(key, call, key.getState().getToken()));
+      case RESULT -> results.confirmWithResult(result, call);
+      case NONE -> root.confirmReply(call, Reply.getDefaultInstance());
+    }
+  }
+}

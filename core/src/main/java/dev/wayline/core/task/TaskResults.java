@@ -1,0 +1,149 @@
+package dev.wayline.core.task;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Backoff;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.TaskId;
+import dev.wayline.core.proto.TaskResult;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of tasks whose leases have ended. Each is committed with its key, handed over to the
+ * task's partition, and removed only after the partition has committed it.
+ */
+final class TaskResults {
+  /** A smaller result can wait for the key's next write to be removed. */
+  private static final int PROMPT_REMOVAL_BYTES = 32 << 10;
+
+  private final Root root;
+  private final CommandSender sender;
+  private final Consumer<Command.HandOver> localPartitions;
+  private int pendingCount;
+
+  TaskResults(Root root, CommandSender sender, Consumer<Command.HandOver> localPartitions) {
+    this.root = root;
+    this.sender = sender;
+    this.localPartitions = localPartitions;
+  }
+
+  void resendAll() {
+    for (Row row : root.getTable().listResident(RowKind.TASK_RESULT.toKey())) {
+      pendingCount++;
+      handOver(row.getKey(), row.getEntry().getTaskResult(), 0);
+    }
+  }
+
+  boolean isEmpty() {
+    return pendingCount == 0;
+  }
+
+  /** Returns the entry of a task's result, or the default entry. */
+  Entry findResult(RowKey keyRow, TaskId task) {
+    Entry entry =
+        isEmpty() ? null : root.getTable().getResident(TaskKeys.toResultKey(keyRow, task));
+    return requireNonNullElse(entry, Entry.getDefaultInstance());
+  }
+
+  void addResult(RowKey keyRow, KeyState key, @Nullable Command command) {
+    Command.HandOver handOver = TaskRules.createResult(key, command);
+    TaskResult result = handOver.getResult();
+    if (getPartitionRoot(result).equals(root.getId())) {
+      localPartitions.accept(handOver);
+      return;
+    }
+    Entry existing = findResult(keyRow, result.getTask());
+    if (TaskRules.replacesResult(existing.getTaskResult(), command == null)) {
+      RowKey rowKey = TaskKeys.toResultKey(keyRow, result.getTask());
+      pendingCount += existing.hasTaskResult() ? 0 : 1;
+      root.getTable()
+          .putResident(
+              rowKey,
+              Entry.newBuilder()
+                  .setTaskResult(result)
+                  .setPayload(Payloads.createInline(handOver.getFollowUps()))
+                  .build());
+      root.afterCommit(() -> handOver(rowKey, result, 0));
+    }
+  }
+
+  void confirmWithResult(Entry result, Call call) {
+    root.confirmReply(
+        call,
+        () ->
+            readResult(
+                result,
+                handOver -> call.sendReply(Reply.newBuilder().setHandOver(handOver).build()),
+                call::sendFailure));
+  }
+
+  private void readResult(
+      Entry entry, Consumer<Command.HandOver> onResult, Consumer<Failure> onFailure) {
+    Command.HandOver.Builder handOver =
+        Command.HandOver.newBuilder().setResult(entry.getTaskResult());
+    root.readPayload(
+        entry.getPayload(),
+        followUps -> onResult.accept(handOver.setFollowUps(followUps).build()),
+        onFailure);
+  }
+
+  private void handOver(RowKey rowKey, TaskResult result, int failureCount) {
+    Entry entry = findUnchanged(rowKey, result);
+    if (entry == null) {
+      return;
+    }
+    Runnable retry =
+        () ->
+            Backoff.scheduleRetry(
+                root.getLoop(), failureCount + 4, () -> handOver(rowKey, result, failureCount + 1));
+    Consumer<Reply> onReply =
+        root.getScope()
+            .guardCallback(
+                reply -> {
+                  if (reply.hasFailure()) {
+                    retry.run();
+                  } else {
+                    removeResult(rowKey, result);
+                  }
+                });
+    readResult(
+        entry,
+        handOver ->
+            sender.sendCommand(
+                getPartitionRoot(result), Command.newBuilder().setHandOver(handOver), onReply),
+        _ -> retry.run());
+  }
+
+  private void removeResult(RowKey rowKey, TaskResult result) {
+    Entry entry = findUnchanged(rowKey, result);
+    if (entry != null) {
+      root.getTable().removeResident(rowKey);
+      pendingCount--;
+      if (entry.getPayload().getData().size() >= PROMPT_REMOVAL_BYTES) {
+        root.requestCommit();
+      }
+    }
+  }
+
+  private @Nullable Entry findUnchanged(RowKey rowKey, TaskResult result) {
+    Entry entry = root.getScope().isClosed() ? null : root.getTable().getResident(rowKey);
+    return entry != null && entry.getTaskResult().equals(result) ? entry : null;
+  }
+
+  private RootId getPartitionRoot(TaskResult result) {
+    return RootId.forPartition(root.getFormat(), result.getTask().getPartition());
+  }
+}

@@ -1,0 +1,108 @@
+package dev.wayline.core.task;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.wayline.core.key.KeyRules;
+import dev.wayline.core.proto.ClaimId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.proto.TaskResult;
+import org.jspecify.annotations.Nullable;
+
+/** The decisions of the task protocol, as pure functions. */
+public final class TaskRules {
+  private TaskRules() {}
+
+  /** What a key tells a task's partition. */
+  enum KeyAnswer {
+    /** Grant a new lease, and report it. */
+    GRANT,
+    /** Report the present lease. */
+    LEASE,
+    /** Report the stored result. */
+    RESULT,
+    /** The key has neither for this task. */
+    NONE
+  }
+
+  /** What a result does to its task. */
+  public enum ResultEffect {
+    COMPLETE,
+    END_DELIVERY,
+    NONE
+  }
+
+  static KeyAnswer answerAcquire(KeyState key, TaskResult result, Command.AcquireTask request) {
+    if (result.getCompleted()) {
+      return KeyAnswer.RESULT;
+    }
+    if (key.getLease().equals(request.getLease())) {
+      return KeyAnswer.LEASE;
+    }
+    return !key.hasLease() || isSuperseded(key, request) ? KeyAnswer.GRANT : KeyAnswer.NONE;
+  }
+
+  static KeyAnswer answerCheck(KeyState key, TaskResult result, Holder holder) {
+    if (KeyRules.isHolder(key, holder, true)) {
+      return KeyAnswer.LEASE;
+    }
+    return result.getCompleted() || result.getToken() == holder.getToken()
+        ? KeyAnswer.RESULT
+        : KeyAnswer.NONE;
+  }
+
+  /** Describes the end of {@code key}'s task lease by {@code command}, or by its expiry if null. */
+  static Command.HandOver createResult(KeyState key, @Nullable Command command) {
+    Command cause = requireNonNullElse(command, Command.getDefaultInstance());
+    return Command.HandOver.newBuilder()
+        .setResult(
+            TaskResult.newBuilder()
+                .setTask(key.getLease().getTask())
+                .setKey(key.getName())
+                .setToken(key.getToken())
+                .setCompleted(cause.hasComplete())
+                .setDelayMs(cause.getRelease().getDelayMs()))
+        .setFollowUps(cause.getComplete().getFollowUps())
+        .build();
+  }
+
+  /** A server with a stale partition can acquire the key for a task that has a result already. */
+  static boolean replacesResult(TaskResult existing, boolean isExpiry) {
+    return !existing.hasTask() || !(isExpiry || existing.getCompleted());
+  }
+
+  /** The keys are compared because an uncommitted task's sequence number can be issued again. */
+  public static ResultEffect getEffect(QueuedMessage task, TaskResult result) {
+    if (!task.getKey().equals(result.getKey())) {
+      return ResultEffect.NONE;
+    }
+    if (result.getCompleted()) {
+      return ResultEffect.COMPLETE;
+    }
+    return isDelivery(task, result.getKey(), result.getToken())
+        ? ResultEffect.END_DELIVERY
+        : ResultEffect.NONE;
+  }
+
+  public static boolean isDelivery(QueuedMessage task, String key, long token) {
+    return task.getStatus() == QueuedMessage.Status.IN_FLIGHT
+        && task.getToken() == token
+        && task.getKey().equals(key);
+  }
+
+  /**
+   * Returns whether the key is held for an earlier attempt to deliver the same task, which was not
+   * claimed and now never can be. No client knows its token, so nobody need wait for its expiry.
+   */
+  private static boolean isSuperseded(KeyState key, Command.AcquireTask request) {
+    ClaimId held = key.getLease().getClaim();
+    ClaimId requested = request.getLease().getClaim();
+    return key.getLease().getTask().equals(request.getLease().getTask())
+        && key.getToken() > request.getDeliveredToken()
+        && (held.getTerm() == requested.getTerm()
+            ? held.getNumber() < requested.getNumber()
+            : held.getTerm() < requested.getTerm());
+  }
+}

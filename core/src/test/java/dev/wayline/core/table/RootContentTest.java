@@ -1,0 +1,226 @@
+package dev.wayline.core.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.PayloadReader.Extent;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.ScriptedStore;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.TaskScope;
+import dev.wayline.core.port.CoreLimits;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.RootVersion;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares a root with maps, while it is flushed, merged, evacuated and loaded from its objects.
+ */
+class RootContentTest {
+  private final ScriptedStore store = new ScriptedStore();
+  private final Map<String, ByteString> objects = store.keepObjects();
+  private final Storage storage =
+      store.createStorage(512, new CoreLimits(1 << 20, 256, 2048, 1, 1));
+  private final NavigableMap<RowKey, ByteString> expectedPaged = new TreeMap<>();
+  private final NavigableMap<RowKey, ByteString> expectedResident = new TreeMap<>();
+  private TaskScope scope;
+  private RootContent content;
+  private Compactor compactor;
+  private int requestCount;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40, 1000})
+  void reloadsEveryRowAndRecord(int keyCount) {
+    Random random = new Random(keyCount);
+    loadVersion(RootVersion.getDefaultInstance());
+    for (int round = 0; round < 1500; round++) {
+      for (int change = random.nextInt(6); change > 0; change--) {
+        changeRow(random, RowKind.KEY.toKey().withInt(random.nextInt(keyCount)));
+      }
+      store.runForMillis(random.nextInt(200));
+      RootVersion version = commitVersion();
+      assertThat(version.getPaged().getLayersCount()).isLessThan(50);
+      if (random.nextInt(100) == 0) {
+        loadVersion(version);
+        assertContentIsExpected();
+      }
+    }
+    loadVersion(commitVersion());
+    assertContentIsExpected();
+    assertThat(storage.counters().getTotal(keyCount < 1000 ? Counter.FLUSHES : Counter.MERGES))
+        .isGreaterThan(10);
+  }
+
+  @Test
+  void idleRootReclaimsTheSpaceOfRemovedRows() {
+    loadVersion(RootVersion.getDefaultInstance());
+    for (int index = 0; index < 2000; index++) {
+      RowKey key = RowKind.KEY.toKey().withInt(index % 1000);
+      ByteString data = index < 1000 ? ByteString.copyFromUtf8("x".repeat(1000) + index) : null;
+      if (data != null || index % 10 != 0) {
+        replacePaged(key, data);
+        store.runForMillis(100);
+        commitVersion();
+      }
+    }
+    for (int round = 0; round < 300; round++) {
+      compactor.onIdle();
+      store.runForMillis(4000);
+      commitVersion();
+    }
+
+    assertContentIsExpected();
+    assertThat(objects.values().stream().mapToInt(ByteString::size).sum())
+        .isBetween(100_000, 160_000);
+  }
+
+  @Test
+  void rowWithUnknownKindIsRefused() {
+    // Field 99, as a later release might add it.
+    ByteString encoded = ByteString.copyFrom(new byte[] {0, 1, 2, (byte) 0x98, 6, 1});
+
+    assertThat(new Row(encoded).isTombstone()).isFalse();
+    assertThatThrownBy(new Row(encoded)::getEntry).hasMessageContaining("does not know");
+  }
+
+  @Test
+  void expiryIsInheritedOnlyForTheSameRevision() {
+    RowKey key = RowKind.KEY.toKey();
+    Entry lease = Entry.newBuilder().setDeadlineMs(5000).setRevision(1).build();
+    ExpiryIndex previous = new ExpiryIndex();
+    ExpiryIndex expiries = new ExpiryIndex();
+    previous.updateRow(key, Entry.getDefaultInstance(), lease);
+
+    expiries.updateRow(key, Entry.getDefaultInstance(), lease);
+    expiries.inheritFrom(previous, -3000);
+    assertThat(expiries.getNextMillis()).isEqualTo(2000);
+
+    expiries.updateRow(key, lease, lease.toBuilder().setRevision(2).build());
+    expiries.inheritFrom(previous, -3000);
+    assertThat(expiries.getNextMillis()).isEqualTo(5000);
+  }
+
+  private void changeRow(Random random, RowKey key) {
+    ByteString data =
+        random.nextInt(3) == 0
+            ? null
+            : ByteString.copyFromUtf8("value ".repeat(random.nextInt(50)) + random.nextInt());
+    Table table = content.getTable();
+    Entry resident = table.getResident(key);
+    if (random.nextBoolean()) {
+      replacePaged(key, data);
+    } else if (resident != null && random.nextBoolean()) {
+      table.putResident(key, resident.toBuilder().setOutgoingNumber(random.nextInt(100)).build());
+    } else if (data == null) {
+      table.removeResident(key);
+      expectedResident.remove(key);
+    } else {
+      table.putResident(key, createEntry(data));
+      expectedResident.put(key, data);
+    }
+    content
+        .getRecords()
+        .addRecord(
+            RequestRecordsTest.createRequest(requestCount),
+            Outcome.newBuilder().setToken(requestCount++).build(),
+            0);
+  }
+
+  private void replacePaged(RowKey key, ByteString data) {
+    content
+        .getTable()
+        .readPaged(
+            reader -> reader.findEntry(key),
+            previous -> {
+              assertThat(previous.isPresent()).isEqualTo(expectedPaged.containsKey(key));
+              content
+                  .getTable()
+                  .replacePaged(
+                      key, previous.orElse(null), data == null ? null : createEntry(data));
+              expectedPaged.compute(key, (_, _) -> data);
+            },
+            RootContentTest::failTest);
+  }
+
+  private RootVersion commitVersion() {
+    RootContent.NextVersion next = content.buildNextVersion(0);
+    next.unreferenced()
+        .forEach(object -> objects.remove(ObjectNames.getDataName(RootId.CATALOG, object)));
+    RootVersion version = next.version().build();
+    compactor.onCommit(version.getSerializedSize());
+    return version;
+  }
+
+  private void loadVersion(RootVersion version) {
+    if (scope != null) {
+      scope.close();
+    }
+    scope = new TaskScope(store, Throwables::throwIfUnchecked);
+    content = new RootContent(RootId.CATALOG, storage, scope, new BlockCache(20_000), version, 0);
+    compactor = new Compactor(content, storage, scope, () -> {});
+    content.loadParts(version.getRecordLogsList(), () -> {}, RootContentTest::failTest);
+    store.runForMillis(60_000);
+  }
+
+  private void assertContentIsExpected() {
+    Map<RowKey, ByteString> resident = new TreeMap<>();
+    Map<RowKey, ByteString> paged = new TreeMap<>();
+    readPayloads(content.getTable().listResident(RowKey.MIN), resident);
+    scanRows(RowKey.MIN, paged);
+    store.runForMillis(600_000);
+
+    assertThat(resident).isEqualTo(expectedResident);
+    assertThat(paged).isEqualTo(expectedPaged);
+    for (int number = 0; number < requestCount; number++) {
+      assertThat(
+              content.getRecords().findOutcome(RequestRecordsTest.createRequest(number)).getToken())
+          .isEqualTo(number);
+    }
+  }
+
+  private void scanRows(RowKey start, Map<RowKey, ByteString> payloads) {
+    content
+        .getTable()
+        .readPaged(
+            reader -> reader.scanRows(start, RowKey.MAX, 700),
+            page -> {
+              readPayloads(page.rows(), payloads);
+              if (page.next() != null) {
+                scanRows(page.next(), payloads);
+              }
+            },
+            RootContentTest::failTest);
+  }
+
+  private void readPayloads(List<Row> rows, Map<RowKey, ByteString> payloads) {
+    rows.forEach(
+        row ->
+            content.readPayload(
+                row.getEntry().getPayload(),
+                Extent.RANGE,
+                data -> payloads.put(row.getKey(), data),
+                RootContentTest::failTest));
+  }
+
+  private static Entry createEntry(ByteString data) {
+    return Entry.newBuilder().setOutgoingNumber(1).setPayload(Payloads.createInline(data)).build();
+  }
+
+  private static void failTest(Failure failure) {
+    throw new AssertionError(failure.getMessage());
+  }
+}
