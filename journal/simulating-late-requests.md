@@ -41,8 +41,9 @@ machine. 100,000 seeds in 10 minutes on 32 cores allow 192 ms.
 
 - With a server on a copied bucket and no proof of shared storage, or with forwards that have no deadline, seeds fail as the real
   cluster did. Without the forwards' deadline alone, 12 of 1,500 failed.
-- An exception in a rule escaped the root's recovery in three continuations: after an item was staged, after a key's reply to a
-  claim, and in a reply after a commit. In an action after a commit, the recovery cleared the list that the committer was iterating over.
+- An exception in a rule escaped the root's recovery at four entry points: after an item was staged, after a key's reply to a
+  claim, in a reply after a commit, and in the status report (12 of 9,000 seeds).
+  In an action after a commit, the recovery cleared the list that the committer was iterating over.
 
 | Planted bug | First seed | Caught as |
 |---|---|---|

@@ -145,7 +145,8 @@ final class Committer implements Root.Writer {
 
   void addStatus(ServerStatus.Builder status) {
     if (root != null) {
-      root.getMachine().addStatus(status);
+      StateMachine machine = root.getMachine();
+      root.runIfOpen(() -> machine.addStatus(status));
     }
   }
 
