@@ -146,7 +146,7 @@ final class Committer implements Root.Writer {
   void addStatus(ServerStatus.Builder status) {
     if (root != null) {
       StateMachine machine = root.getMachine();
-      root.runIfOpen(() -> machine.addStatus(status));
+      root.getScope().runTask(() -> machine.addStatus(status));
     }
   }
 
