@@ -70,6 +70,7 @@ final class Listener extends ChannelInitializer<Channel> {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1 << 16))
             .handler(new StallFilter())
+            .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(this)
             .bind(config.listenAddress())
             .awaitUninterruptibly();
@@ -87,13 +88,24 @@ final class Listener extends ChannelInitializer<Channel> {
       connection.abort();
       return;
     }
-    configureSocket(channel.config());
     Tls tls = config.security().tls();
-    if (tls != null) {
-      manager.queueHandshake(channel);
-      channel.pipeline().addLast(tls.createServerHandler(channel));
+    if (tls == null) {
+      startReading(connection);
+    } else {
+      manager.queueHandshake(
+          connection,
+          () -> {
+            channel.pipeline().addLast(tls.createServerHandler(channel));
+            startReading(connection);
+          });
     }
+  }
+
+  private void startReading(ClientConnection connection) {
+    Channel channel = connection.getChannel();
+    configureSocket(channel.config());
     channel.pipeline().addLast(createHandler.apply(connection));
+    channel.config().setAutoRead(true);
   }
 
   private static void configureSocket(ChannelConfig socket) {

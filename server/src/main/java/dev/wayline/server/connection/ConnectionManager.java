@@ -1,15 +1,17 @@
 package dev.wayline.server.connection;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wayline.core.port.Loop;
 import dev.wayline.server.metrics.Metrics;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -42,9 +44,10 @@ public final class ConnectionManager {
   private final PauseDetector pauseDetector;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
   private final SequencedSet<ClientConnection> excessConnections = new LinkedHashSet<>();
-  private final Queue<Channel> pendingHandshakes = new ArrayDeque<>();
+  private final SequencedMap<ClientConnection, Runnable> pendingHandshakes = new LinkedHashMap<>();
   private @Nullable Iterator<ClientConnection> evictionCandidates;
   private long nextSweepMillis;
+  private boolean areHandshakesScheduled;
 
   /** {@code permits} has one permit for each connection that all loops together may admit. */
   public ConnectionManager(
@@ -93,13 +96,10 @@ public final class ConnectionManager {
     return connection;
   }
 
-  /** Reads {@code channel} only in its turn, so that a reconnect storm delays no open call. */
-  public void queueHandshake(Channel channel) {
-    channel.config().setAutoRead(false);
-    pendingHandshakes.add(channel);
-    if (pendingHandshakes.size() == 1) {
-      loop.schedule(0, this::startHandshakes);
-    }
+  /** Runs {@code handshake} in its turn, so that a reconnect storm delays no open call. */
+  public void queueHandshake(ClientConnection connection, Runnable handshake) {
+    pendingHandshakes.put(connection, handshake);
+    scheduleHandshakes();
   }
 
   long getMonotonicMillis() {
@@ -127,6 +127,7 @@ public final class ConnectionManager {
 
   void removeConnection(ClientConnection connection) {
     connections.remove(connection);
+    pendingHandshakes.remove(connection);
     excessConnections.remove(connection);
   }
 
@@ -159,16 +160,18 @@ public final class ConnectionManager {
     return false;
   }
 
-  private void startHandshakes() {
-    for (int count = 0; count < HANDSHAKES_PER_ITERATION && !pendingHandshakes.isEmpty(); ) {
-      Channel channel = pendingHandshakes.remove();
-      if (channel.isOpen()) {
-        channel.config().setAutoRead(true);
-        count++;
-      }
-    }
-    if (!pendingHandshakes.isEmpty()) {
+  private void scheduleHandshakes() {
+    if (!areHandshakesScheduled && !pendingHandshakes.isEmpty()) {
+      areHandshakesScheduled = true;
       loop.schedule(0, this::startHandshakes);
+    }
+  }
+
+  private void startHandshakes() {
+    areHandshakesScheduled = false;
+    scheduleHandshakes();
+    for (int count = 0; count < HANDSHAKES_PER_ITERATION && !pendingHandshakes.isEmpty(); count++) {
+      requireNonNull(pendingHandshakes.pollFirstEntry()).getValue().run();
     }
   }
 
