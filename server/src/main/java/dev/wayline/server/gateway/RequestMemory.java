@@ -42,7 +42,12 @@ public final class RequestMemory {
   /** Raises the reservation to that of a request of {@code encodedBytes} and {@code fieldCount}. */
   public void reserveFor(long encodedBytes, int fieldCount) throws RefusedException {
     checkFieldCount(fieldCount);
-    long totalBytes = CALL_BYTES + COPY_COUNT * encodedBytes + (long) FIELD_BYTES * fieldCount;
+    reserveParsed(COPY_COUNT * encodedBytes, fieldCount);
+  }
+
+  /** Raises the reservation to that of {@code fieldCount} values, whose bytes exist only once. */
+  public void reserveParsed(long byteCount, int fieldCount) throws RefusedException {
+    long totalBytes = CALL_BYTES + byteCount + (long) FIELD_BYTES * fieldCount;
     if (!reservation.tryGrowTo(totalBytes, getMaxFraction(totalBytes))) {
       throw new RefusedException(
           FailureCode.OVERLOADED,

@@ -19,22 +19,29 @@ final class UploadRpc extends MessageHandler<PutStateRequest> {
   private final Caller caller;
 
   /** The first part is the one that the core is taking. */
-  private final Queue<Part> parts = new ArrayDeque<>();
+  private final Queue<ByteString> parts = new ArrayDeque<>();
+
+  /** It never shrinks, so that an upload is refused near its start or not at all. */
+  private final RequestMemory queueMemory;
+
+  private long queuedBytes;
 
   private @Nullable Upload upload;
   private @Nullable Long inputEndMillis;
   private boolean isWritePending;
   private boolean isWriting;
 
-  private record Part(ByteString data, RequestMemory memory) {}
-
   UploadRpc(GrpcStream stream, Caller caller) {
     super(stream, PutStateRequest.getDefaultInstance(), Operation.PUT_STATE.isUrgent());
     this.caller = caller;
+    this.queueMemory = stream.gateway.openRequestMemory(Operation.PUT_STATE.isUrgent());
   }
 
   @Override
-  void onMessage(PutStateRequest message, RequestMemory memory) {
+  void onMessage(PutStateRequest message, RequestMemory memory) throws RefusedException {
+    memory.release();
+    queuedBytes += message.getData().size();
+    queueMemory.reserveParsed(queuedBytes, parts.size());
     if (upload == null) {
       upload =
           stream.gateway.openUpload(
@@ -42,7 +49,7 @@ final class UploadRpc extends MessageHandler<PutStateRequest> {
               message.toBuilder().clearData().build(),
               response -> stream.sendResult(response, Operation.PUT_STATE.resultField()));
     }
-    parts.add(new Part(message.getData(), memory));
+    parts.add(message.getData());
     writeParts();
   }
 
@@ -61,7 +68,7 @@ final class UploadRpc extends MessageHandler<PutStateRequest> {
   @Override
   public void onClosed() {
     super.onClosed();
-    parts.forEach(part -> part.memory.release());
+    queueMemory.release();
     if (upload != null) {
       upload.abort();
     }
@@ -75,7 +82,7 @@ final class UploadRpc extends MessageHandler<PutStateRequest> {
     isWriting = true;
     while (!isWritePending && !parts.isEmpty() && !stream.hasEnded()) {
       isWritePending = true;
-      requireNonNull(upload).write(parts.element().data, this::finishPart);
+      requireNonNull(upload).write(parts.element(), this::finishPart);
     }
     isWriting = false;
     if (isWritePending || stream.hasEnded()) {
@@ -88,7 +95,7 @@ final class UploadRpc extends MessageHandler<PutStateRequest> {
   }
 
   private void finishPart() {
-    parts.remove().memory.release();
+    queuedBytes -= parts.remove().size();
     isWritePending = false;
     writeParts();
   }
