@@ -2,14 +2,14 @@ package dev.wayline.core.frontend;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,7 @@ public final class ChunkCache {
 
   private final long capacityBytes;
   private final Map<String, Chunk> chunksByName = new LinkedHashMap<>(16, 0.75f, true);
+  private final SetMultimap<String, Subscriber> subscribersByName = LinkedHashMultimap.create();
   private long usedBytes;
 
   /** A reader of chunks. */
@@ -33,7 +34,7 @@ public final class ChunkCache {
     void onFetched(@Nullable Failure failure);
   }
 
-  enum Subscription {
+  enum Admission {
     /** The chunk is cached, or another reader is fetching it. */
     SHARED,
     /** The caller must fetch the chunk, and report the result. */
@@ -43,7 +44,7 @@ public final class ChunkCache {
 
   private static final class Chunk {
     final String name;
-    final Set<Subscriber> subscribers = new LinkedHashSet<>();
+
     int reservedBytes;
     @Nullable ByteString data;
     long fetchedMillis;
@@ -58,29 +59,27 @@ public final class ChunkCache {
     this.capacityBytes = capacityBytes;
   }
 
-  /** Subscribes to a chunk. A read-ahead evicts only chunks that have no subscriber. */
-  synchronized Subscription subscribe(
-      String name, int maxBytes, boolean isReadAhead, long nowMillis, Subscriber subscriber) {
-    Chunk chunk = chunksByName.get(name);
-    if (chunk != null) {
-      chunk.subscribers.add(subscriber);
-      return Subscription.SHARED;
-    }
-    if (!evictChunks(Math.min(maxBytes, capacityBytes), isReadAhead, nowMillis)) {
-      return Subscription.NO_MEMORY;
-    }
-    chunk = new Chunk(name, maxBytes);
-    chunk.subscribers.add(subscriber);
-    chunksByName.put(name, chunk);
-    usedBytes += maxBytes;
-    return Subscription.MUST_FETCH;
+  /** Subscribes to a chunk, also to one that still waits for memory. */
+  synchronized void subscribe(String name, Subscriber subscriber) {
+    subscribersByName.put(name, subscriber);
   }
 
   synchronized void unsubscribe(String name, Subscriber subscriber) {
-    Chunk chunk = chunksByName.get(name);
-    if (chunk != null) {
-      chunk.subscribers.remove(subscriber);
+    subscribersByName.remove(name, subscriber);
+  }
+
+  /** Reserves a chunk's memory. A read-ahead evicts only chunks that have no subscriber. */
+  synchronized Admission admitChunk(
+      String name, int maxBytes, boolean isReadAhead, long nowMillis) {
+    if (chunksByName.containsKey(name)) {
+      return Admission.SHARED;
     }
+    if (!evictChunks(Math.min(maxBytes, capacityBytes), isReadAhead, nowMillis)) {
+      return Admission.NO_MEMORY;
+    }
+    chunksByName.put(name, new Chunk(name, maxBytes));
+    usedBytes += maxBytes;
+    return Admission.MUST_FETCH;
   }
 
   synchronized @Nullable ByteString getData(String name) {
@@ -100,7 +99,7 @@ public final class ChunkCache {
       chunk.data = data;
       chunk.fetchedMillis = nowMillis;
     }
-    return List.copyOf(chunk.subscribers);
+    return List.copyOf(subscribersByName.get(name));
   }
 
   /** Frees {@code neededBytes}, least recently used first, or evicts nothing and returns false. */
@@ -113,7 +112,7 @@ public final class ChunkCache {
           break;
         }
         boolean isCandidate =
-            chunk.subscribers.isEmpty()
+            !subscribersByName.containsKey(chunk.name)
                 ? pass == 0
                 : pass == 1 && nowMillis - chunk.fetchedMillis >= PROTECTION_MILLIS;
         if (isCandidate && chunk.data != null) {

@@ -2,8 +2,7 @@ package dev.wayline.core.frontend;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.frontend.ChunkCache.Subscriber;
-import dev.wayline.core.frontend.ChunkCache.Subscription;
+import dev.wayline.core.frontend.ChunkCache.Admission;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
@@ -19,12 +18,11 @@ record ChunkLoader(Storage storage, ChunkCache cache, AdmissionQueue waiters) {
   /** What the state pointer says of a chunk. */
   record ChunkPointer(String name, int maxBytes, int crc32c) {}
 
-  /** Subscribes to a chunk and fetches it if needed, or returns false for lack of memory. */
-  boolean tryLoadChunk(ChunkPointer chunk, boolean isReadAhead, Subscriber subscriber) {
+  /** Fetches a chunk unless it is shared, or returns false for lack of memory. */
+  boolean tryLoadChunk(ChunkPointer chunk, boolean isReadAhead) {
     long nowMillis = storage.loop().getMonotonicMillis();
-    Subscription subscription =
-        cache.subscribe(chunk.name, chunk.maxBytes, isReadAhead, nowMillis, subscriber);
-    if (subscription == Subscription.MUST_FETCH) {
+    Admission admission = cache.admitChunk(chunk.name, chunk.maxBytes, isReadAhead, nowMillis);
+    if (admission == Admission.MUST_FETCH) {
       storage
           .store()
           .getData(
@@ -35,7 +33,7 @@ record ChunkLoader(Storage storage, ChunkCache cache, AdmissionQueue waiters) {
               data -> finishFetch(chunk, data, null),
               failure -> finishFetch(chunk, null, failure));
     }
-    return subscription != Subscription.NO_MEMORY;
+    return admission != Admission.NO_MEMORY;
   }
 
   private static ByteString verifyChunk(ChunkPointer chunk, ByteString body)

@@ -122,6 +122,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
         (int) Math.min(pointer.getState().getSize(), loader.storage().config().chunkBytes());
     while (window.size() < WINDOW_CHUNK_COUNT && nextChunkIndex < blob.getChunkCrc32CCount()) {
       String name = ObjectNames.getChunkName(root, key, blob, nextChunkIndex);
+      loader.cache().subscribe(name, this);
       window.add(new ChunkPointer(name, maxBytes, blob.getChunkCrc32C(nextChunkIndex++)));
     }
     readAhead();
@@ -135,21 +136,17 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   }
 
   private boolean tryLoadCurrentChunk() {
-    if (!window.isEmpty() && !loader.tryLoadChunk(window.getFirst(), false, this)) {
+    if (!window.isEmpty() && !loader.tryLoadChunk(window.getFirst(), false)) {
       return false;
     }
     isWaitingForMemory = false;
     readAhead();
-    // Another reader's fetch may have ended before this one subscribed.
-    if (findCurrentChunk() != null) {
-      onFetched(null);
-    }
     return true;
   }
 
   private void readAhead() {
     for (ChunkPointer chunk : window) {
-      if (!loader.waiters().isEmpty() || !loader.tryLoadChunk(chunk, true, this)) {
+      if (!loader.waiters().isEmpty() || !loader.tryLoadChunk(chunk, true)) {
         return;
       }
     }

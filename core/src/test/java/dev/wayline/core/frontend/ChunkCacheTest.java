@@ -1,9 +1,9 @@
 package dev.wayline.core.frontend;
 
+import static dev.wayline.core.frontend.ChunkCache.Admission.MUST_FETCH;
+import static dev.wayline.core.frontend.ChunkCache.Admission.NO_MEMORY;
+import static dev.wayline.core.frontend.ChunkCache.Admission.SHARED;
 import static dev.wayline.core.frontend.ChunkCache.PROTECTION_MILLIS;
-import static dev.wayline.core.frontend.ChunkCache.Subscription.MUST_FETCH;
-import static dev.wayline.core.frontend.ChunkCache.Subscription.NO_MEMORY;
-import static dev.wayline.core.frontend.ChunkCache.Subscription.SHARED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,25 +18,26 @@ class ChunkCacheTest {
   @Test
   void readersShareAFetchAndRepeatAFailedOne() {
     ChunkCache.Subscriber otherReader = _ -> {};
-    assertThat(subscribe("a", false, 0)).isEqualTo(MUST_FETCH);
-    assertThat(cache.subscribe("a", DATA.size(), false, 0, otherReader)).isEqualTo(SHARED);
+    assertThat(requestChunk("a", false, 0)).isEqualTo(MUST_FETCH);
+    cache.subscribe("a", otherReader);
+    assertThat(cache.admitChunk("a", DATA.size(), false, 0)).isEqualTo(SHARED);
     assertThat(cache.finishFetch("a", null, 0)).containsExactly(reader, otherReader);
-    assertThat(subscribe("a", false, 0)).isEqualTo(MUST_FETCH);
+    assertThat(requestChunk("a", false, 0)).isEqualTo(MUST_FETCH);
   }
 
   @Test
   void fetchesInFlightUseMemory() {
-    subscribe("a", false, 0);
-    subscribe("b", false, 0);
-    assertThat(subscribe("c", false, 100 * PROTECTION_MILLIS)).isEqualTo(NO_MEMORY);
+    requestChunk("a", false, 0);
+    requestChunk("b", false, 0);
+    assertThat(requestChunk("c", false, 100 * PROTECTION_MILLIS)).isEqualTo(NO_MEMORY);
   }
 
   @Test
   void slowReadersKeepTheirChunksOnlyForTheProtectionTime() {
     fillCache();
-    assertThat(subscribe("c", false, PROTECTION_MILLIS - 1)).isEqualTo(NO_MEMORY);
-    assertThat(subscribe("c", true, PROTECTION_MILLIS)).isEqualTo(NO_MEMORY);
-    assertThat(subscribe("c", false, PROTECTION_MILLIS)).isEqualTo(MUST_FETCH);
+    assertThat(requestChunk("c", false, PROTECTION_MILLIS - 1)).isEqualTo(NO_MEMORY);
+    assertThat(requestChunk("c", true, PROTECTION_MILLIS)).isEqualTo(NO_MEMORY);
+    assertThat(requestChunk("c", false, PROTECTION_MILLIS)).isEqualTo(MUST_FETCH);
     assertThat(cache.getData("a")).isNull();
     assertThat(cache.getData("b")).isEqualTo(DATA);
   }
@@ -45,19 +46,20 @@ class ChunkCacheTest {
   void chunksWithoutReadersAreEvictedFirst() {
     fillCache();
     cache.unsubscribe("b", reader);
-    assertThat(subscribe("c", false, PROTECTION_MILLIS)).isEqualTo(MUST_FETCH);
+    assertThat(requestChunk("c", false, PROTECTION_MILLIS)).isEqualTo(MUST_FETCH);
     assertThat(cache.getData("a")).isEqualTo(DATA);
     assertThat(cache.getData("b")).isNull();
   }
 
   private void fillCache() {
     for (String name : new String[] {"a", "b"}) {
-      subscribe(name, false, 0);
+      requestChunk(name, false, 0);
       cache.finishFetch(name, DATA, 0);
     }
   }
 
-  private ChunkCache.Subscription subscribe(String name, boolean isReadAhead, long nowMillis) {
-    return cache.subscribe(name, DATA.size(), isReadAhead, nowMillis, reader);
+  private ChunkCache.Admission requestChunk(String name, boolean isReadAhead, long nowMillis) {
+    cache.subscribe(name, reader);
+    return cache.admitChunk(name, DATA.size(), isReadAhead, nowMillis);
   }
 }
