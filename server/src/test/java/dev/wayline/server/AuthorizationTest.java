@@ -131,6 +131,8 @@ class AuthorizationTest {
     for (String text :
         List.of(
             "enqueue {queue: 'queue-a' messages {} messages {key: '!key/a'}}",
+            "ack {queue: '!queue-a' next {max_messages: 1}}",
+            "complete {queue: '!queue-a' next {max_messages: 1}}",
             "complete {queue: 'queue-a' follow_ups {queue: 'queue-b'} follow_ups {queue: '!queue-c'}}",
             "complete {queue: 'queue-a' follow_ups {queue: 'queue-b' key: '!key/a'}}")) {
       assertRefused(transport, TextFormat.parse(text, Request.class), "admin", "PERMISSION_DENIED");

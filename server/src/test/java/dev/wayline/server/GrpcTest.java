@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DescriptorProtos;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
@@ -24,12 +25,15 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.api.v1.State;
 import dev.wayline.api.v1.WaylineGrpc;
+import dev.wayline.api.v1.WaylineProto;
 import dev.wayline.server.security.SecurityConfig;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.grpc.reflection.v1.ServerReflectionRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -252,6 +256,31 @@ class GrpcTest {
         () ->
             health.check(HealthCheckRequest.getDefaultInstance()).getStatus()
                 == ServingStatus.NOT_SERVING);
+  }
+
+  @Test
+  void healthWatchReportsEachChange() throws Exception {
+    var watch =
+        new GrpcCall<>(channel, HealthGrpc.getWatchMethod())
+            .sendLast(HealthCheckRequest.getDefaultInstance());
+    assertThat(watch.readResponse().getStatus()).isEqualTo(ServingStatus.SERVING);
+    node.ready = false;
+    assertThat(watch.readResponse().getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
+  }
+
+  @Test
+  void reflectionReturnsASymbolsFileAndItsImports() throws Exception {
+    var reflection = new GrpcCall<>(channel, ServerReflectionGrpc.getServerReflectionInfoMethod());
+    for (String symbol : List.of("wayline.v1.Wayline.Acquire", "wayline.v1.Way")) {
+      reflection.stream.sendMessage(
+          ServerReflectionRequest.newBuilder().setFileContainingSymbol(symbol).build());
+    }
+    assertThat(reflection.readResponse().getFileDescriptorResponse().getFileDescriptorProtoList())
+        .containsExactly(
+            WaylineProto.getDescriptor().toProto().toByteString(),
+            DescriptorProtos.getDescriptor().toProto().toByteString());
+    assertThat(reflection.readResponse().getErrorResponse().getErrorCode())
+        .isEqualTo(Status.Code.NOT_FOUND.value());
   }
 
   private GrpcCall<RequestBatch, ResponseBatch> openExchange() {

@@ -1,0 +1,15 @@
+package dev.wayline.server.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConnectionLimitTest {
+  @ParameterizedTest
+  @CsvSource({"1024,4900,256", "4096,4900,2560", "20000,4900,17500", "1048576,1024,32768"})
+  void limitFollowsDescriptorsAndHeap(long descriptorCount, long heapMebibytes, int expected) {
+    assertThat(ConnectionLimit.computeLimit(descriptorCount, heapMebibytes << 20))
+        .isEqualTo(expected);
+  }
+}
