@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Sees every change of the bucket, and verifies that no newest root has a dangling reference. */
 final class BucketInvariants implements Persistence {
   private final VirtualScheduler scheduler;
+  private boolean isDisabled;
   private final Map<String, ByteString> immutableObjects = new HashMap<>();
   private final Map<String, Set<String>> referencesByRoot = new TreeMap<>();
 
@@ -42,8 +43,16 @@ final class BucketInvariants implements Persistence {
     this.scheduler = scheduler;
   }
 
+  /** The checks read whole tables, which is too slow for a model of the peak load. */
+  void disableChecks() {
+    isDisabled = true;
+  }
+
   @Override
   public Body recordPut(ObjectSummary object, Body body, @Nullable Body replaced) {
+    if (isDisabled) {
+      return body;
+    }
     String name = object.name();
     ByteString bytes = UnsafeByteOperations.unsafeWrap(body.readBytes(0, body.getSize()));
     Supplier<String> content = () -> ObjectInspector.describeObject(bytes);
@@ -67,6 +76,9 @@ final class BucketInvariants implements Persistence {
 
   @Override
   public void recordDelete(Body deleted) {
+    if (isDisabled) {
+      return;
+    }
     String name = ((NamedBody) deleted).name();
     scheduler.traceEvent("store", "deletes", name);
     scheduler.incrementCounter("object deleted");

@@ -15,7 +15,6 @@ import java.util.random.RandomGenerator;
 
 /** An event loop whose tasks interleave at random with those of all other loops. */
 final class VirtualLoop implements Loop {
-  private static final int MAX_TASK_DELAY_MICROS = 100;
 
   /** The shortest pause that the server's PauseDetector reports, on the slowest clock. */
   private static final long STALL_MICROS = 1010L * Limits.ATTEMPT_TIMEOUT_MILLIS;
@@ -72,7 +71,7 @@ final class VirtualLoop implements Loop {
   }
 
   private void scheduleNextTask() {
-    long delayMicros = scheduler.getRandom().nextInt(MAX_TASK_DELAY_MICROS);
+    long delayMicros = scheduler.drawTaskDelayMicros();
     scheduler.schedule(getRemainingPauseMicros() + delayMicros, this::runNextTask);
   }
 

@@ -15,12 +15,15 @@ final class VirtualScheduler implements Scheduler {
   /** A correct run needs a small fraction of this, so exceeding it means that something spins. */
   private static final long MAX_EVENT_COUNT = 20_000_000;
 
+  private static final int MAX_TASK_DELAY_MICROS = 100;
+
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Multiset<String> counters = HashMultiset.create();
   private final RandomSource random;
   private final @Nullable Consumer<String> traceSink;
   private long nowMicros;
   private long eventCount;
+  private boolean hasCpuLimits = true;
 
   private record Event(long dueMicros, long number, Runnable task) implements Comparable<Event> {
     @Override
@@ -34,6 +37,15 @@ final class VirtualScheduler implements Scheduler {
   VirtualScheduler(RandomSource random, @Nullable Consumer<String> traceSink) {
     this.random = random;
     this.traceSink = traceSink;
+  }
+
+  /** Lets the loops run any number of tasks, in no time. */
+  void removeCpuLimits() {
+    hasCpuLimits = false;
+  }
+
+  long drawTaskDelayMicros() {
+    return hasCpuLimits ? random.nextInt(MAX_TASK_DELAY_MICROS) : 0;
   }
 
   RandomSource getRandom() {
@@ -51,7 +63,10 @@ final class VirtualScheduler implements Scheduler {
 
   @Override
   public void schedule(long delayMicros, Runnable task) {
-    verify(++eventCount < MAX_EVENT_COUNT, "Livelock: more than %s events", MAX_EVENT_COUNT);
+    verify(
+        ++eventCount < MAX_EVENT_COUNT || !hasCpuLimits,
+        "Livelock: more than %s events",
+        MAX_EVENT_COUNT);
     events.add(new Event(nowMicros + delayMicros, eventCount, task));
   }
 
