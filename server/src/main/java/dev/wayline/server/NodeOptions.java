@@ -33,8 +33,8 @@ final class NodeOptions {
   @Option(
       names = "--cache-bytes",
       paramLabel = "BYTES",
-      description = "The memory for cached objects. Default: a third of the heap.")
-  private long cacheBytes = Runtime.getRuntime().maxMemory() / 3;
+      description = "The memory for cached objects. Default: a quarter of the heap.")
+  private long cacheBytes = Runtime.getRuntime().maxMemory() / 4;
 
   @Option(
       names = "--cleanup-interval-ms",

@@ -83,8 +83,8 @@ public final class WaylineNode implements Node {
     clusterClock.advanceTo(mainLoop, Math.max(1, mainLoop.getWallMillis()));
     ProcessClocks processClocks = new ProcessClocks(mainLoop.getRandom().nextLong());
     StateMemory stateMemory = new StateMemory(config.limits().stateBytes());
-    // Blocks of rows get half as much again.
-    long payloadCacheBytes = config.cacheBytes() / 2 / resources.size();
+    // The last third is for blocks of rows.
+    long payloadCacheBytes = config.cacheBytes() * 2 / 3 / resources.size();
     for (LoopResources loop : resources) {
       storages.add(
           Storage.create(
