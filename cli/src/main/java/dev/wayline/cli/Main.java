@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.wayline.bench.BenchCommand;
 import dev.wayline.cluster.DevCommand;
 import dev.wayline.server.InitCommand;
+import dev.wayline.server.RecoverCommand;
 import dev.wayline.server.ServerCommand;
 import dev.wayline.simulator.SimulatorCommand;
 import dev.wayline.store.DoctorCommand;
@@ -36,6 +37,7 @@ public final class Main {
           "cluster",
           "dev",
           "init",
+          "recover",
           "server",
           "doctor",
           "inspect",
@@ -60,14 +62,13 @@ public final class Main {
     CommandLine root =
         createCommandLine(
             isKnown ? List.of(name) : COMMAND_NAMES, arguments.length > 1 ? arguments[1] : "");
-    root.setOut(output).setErr(errors);
+    root.setOut(output).setErr(errors).registerConverter(Duration.class, new DurationConverter());
     CommandLine selected = root.getSubcommands().get(name);
     if (selected == null || !(selected.getCommand() instanceof ClientCommand command)) {
       return root.execute(arguments);
     }
     // Netty would otherwise initialize the servers' logging library.
     InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
-    selected.registerConverter(Duration.class, new DurationConverter());
     for (CommandLine operation : selected.getSubcommands().values()) {
       // Lists an operation's own options before the inherited ones.
       operation.getCommandSpec().usageMessage().sortOptions(false).abbreviateSynopsis(true);
@@ -124,6 +125,7 @@ public final class Main {
       case "cluster" -> ClusterCommand.class;
       case "dev" -> DevCommand.class;
       case "init" -> InitCommand.class;
+      case "recover" -> RecoverCommand.class;
       case "server" -> ServerCommand.class;
       case "doctor" -> DoctorCommand.class;
       case "inspect" -> InspectCommand.class;

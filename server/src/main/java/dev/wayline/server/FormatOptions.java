@@ -45,12 +45,12 @@ final class FormatOptions {
 
   /** Returns the bucket's format. It blocks for as long as the store is unreachable. */
   Format readFormat(Loop loop, ObjectStore store) throws UnusableBucketException {
-    return awaitFormat(loop, store, BucketFormat::readFormat);
+    return awaitMatchingFormat(loop, store, BucketFormat::readFormat);
   }
 
   /** Like {@link #readFormat}, but creates the format if there is none. */
   Format createFormat(Loop loop, ObjectStore store) throws UnusableBucketException {
-    return awaitFormat(
+    return awaitMatchingFormat(
         loop,
         store,
         (bucket, onFormat) ->
@@ -60,16 +60,26 @@ final class FormatOptions {
                 onFormat));
   }
 
-  private Format awaitFormat(
-      Loop loop, ObjectStore store, BiConsumer<BucketFormat, Consumer<Format>> operation)
+  /** Runs {@code operation} on {@code loop}, until it reports a format or the reason for none. */
+  static Format awaitFormat(Loop loop, BiConsumer<Consumer<Format>, Consumer<String>> operation)
       throws UnusableBucketException {
     CompletableFuture<Format> result = new CompletableFuture<>();
     CompletableFuture<String> refusal = new CompletableFuture<>();
-    loop.execute(
-        () -> operation.accept(new BucketFormat(loop, store, refusal::complete), result::complete));
+    loop.execute(() -> operation.accept(result::complete, refusal::complete));
     if (!(CompletableFuture.anyOf(result, refusal).join() instanceof Format format)) {
       throw new UnusableBucketException(refusal.join());
     }
+    return format;
+  }
+
+  private Format awaitMatchingFormat(
+      Loop loop, ObjectStore store, BiConsumer<BucketFormat, Consumer<Format>> operation)
+      throws UnusableBucketException {
+    Format format =
+        awaitFormat(
+            loop,
+            (onFormat, onRefused) ->
+                operation.accept(new BucketFormat(loop, store, onRefused), onFormat));
     if (layout != null && !format.getLayout().equals(layout.toString())) {
       throw new UnusableBucketException(
           "The bucket has the layout \"%s\", but --layout is \"%s\"; a bucket's layout cannot change"

@@ -3,6 +3,7 @@ package dev.wayline.store;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
@@ -66,7 +67,7 @@ public final class RoutingCheck {
   private static String formatRouting(List<String> ids) {
     StringBuilder routing = new StringBuilder(ROUTING_HEADER);
     for (char digit : "0123456789abcdef".toCharArray()) {
-      String id = ids.get(S3ObjectStore.getEndpointIndex(digit, ids.size()));
+      String id = ids.get(ObjectNames.getEndpointIndex(digit, ids.size()));
       routing.append(digit).append(' ').append(id).append('\n');
     }
     return routing.toString();

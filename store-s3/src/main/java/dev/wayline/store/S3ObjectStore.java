@@ -10,6 +10,7 @@ import com.google.common.net.PercentEscaper;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.DeleteResult;
 import dev.wayline.core.port.ObjectStore.Deleted;
@@ -199,12 +200,12 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private ConnectionPool getPool(String name) {
-    return pools.get(getEndpointIndex(name.charAt(0), pools.size()));
+    return pools.get(ObjectNames.getEndpointIndex(name.charAt(0), pools.size()));
   }
 
-  /** Shards by a name's first character as a hexadecimal digit, or as 0 if it is not one. */
-  static int getEndpointIndex(char firstCharacter, int endpointCount) {
-    return Math.max(0, Character.digit(firstCharacter, 16)) % endpointCount;
+  @Override
+  public int getEndpointCount() {
+    return pools.size();
   }
 
   private String encodeKey(String name) {

@@ -95,7 +95,7 @@ public final class Membership {
     this.bucketId = format.getBucketId();
     this.processId = storage.processClocks().getLocalProcessId();
     this.transport = transport;
-    this.storeMonitor = new StoreMonitor(storage, format);
+    this.storeMonitor = new StoreMonitor(storage);
     Member self =
         Member.newBuilder()
             .setAddress(address)

@@ -8,8 +8,8 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Priority;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
-import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Heartbeat.StoreStatus;
+import dev.wayline.core.proto.WitnessVersion;
 
 /**
  * Detects that the store has stopped answering. It counts ticks, so a pause does not mislead it.
@@ -17,17 +17,17 @@ import dev.wayline.core.proto.Heartbeat.StoreStatus;
 final class StoreMonitor {
   private static final int SILENT_TICK_COUNT = 6;
   private static final int DOWN_TICK_COUNT = 18;
+  private static final ByteString PING_BODY =
+      Envelope.encodeObject(Envelope.Kind.WITNESS, WitnessVersion.getDefaultInstance());
 
   private final Storage storage;
-  private final ByteString formatBody;
   private long successCount;
   private long requestCount;
   private int ticksWithoutSuccess;
   private int unansweredTickCount;
 
-  StoreMonitor(Storage storage, Format format) {
+  StoreMonitor(Storage storage) {
     this.storage = storage;
-    this.formatBody = Envelope.encodeObject(Envelope.Kind.FORMAT, format);
   }
 
   /** Returns whether calls should be refused. Until then the store may only be slow. */
@@ -58,11 +58,10 @@ final class StoreMonitor {
       unansweredTickCount += newRequestCount == requestCount ? 0 : 1;
     }
     if (unansweredTickCount > 1 || (mustProbe && ticksWithoutSuccess > 0)) {
-      // A write that always fails its precondition. Owners need writes, and can do without reads.
+      // A write, because owners need writes, and can do without reads.
       storage
           .store()
-          .putObject(
-              ObjectNames.FORMAT, formatBody, new IfAbsent(), Priority.URGENT, (_, _) -> true)
+          .putObject(ObjectNames.PING, PING_BODY, new IfAbsent(), Priority.CONTROL, (_, _) -> true)
           .setTimeout(Membership.TICK_MILLIS, () -> {});
     }
   }

@@ -86,14 +86,12 @@ public final class BucketFormat {
   }
 
   /**
-   * Rewrites the format that was last read so that release 0.1.0 refuses it, and reports the format
-   * that is stored. After a stale read, that can be the legacy one again.
+   * Replaces the format that was last read with one that release 0.1.0 refuses, and reports the
+   * format that is stored. After a stale read, that can be the earlier one again.
    */
-  void upgradeFormat(Format legacyFormat, Consumer<Format> onFormat) {
+  void replaceFormat(Format format, Consumer<Format> onFormat) {
     writeFormat(
-        legacyFormat.toBuilder().setStorageVersion(STORAGE_VERSION).build(),
-        new IfMatch(tag),
-        onFormat);
+        format.toBuilder().setStorageVersion(STORAGE_VERSION).build(), new IfMatch(tag), onFormat);
   }
 
   private void writeFormat(Format format, Precondition precondition, Consumer<Format> onFormat) {

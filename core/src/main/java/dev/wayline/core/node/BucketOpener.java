@@ -90,7 +90,7 @@ record BucketOpener(
                 .sendRequest(storage.loop(), transport, address, request, PROBE_MILLIS),
         () -> {
           if (runningAddresses.isEmpty()) {
-            bucket.upgradeFormat(format, this::acceptFormat);
+            bucket.replaceFormat(format, this::acceptFormat);
             return;
           }
           logger.warn(

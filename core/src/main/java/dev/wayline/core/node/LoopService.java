@@ -1,7 +1,6 @@
 package dev.wayline.core.node;
 
 import dev.wayline.api.Failures;
-import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
@@ -24,12 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Service} of one loop. It refuses every call until the bucket has been opened. */
 final class LoopService implements Service {
-  private static final Failure STARTING =
-      Failures.create(FailureCode.UNAVAILABLE, "The server has not opened its bucket yet; retry");
-  private static final Response STARTING_RESPONSE =
-      Response.newBuilder().setFailure(STARTING).build();
-
+  private Response refusal = createRefusal("The server has not opened its bucket yet; retry");
   private @Nullable Handlers handlers;
+  private boolean isRefusing;
 
   /** What serves the calls. */
   record Handlers(
@@ -50,10 +46,22 @@ final class LoopService implements Service {
     handlers = openHandlers;
   }
 
+  /** Refuses every later client call but the cluster status, from which metrics come. */
+  void refuseCalls(String reason) {
+    isRefusing = true;
+    refusal = createRefusal(reason);
+  }
+
+  private static Response createRefusal(String reason) {
+    return Response.newBuilder()
+        .setFailure(Failures.create(FailureCode.UNAVAILABLE, reason))
+        .build();
+  }
+
   @Override
   public Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback) {
-    if (handlers == null) {
-      callback.accept(STARTING_RESPONSE);
+    if (handlers == null || (isRefusing && !request.hasGetClusterStatus())) {
+      callback.accept(refusal);
     } else if (request.hasGetClusterStatus()) {
       handlers.status.getClusterStatus(
           request.getGetClusterStatus().getLocalOnly(),
@@ -100,8 +108,8 @@ final class LoopService implements Service {
 
   @Override
   public Upload openUpload(PutStateRequest header, Consumer<Response> callback) {
-    if (handlers == null) {
-      callback.accept(STARTING_RESPONSE);
+    if (handlers == null || isRefusing) {
+      callback.accept(refusal);
       return Frontend.FAILED_UPLOAD;
     }
     return handlers.frontend.openUpload(header, callback);
@@ -109,8 +117,8 @@ final class LoopService implements Service {
 
   @Override
   public Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
-    if (handlers == null) {
-      sink.onFailure(STARTING);
+    if (handlers == null || isRefusing) {
+      sink.onFailure(refusal.getFailure());
       return Cancellable.NONE;
     }
     return handlers.frontend.openDownload(request, sink);

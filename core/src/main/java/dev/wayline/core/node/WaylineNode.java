@@ -10,6 +10,7 @@ import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.ClusterClock;
 import dev.wayline.core.objectstore.Counters;
 import dev.wayline.core.objectstore.ProcessClocks;
+import dev.wayline.core.objectstore.RollbackDetector;
 import dev.wayline.core.objectstore.StateMemory;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -83,6 +84,7 @@ public final class WaylineNode implements Node {
     clusterClock.advanceTo(mainLoop, Math.max(1, mainLoop.getWallMillis()));
     ProcessClocks processClocks = new ProcessClocks(mainLoop.getRandom().nextLong());
     StateMemory stateMemory = new StateMemory(config.limits().stateBytes());
+    RollbackDetector rollbackDetector = new RollbackDetector();
     // The last third is for blocks of rows.
     long payloadCacheBytes = config.cacheBytes() * 2 / 3 / resources.size();
     for (LoopResources loop : resources) {
@@ -95,6 +97,7 @@ public final class WaylineNode implements Node {
               clusterClock,
               processClocks,
               stateMemory,
+              rollbackDetector,
               payloadCacheBytes));
       services.add(new LoopService());
     }
@@ -106,11 +109,13 @@ public final class WaylineNode implements Node {
         () -> {
           onFirstReady = onReady;
           LoopResources main = resources.getFirst();
+          RollbackGuard guard =
+              new RollbackGuard(storages.getFirst(), main.store(), this::refuseCalls, onRefused);
           new BucketOpener(
                   storages.getFirst(),
                   main.peers(),
                   new BucketFormat(mainLoop, main.store(), onRefused),
-                  format -> joinCluster(format, onRefused))
+                  format -> guard.watchBucket(format, () -> joinCluster(format, onRefused)))
               .openBucket();
         });
   }
@@ -136,6 +141,17 @@ public final class WaylineNode implements Node {
             membership.leaveCluster(() -> mainLoop.schedule(HAND_OVER_MILLIS, onDone));
           }
         });
+  }
+
+  private void refuseCalls() {
+    for (int index = 0; index < resources.size(); index++) {
+      LoopService service = services.get(index);
+      resources
+          .get(index)
+          .loop()
+          .execute(() -> service.refuseCalls(RollbackDetector.ALARM_MESSAGE));
+    }
+    handOver(() -> {});
   }
 
   private void joinCluster(Format format, Consumer<String> onRefused) {

@@ -35,6 +35,7 @@ public final class Counters {
     STALE_READS,
     DAMAGED_READS,
     CORRUPTED_OBJECTS,
+    ROLLBACK_ALARMS,
     DELETED_OBJECTS,
     FORWARDS
   }

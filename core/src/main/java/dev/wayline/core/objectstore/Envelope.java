@@ -35,6 +35,8 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
     FORMAT('F'),
     MEMBERS('M'),
     CLOCKS('T'),
+    WITNESS('W'),
+    ALARM('A'),
     ROOT('R'),
     SEGMENT('S'),
     ITEM('I'),

@@ -18,6 +18,8 @@ public final class ObjectNames {
   public static final String FORMAT = "format";
   public static final String MEMBERS = "members";
   public static final String CLOCKS = "clocks";
+  public static final String ALARM = "alarm";
+  public static final String PING = "ping";
   public static final int PREFIX_COUNT = 16;
 
   private static final String ROOT_REGEX =
@@ -56,6 +58,22 @@ public final class ObjectNames {
     return getDataPrefix(blob.getNonce() + chunkIndex)
         + formatData(root, blob.getToken(), blob.getNonce())
         + ('-' + Digests.hashText(key).toHex() + '.' + chunkIndex);
+  }
+
+  /** Shards by a name's first character as a hexadecimal digit, or as 0 if it is not one. */
+  public static int getEndpointIndex(char firstCharacter, int endpointCount) {
+    return Math.max(0, Character.digit(firstCharacter, PREFIX_COUNT)) % endpointCount;
+  }
+
+  /** Classifies a name that this class has built, faster than {@link #parseRootName}. */
+  static boolean isRootName(String name) {
+    return name.startsWith("/", 1)
+        && !name.startsWith("data/", 2)
+        && !name.startsWith("witness/", 2);
+  }
+
+  static String getWitnessName(int endpointIndex, long processId) {
+    return getPrefix(endpointIndex) + "witness/" + HexFormat.of().toHexDigits(processId);
   }
 
   /** Returns one of the {@link #PREFIX_COUNT} prefixes of immutable objects. */

@@ -25,8 +25,9 @@ public record Storage(
       ClusterClock clusterClock,
       ProcessClocks processClocks,
       StateMemory stateMemory,
+      RollbackDetector rollbackDetector,
       long cacheBytes) {
-    StoreClient store = new StoreClient(loop, objectStore, counters);
+    StoreClient store = new StoreClient(loop, objectStore, counters, rollbackDetector);
     return new Storage(
         loop,
         config,

@@ -41,6 +41,7 @@ public final class StoreClient {
   final Loop loop;
   final Counters counters;
   private final ObjectStore store;
+  private final RollbackDetector detector;
   private final RequestScheduler reads;
   private final RequestScheduler writes;
   private final LatencyEstimator readLatency = new LatencyEstimator();
@@ -53,12 +54,17 @@ public final class StoreClient {
     T decodeBody(ByteString body) throws CorruptObjectException;
   }
 
-  StoreClient(Loop loop, ObjectStore store, Counters counters) {
+  public StoreClient(Loop loop, ObjectStore store, Counters counters, RollbackDetector detector) {
+    this.detector = detector;
     this.loop = loop;
     this.store = store;
     this.counters = counters;
     this.reads = new RequestScheduler(loop);
     this.writes = new RequestScheduler(loop);
+  }
+
+  public RollbackDetector getRollbackDetector() {
+    return detector;
   }
 
   /** Returns whether so many requests are queued that new work should be refused. */
@@ -84,25 +90,14 @@ public final class StoreClient {
     return startRequest(createRead(name, null, 0), priority, verifier);
   }
 
+  /** The handler of a root's write sees no result of a store that has gone back. */
   public StoreRequest<PutResult> putObject(
       String name,
       ByteString body,
       Precondition precondition,
       Priority priority,
       Handler<PutResult> handler) {
-    Consumer<Consumer<PutResult>> sender =
-        callback -> {
-          if (body.size() > ObjectStore.MAX_OBJECT_BYTES) {
-            String reason = "%s has %d bytes, too many to read".formatted(name, body.size());
-            loop.execute(() -> callback.accept(new Failed(false, reason, Failed.Cause.PERMANENT)));
-            return;
-          }
-          counters.incrementCounter(Counter.STORE_WRITES);
-          counters.addToCounter(Counter.STORE_WRITTEN_BYTES, body.size());
-          store.put(name, body, precondition, callback);
-        };
-    return startRequest(
-        new Operation<>(writes, sender, writeLatency, body.size()), priority, handler);
+    return startRequest(createWrite(name, body, precondition), priority, handler);
   }
 
   public void listObjects(String prefix, @Nullable String pageToken, Handler<ListResult> handler) {
@@ -111,7 +106,7 @@ public final class StoreClient {
           counters.incrementCounter(Counter.STORE_LISTS);
           store.list(prefix, pageToken, callback);
         };
-    startRequest(new Operation<>(reads, sender, null, 0), Priority.NORMAL, handler);
+    startRequest(new Operation<>(prefix, reads, sender, null, 0, false), Priority.NORMAL, handler);
   }
 
   /** Makes one attempt. */
@@ -126,7 +121,18 @@ public final class StoreClient {
           onResult.accept(result);
           return true;
         };
-    startRequest(new Operation<>(writes, sender, null, 0), Priority.NORMAL, handler);
+    var operation = new Operation<>(names.getFirst(), writes, sender, null, 0, false);
+    // After a rollback, roots reference these objects again. The request must not queue after the
+    // check.
+    detector.awaitAllEndpoints(
+        loop,
+        () -> {
+          if (detector.isAlarmed()) {
+            onResult.accept(RollbackDetector.ALARM_FAILURE);
+          } else {
+            startRequest(operation, Priority.CONTROL, handler);
+          }
+        });
   }
 
   /** Writes an immutable object. Its name is unique, so the write needs no precondition. */
@@ -218,6 +224,27 @@ public final class StoreClient {
     }
   }
 
+  private Operation<PutResult> createWrite(
+      String name, ByteString body, Precondition precondition) {
+    boolean isCommit = ObjectNames.isRootName(name);
+    Consumer<Consumer<PutResult>> sender =
+        callback -> {
+          if (isCommit && detector.isAlarmed()) {
+            loop.execute(() -> callback.accept(RollbackDetector.ALARM_FAILURE));
+            return;
+          }
+          if (body.size() > ObjectStore.MAX_OBJECT_BYTES) {
+            String reason = "%s has %d bytes, too many to read".formatted(name, body.size());
+            loop.execute(() -> callback.accept(new Failed(false, reason, Failed.Cause.PERMANENT)));
+            return;
+          }
+          counters.incrementCounter(Counter.STORE_WRITES);
+          counters.addToCounter(Counter.STORE_WRITTEN_BYTES, body.size());
+          store.put(name, body, precondition, callback);
+        };
+    return new Operation<>(name, writes, sender, writeLatency, body.size(), isCommit);
+  }
+
   private Operation<GetResult> createRead(String name, @Nullable Range range, int expectedBytes) {
     Consumer<Consumer<GetResult>> sender =
         callback -> {
@@ -232,7 +259,7 @@ public final class StoreClient {
                 callback.accept(result);
               });
         };
-    return new Operation<>(reads, sender, readLatency, expectedBytes);
+    return new Operation<>(name, reads, sender, readLatency, expectedBytes, false);
   }
 
   private <R> StoreRequest<R> startRequest(

@@ -18,6 +18,7 @@ public final class StoreRequest<R> implements Cancellable {
   private final Operation<R> operation;
   private final Priority priority;
   private final Handler<R> handler;
+  private final @Nullable CommitBarrier barrier;
   private Cancellable nextAttempt = Cancellable.NONE;
   private Cancellable timeout = Cancellable.NONE;
   private int inFlightCount;
@@ -34,16 +35,19 @@ public final class StoreRequest<R> implements Cancellable {
 
   /** One attempt. It is not hedged when {@code latency} is null. */
   record Operation<R>(
+      String name,
       RequestScheduler scheduler,
       Consumer<Consumer<R>> sender,
       @Nullable LatencyEstimator latency,
-      int byteCount) {}
+      int byteCount,
+      boolean isCommit) {}
 
   StoreRequest(StoreClient client, Operation<R> operation, Priority priority, Handler<R> handler) {
     this.client = client;
     this.operation = operation;
     this.priority = priority;
     this.handler = handler;
+    this.barrier = client.getRollbackDetector().findBarrier(operation.name);
   }
 
   /** Returns whether an attempt other than the one being handled may have been applied. */
@@ -89,6 +93,9 @@ public final class StoreRequest<R> implements Cancellable {
   void sendAttempt() {
     inFlightCount++;
     long startMillis = client.loop.getMonotonicMillis();
+    if (operation.isCommit && barrier != null) {
+      barrier.prepareCommit(startMillis);
+    }
     operation.sender.accept(result -> handleResult(result, startMillis));
     scheduleHedge();
   }
@@ -112,8 +119,6 @@ public final class StoreRequest<R> implements Cancellable {
   }
 
   private void handleResult(R result, long startMillis) {
-    inFlightCount--;
-    resultCount++;
     Failed failure = result instanceof Failed failed ? failed : null;
     // A queued hedge must not start before the handler has seen this result.
     operation.scheduler.removeRequest(this);
@@ -128,6 +133,37 @@ public final class StoreRequest<R> implements Cancellable {
       }
       client.counters.incrementCounter(Counter.STORE_SUCCESSES);
     }
+    if (barrier == null) {
+      deliverResult(result);
+    } else if (failure == null) {
+      passBarrier(barrier, result);
+    } else {
+      barrier.recordFailure();
+      deliverResult(result);
+    }
+  }
+
+  private void passBarrier(CommitBarrier endpointBarrier, R result) {
+    endpointBarrier.recordAnswer(client.loop.getMonotonicMillis());
+    if (operation.isCommit) {
+      endpointBarrier.recordCommit();
+    }
+    if (!operation.isCommit || endpointBarrier.isOpen()) {
+      deliverResult(result);
+    } else {
+      nextAttempt.cancel();
+      endpointBarrier.awaitCheck(client.loop, () -> deliverResult(result));
+    }
+  }
+
+  private void deliverResult(R storeResult) {
+    inFlightCount--;
+    resultCount++;
+    @SuppressWarnings("unchecked") // Failed is a result of every operation.
+    R result =
+        operation.isCommit && client.getRollbackDetector().isAlarmed()
+            ? (R) RollbackDetector.ALARM_FAILURE
+            : storeResult;
     if (!isFinished && handler.acceptResult(result, this)) {
       cancel();
     } else if (!isFinished) {

@@ -29,6 +29,11 @@ public interface ObjectStore {
   /** Lists one page of names, in any order. {@code prefix} ends with a slash. */
   void list(String prefix, @Nullable String pageToken, Consumer<ListResult> callback);
 
+  /** Returns the number of independent stores over which the names are sharded. */
+  default int getEndpointCount() {
+    return 1;
+  }
+
   /** A byte range; {@code length} is positive. */
   record Range(long offset, int length) {}
 

@@ -48,7 +48,7 @@ public final class ScriptedStore implements ObjectStore, Loop {
       String name, Range range, ByteString body, Precondition precondition, long sentMillis) {}
 
   StoreClient createClient(Counters counters) {
-    return new StoreClient(this, this, counters);
+    return new StoreClient(this, this, counters, new RollbackDetector());
   }
 
   /** Returns storage without a payload cache. */
@@ -64,6 +64,7 @@ public final class ScriptedStore implements ObjectStore, Loop {
         new ClusterClock(),
         new ProcessClocks(1),
         new StateMemory(limits.stateBytes()),
+        new RollbackDetector(),
         0);
   }
 

@@ -12,11 +12,9 @@ import dev.wayline.client.ReceivedMessage;
 import dev.wayline.client.StateSource;
 import dev.wayline.client.WaylineClient;
 import dev.wayline.client.WorkQueue;
-import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.cluster.LocalCluster;
 import dev.wayline.core.port.Layout;
 import dev.wayline.store.StoreProcess;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -104,16 +102,10 @@ final class RealStoreCycleTest {
   }
 
   private static LocalCluster startCluster(StoreProcess store, Layout layout) {
-    StoreAccess access =
-        new StoreAccess(
-            "s3://" + StoreProcess.BUCKET + "/cycle",
-            List.of(URI.create(store.getEndpointUrl())),
-            StoreProcess.CREDENTIALS.accessKeyId(),
-            StoreProcess.CREDENTIALS.secretAccessKey());
     return LocalCluster.newBuilder()
         .setServerCount(2)
         .setLayout(layout)
-        .setExternalStore(access)
+        .setExternalStore(StoreProcess.createAccess(store.getEndpointUrl()))
         .start();
   }
 }

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.cluster.Ports;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,11 +49,12 @@ public final class StoreProcess implements AutoCloseable {
           "filer.port",
           "filer.port.grpc");
 
-  private final Process process;
+  private final ProcessBuilder builder;
   private final int port;
+  private Process process;
 
-  private StoreProcess(Process process, int port) {
-    this.process = process;
+  private StoreProcess(ProcessBuilder builder, int port) {
+    this.builder = builder;
     this.port = port;
   }
 
@@ -69,13 +72,30 @@ public final class StoreProcess implements AutoCloseable {
             : configureSeaweedFs(executable, directory, ports);
     Path log = directory.resolve("store.log");
     builder.directory(directory.toFile()).redirectErrorStream(true).redirectOutput(log.toFile());
-    StoreProcess store = new StoreProcess(builder.start(), ports.getFirst());
-    Runtime.getRuntime().addShutdownHook(new Thread(store::close));
-    if (!store.awaitWrite("", "") || !store.awaitWrite("ready", "1")) {
-      store.close();
-      throw new IOException(kind + " did not start:\n" + Files.readString(log));
-    }
+    StoreProcess store = new StoreProcess(builder, ports.getFirst());
+    store.startProcess();
     return store;
+  }
+
+  /** Returns the access to the prefix {@code test} through {@code endpointUrl}. */
+  public static StoreAccess createAccess(String endpointUrl) {
+    return new StoreAccess(
+        "s3://" + BUCKET + "/test",
+        List.of(URI.create(endpointUrl)),
+        CREDENTIALS.accessKeyId(),
+        CREDENTIALS.secretAccessKey());
+  }
+
+  /** Starts the server, also after {@link #close}, on the same port and data directory. */
+  public void startProcess() throws IOException, InterruptedException {
+    process = builder.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    if (!awaitWrite("", "") || !awaitWrite("ready", "1")) {
+      close();
+      throw new IOException(
+          "the store did not start:\n"
+              + Files.readString(builder.redirectOutput().file().toPath()));
+    }
   }
 
   public String getEndpointUrl() {
@@ -156,7 +176,9 @@ public final class StoreProcess implements AutoCloseable {
     try (Socket socket = new Socket(endpoint.host(), port)) {
       socket.setSoTimeout(Math.toIntExact(START_TIMEOUT.toMillis()));
       socket.getOutputStream().write((head + body).getBytes(ISO_8859_1));
-      return new String(socket.getInputStream().readNBytes(12), ISO_8859_1).equals("HTTP/1.1 200");
+      // 409 means that the bucket exists.
+      return new String(socket.getInputStream().readNBytes(12), ISO_8859_1)
+          .matches("HTTP/1.1 (200|409)");
     } catch (IOException e) {
       return false;
     }

@@ -39,6 +39,7 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
     boolean isExpected =
         cause == null
             ? FaultInjector.hasFrequentDamage(scheduler)
+                || RollbackRun.isExpectedAlarm(scheduler, event.getMessage())
             : cause instanceof TaskFaults.InjectedException;
     if (event.getLevel().equals(Level.ERROR) && !isExpected) {
       // As an event of its own, because the logging library swallows an appender's exceptions.

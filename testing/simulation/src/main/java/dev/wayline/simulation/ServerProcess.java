@@ -2,7 +2,6 @@ package dev.wayline.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import com.google.common.base.VerifyException;
 import com.google.protobuf.Message;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
@@ -61,9 +60,12 @@ final class ServerProcess {
     scheduler.traceEvent(address, "starts with", loops.size(), "loops, clock rate", clockRate);
     node.start(
         () -> scheduler.traceEvent(address, "is ready"),
-        reason -> {
-          throw new VerifyException(address + " refused the bucket: " + reason);
-        });
+        reason ->
+            verify(
+                RollbackRun.isExpectedAlarm(scheduler, reason),
+                "%s refused the bucket: %s",
+                address,
+                reason));
   }
 
   void kill() {

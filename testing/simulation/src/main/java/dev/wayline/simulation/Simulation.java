@@ -55,7 +55,11 @@ final class Simulation {
     Simulation simulation = new Simulation(random, Scenario.draw(random), traceSink);
     RuntimeException failure = null;
     try {
-      simulation.runRandomWorkload();
+      if (seed % RollbackRun.SEED_INTERVAL == 0) {
+        new RollbackRun(simulation).runScenario();
+      } else {
+        simulation.runRandomWorkload();
+      }
     } catch (RuntimeException e) {
       failure = e;
     }

@@ -13,6 +13,7 @@ import dev.wayline.simulator.model.StoreCounters;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,15 @@ final class HotLeaseTest {
     SimulatedStore store = simulation.cluster.getStore();
     store.setProfile(Profile.INSTANT);
     StoreCounters before = store.getCounters();
+    long startMillis = scheduler.getMillis();
+    AtomicLong witnessWriteCount = new AtomicLong();
+    simulation.cluster.setStoreRequestFilter(
+        (_, request) -> {
+          if (request.isWrite() && request.names().getFirst().contains("/witness/")) {
+            witnessWriteCount.incrementAndGet();
+          }
+          return true;
+        });
     int handOffCount = 2_000;
     for (long token = firstToken; token < firstToken + handOffCount; ) {
       startAcquire("next", LONG_WAIT_MILLIS);
@@ -124,7 +134,9 @@ final class HotLeaseTest {
 
     StoreCounters after = store.getCounters();
     // A fifth of the simulated calls omit first_attempt, and then need a write before they wait.
-    assertThat(after.writes() - before.writes()).isLessThan(handOffCount * 13 / 10);
+    assertThat(after.writes() - before.writes() - witnessWriteCount.get())
+        .isLessThan(handOffCount * 13 / 10);
+    assertThat(witnessWriteCount.get()).isLessThan((scheduler.getMillis() - startMillis) / 900);
     assertThat((after.writtenBytes() - before.writtenBytes()) / handOffCount).isLessThan(8 << 10);
   }
 

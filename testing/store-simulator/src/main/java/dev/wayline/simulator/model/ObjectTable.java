@@ -56,6 +56,20 @@ final class ObjectTable {
     pruneQueue.add(history);
   }
 
+  /** Makes the versions that were the newest at {@code micros} the newest again. */
+  void rollBack(long micros, long nowMicros) {
+    for (History history : sortedHistories.values()) {
+      if (history.newest.createdMicros > micros) {
+        Version old = history.newest.findVisible(micros, 0);
+        Body body = old == null ? null : old.body;
+        if (body != null) {
+          body.retain();
+        }
+        addVersion(history.name, new Version(body, old == null ? "" : old.tag, nowMicros));
+      }
+    }
+  }
+
   /** Drops the versions that were replaced at or before {@code micros}. */
   void pruneVersions(long micros) {
     for (History history; (history = pruneQueue.peek()) != null; pruneQueue.remove()) {

@@ -144,6 +144,14 @@ public final class SimulatedStore {
     bucket.table.addVersion(object.name(), new Version(body, object.tag(), createdMicros));
   }
 
+  /**
+   * Undoes every change after {@code micros}, as an old disk would, bypassing {@link Persistence}.
+   * It needs {@link Faults#withHistory} back to that time.
+   */
+  public synchronized void rollBack(long micros, long nowMicros) {
+    bucket.table.rollBack(micros, nowMicros);
+  }
+
   /** Returns the newest content, or null if the object is absent. No fault or counter applies. */
   public synchronized byte @Nullable [] readObject(String name) {
     if (!(bucket.readNewest(name) instanceof Found found)) {

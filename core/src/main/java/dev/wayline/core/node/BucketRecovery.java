@@ -1,0 +1,70 @@
+package dev.wayline.core.node;
+
+import dev.wayline.core.objectstore.Backoff;
+import dev.wayline.core.objectstore.Counters;
+import dev.wayline.core.objectstore.RollbackDetector;
+import dev.wayline.core.objectstore.StoreClient;
+import dev.wayline.core.objectstore.StoredAlarm;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.proto.Format;
+import java.util.function.Consumer;
+
+/**
+ * Puts a bucket that was rolled back or copied in service again. It stores an alarm, which stops
+ * the present generation's servers, and then gives the bucket a new ID and a higher generation. An
+ * interrupted recovery leaves the bucket out of service, and can be repeated.
+ */
+public final class BucketRecovery {
+  /** It keeps the floors below 2^53, which JSON readers represent exactly. */
+  public static final int MAX_GENERATION = 8191;
+
+  private final Loop loop;
+  private final BucketFormat bucket;
+  private final StoredAlarm alarm;
+  private final Consumer<String> onRefused;
+  private final long newBucketId;
+  private int conflictCount;
+
+  /** {@code onRefused} receives the reason why the bucket cannot be recovered. */
+  public BucketRecovery(Loop loop, ObjectStore store, Consumer<String> onRefused) {
+    this.loop = loop;
+    this.bucket = new BucketFormat(loop, store, onRefused);
+    this.alarm =
+        new StoredAlarm(new StoreClient(loop, store, new Counters(), new RollbackDetector()));
+    this.onRefused = onRefused;
+    this.newBucketId = loop.getRandom().nextLong();
+  }
+
+  /** Keeps the bucket out of service for {@code waitMillis} before it raises the generation. */
+  public void recoverBucket(int minGeneration, long waitMillis, Consumer<Format> onRecovered) {
+    bucket.readFormat(
+        format -> {
+          int nextGeneration = Math.max(minGeneration, format.getGeneration() + 1);
+          if (format.getBucketId() == newBucketId) {
+            onRecovered.accept(format);
+          } else if (nextGeneration > MAX_GENERATION) {
+            onRefused.accept("The bucket has used all of its " + MAX_GENERATION + " generations");
+          } else {
+            alarm.raiseAlarm(
+                nextGeneration,
+                generation ->
+                    loop.schedule(
+                        waitMillis, () -> raiseGeneration(format, generation, onRecovered)));
+          }
+        });
+  }
+
+  private void raiseGeneration(Format format, int generation, Consumer<Format> onRecovered) {
+    bucket.replaceFormat(
+        format.toBuilder().setBucketId(newBucketId).setGeneration(generation).build(),
+        stored -> {
+          if (stored.getBucketId() == newBucketId) {
+            onRecovered.accept(stored);
+          } else {
+            Backoff.scheduleRetry(
+                loop, ++conflictCount, () -> recoverBucket(generation, 0, onRecovered));
+          }
+        });
+  }
+}

@@ -1,0 +1,148 @@
+package dev.wayline.core.objectstore;
+
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Holds back one endpoint's commits from an interruption until the next {@link Witness} check. An
+ * idle server cannot see an outage, so any time without an answer counts as an interruption.
+ *
+ * <p>Every loop may call it. The checks and the waiters belong to {@code mainLoop}.
+ */
+final class CommitBarrier {
+  /** Less than a store needs to restart on another disk. */
+  private static final long MAX_SILENCE_MILLIS = 500;
+
+  private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 16;
+
+  /** A rollback can be detected only if it undoes a check, so one follows each commit this soon. */
+  private static final long CHECK_DELAY_MILLIS = 2000;
+
+  private static final int MAX_BACKOFF_COUNT = 4;
+
+  private final Loop mainLoop;
+  private final Consumer<Consumer<Witness.Verdict>> checker;
+  private final AtomicLong interruptionCount = new AtomicLong(1);
+  private final AtomicInteger consecutiveFailureCount = new AtomicInteger();
+  private final AtomicBoolean hasUncheckedCommit = new AtomicBoolean();
+  private volatile long checkedInterruptionCount;
+  private volatile long silenceStartMillis;
+
+  private List<Waiter> waiters = new ArrayList<>();
+  private Cancellable checkTimer = Cancellable.NONE;
+  private boolean isChecking;
+
+  private record Waiter(long interruptionCount, Loop loop, Runnable task) {}
+
+  CommitBarrier(Loop mainLoop, Consumer<Consumer<Witness.Verdict>> checker) {
+    this.mainLoop = mainLoop;
+    this.checker = checker;
+    this.silenceStartMillis = mainLoop.getMonotonicMillis();
+  }
+
+  boolean isOpen() {
+    return checkedInterruptionCount == interruptionCount.get();
+  }
+
+  /** Starts the check that a commit will need, so that the two overlap. */
+  void prepareCommit(long nowMillis) {
+    if (nowMillis - silenceStartMillis > MAX_SILENCE_MILLIS) {
+      endSilence(nowMillis);
+    }
+    if (!isOpen()) {
+      mainLoop.execute(this::startCheck);
+    }
+  }
+
+  void recordAnswer(long nowMillis) {
+    endSilence(nowMillis);
+    if (consecutiveFailureCount.get() > 0) {
+      consecutiveFailureCount.set(0);
+    }
+  }
+
+  void recordFailure() {
+    if (consecutiveFailureCount.incrementAndGet() >= MAX_CONSECUTIVE_FAILURE_COUNT) {
+      interruptionCount.incrementAndGet();
+    }
+  }
+
+  void recordCommit() {
+    if (!hasUncheckedCommit.get() && !hasUncheckedCommit.getAndSet(true)) {
+      mainLoop.execute(this::scheduleCheck);
+    }
+  }
+
+  /** Runs {@code task} on {@code loop} once every earlier interruption has had its verdict. */
+  void awaitCheck(Loop loop, Runnable task) {
+    Waiter waiter = new Waiter(interruptionCount.get(), loop, task);
+    mainLoop.execute(() -> releaseOrAddWaiter(waiter));
+  }
+
+  /** Only {@code mainLoop} may call it. */
+  void startCheck() {
+    if (!isChecking) {
+      isChecking = true;
+      runCheck(1);
+    }
+  }
+
+  private void endSilence(long nowMillis) {
+    long silenceMillis = nowMillis - silenceStartMillis;
+    if (silenceMillis > MAX_SILENCE_MILLIS) {
+      // First, so that a loop that sees the new start also sees the interruption.
+      interruptionCount.incrementAndGet();
+    }
+    if (silenceMillis > 0) {
+      silenceStartMillis = nowMillis;
+    }
+  }
+
+  private void releaseOrAddWaiter(Waiter waiter) {
+    if (waiter.interruptionCount <= checkedInterruptionCount) {
+      waiter.loop.execute(waiter.task);
+    } else {
+      waiters.add(waiter);
+      startCheck();
+    }
+  }
+
+  private void scheduleCheck() {
+    checkTimer.cancel();
+    checkTimer = mainLoop.schedule(CHECK_DELAY_MILLIS, this::startCheck);
+  }
+
+  private void runCheck(int attemptCount) {
+    long coveredCount = interruptionCount.get();
+    checkTimer.cancel();
+    hasUncheckedCommit.set(false);
+    checker.accept(
+        verdict -> {
+          if (verdict == Witness.Verdict.INCONCLUSIVE) {
+            Backoff.scheduleRetry(
+                mainLoop,
+                Math.min(attemptCount, MAX_BACKOFF_COUNT),
+                () -> runCheck(attemptCount + 1));
+          } else {
+            finishCheck(coveredCount);
+          }
+        });
+  }
+
+  private void finishCheck(long coveredCount) {
+    isChecking = false;
+    checkedInterruptionCount = coveredCount;
+    if (hasUncheckedCommit.get()) {
+      scheduleCheck();
+    }
+    List<Waiter> earlierWaiters = waiters;
+    waiters = new ArrayList<>();
+    earlierWaiters.forEach(this::releaseOrAddWaiter);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.wayline.core.objectstore;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore.Failed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a server's commits and deletions for good once its store has gone back to an earlier state,
+ * or another process has stored an alarm. All loops share one instance. See
+ * journal/rollback-detection.md.
+ */
+public final class RollbackDetector {
+  public static final String ALARM_MESSAGE =
+      "The bucket is out of service, because its store lost acknowledged writes or a recovery began."
+          + " Stop the workers, run `wayline recover`, and restart the servers";
+
+  static final Failed ALARM_FAILURE = new Failed(true, ALARM_MESSAGE, Failed.Cause.PERMANENT);
+
+  /** Commits need no reads, so an unreadable alarm must not hold them up. */
+  private static final long ALARM_READ_TIMEOUT_MILLIS = 300;
+
+  private volatile List<CommitBarrier> barriers = List.of();
+  private volatile boolean isAlarmed;
+
+  public boolean isAlarmed() {
+    return isAlarmed;
+  }
+
+  /**
+   * Creates a witness on each endpoint, and reads the alarm. Then it runs {@code onStarted}, unless
+   * {@code onAlarm} has run. Both run at most once, on the loop of {@code storage}.
+   */
+  public void start(
+      Storage storage, int endpointCount, int generation, Runnable onStarted, Runnable onAlarm) {
+    Checker checker = new Checker(storage, generation, onAlarm);
+    List<CommitBarrier> created = new ArrayList<>();
+    for (int index = 0; index < endpointCount; index++) {
+      String name = ObjectNames.getWitnessName(index, storage.processClocks().getLocalProcessId());
+      Witness witness = new Witness(storage.store(), name, storage.config().hasMd5Tags());
+      created.add(
+          new CommitBarrier(storage.loop(), onVerdict -> checker.runCheck(witness, onVerdict)));
+    }
+    barriers = List.copyOf(created);
+    Runnable onStep =
+        Join.afterTwoCalls(
+            () -> {
+              if (!isAlarmed) {
+                onStarted.run();
+              }
+            });
+    checker.readAlarm(onStep);
+    awaitAllEndpoints(storage.loop(), onStep);
+  }
+
+  /** Returns the barrier of the endpoint that has {@code name}, or null before the start. */
+  @Nullable CommitBarrier findBarrier(String name) {
+    List<CommitBarrier> current = barriers;
+    return current.isEmpty()
+        ? null
+        : current.get(ObjectNames.getEndpointIndex(name.charAt(0), current.size()));
+  }
+
+  /** Runs {@code task} once no endpoint has an interruption without a verdict. */
+  void awaitAllEndpoints(Loop loop, Runnable task) {
+    Join.runAll(
+        barriers,
+        (CommitBarrier barrier, Consumer<Boolean> onChecked, Consumer<Failure> _) -> {
+          barrier.prepareCommit(loop.getMonotonicMillis());
+          barrier.awaitCheck(loop, () -> onChecked.accept(true));
+        },
+        _ -> task.run(),
+        _ -> {});
+  }
+
+  private final class Checker {
+    private final Storage storage;
+    private final StoredAlarm alarm;
+    private final int generation;
+    private final Runnable onAlarm;
+
+    Checker(Storage storage, int generation, Runnable onAlarm) {
+      this.storage = storage;
+      this.alarm = new StoredAlarm(storage.store());
+      this.generation = generation;
+      this.onAlarm = onAlarm;
+    }
+
+    void runCheck(Witness witness, Consumer<Witness.Verdict> onVerdict) {
+      Runnable onStep = Join.afterTwoCalls(() -> onVerdict.accept(Witness.Verdict.INTACT));
+      StoreRequest<?> read = readAlarm(onStep);
+      read.setTimeout(ALARM_READ_TIMEOUT_MILLIS, onStep);
+      witness.runCheck(
+          verdict -> {
+            if (verdict == Witness.Verdict.INTACT) {
+              onStep.run();
+              return;
+            }
+            read.cancel();
+            if (verdict == Witness.Verdict.ROLLED_BACK) {
+              stopServing();
+            }
+            onVerdict.accept(verdict);
+          });
+    }
+
+    StoreRequest<?> readAlarm(Runnable onRead) {
+      return alarm.readAlarm(
+          reading -> {
+            if (generation < reading.minGeneration()) {
+              stopServing();
+            }
+            onRead.run();
+          });
+    }
+
+    private void stopServing() {
+      if (!isAlarmed) {
+        isAlarmed = true;
+        storage.counters().incrementCounter(Counter.ROLLBACK_ALARMS);
+        onAlarm.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.wayline.server;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore;
+import dev.wayline.store.NettyTransport;
+import dev.wayline.store.ProbeResult;
+import dev.wayline.store.S3StoreFactory;
+import dev.wayline.store.StoreConfig;
+import dev.wayline.store.StoreOptions;
+import dev.wayline.store.StoreProbe;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** A command that checks the store, and then changes the bucket without running a server. */
+abstract class BucketCommand implements Callable<Integer> {
+  private final String verb;
+  private final boolean probesStore;
+
+  @Spec private @Nullable CommandSpec command;
+  @Mixin private StoreOptions storeOptions = new StoreOptions();
+
+  BucketCommand(String verb, boolean probesStore) {
+    this.verb = verb;
+    this.probesStore = probesStore;
+  }
+
+  /** Throws {@link IllegalArgumentException} if a flag is invalid. */
+  abstract void validateFlags();
+
+  /** Returns the text that follows the bucket's URL in the output. */
+  abstract String changeBucket(Loop loop, ObjectStore store) throws UnusableBucketException;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    CommandLine commandLine = requireNonNull(command).commandLine();
+    try {
+      validateFlags();
+    } catch (IllegalArgumentException exception) {
+      throw new ParameterException(commandLine, exception.getMessage(), exception);
+    }
+    StoreConfig config = storeOptions.toConfig();
+    EventLoopGroup group = NettyTransport.createEventLoopGroup(1, verb);
+    try (S3StoreFactory stores = new S3StoreFactory(config)) {
+      NettyLoop loop = NettyLoop.wrapGroup(group).getFirst();
+      commandLine
+          .getOut()
+          .println(config.getUrl() + " " + changeBucket(loop, openStore(loop, stores)));
+      return ExitCode.OK;
+    } catch (UnusableBucketException exception) {
+      commandLine
+          .getErr()
+          .printf("wayline: cannot %s %s: %s%n", verb, config.getUrl(), exception.getMessage());
+      return ExitCode.SOFTWARE;
+    } finally {
+      group.shutdownGracefully(0, 2, TimeUnit.SECONDS).await(5, TimeUnit.SECONDS);
+    }
+  }
+
+  private ObjectStore openStore(NettyLoop loop, S3StoreFactory stores)
+      throws InterruptedException, UnusableBucketException {
+    ObjectStore store = stores.createStore(loop.getEventLoop());
+    if (probesStore) {
+      // A store that ignores preconditions would let this command replace an existing format.
+      StoreProbe probe = StoreProbe.start(store, loop::execute);
+      probe.awaitCleanup();
+      switch (probe.awaitResult()) {
+        case ProbeResult.Unsafe(String reason) ->
+            throw new UnusableBucketException("The store is not safe to use: " + reason);
+        case ProbeResult.Unreachable(String reason) ->
+            throw new UnusableBucketException("The store is unreachable: " + reason);
+        case ProbeResult.Safe _ -> {}
+      }
+    }
+    ServerRunner.checkRouting(stores, loop);
+    return store;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.wayline.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.wayline.core.node.BucketRecovery;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.proto.Format;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code wayline recover} command. */
+@Command(
+    name = "recover",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = {
+      "Put a bucket that was rolled back or copied in service again.",
+      "Its servers stop serving and exit. Afterwards, new tokens, versions and message IDs are above all earlier ones."
+    })
+public final class RecoverCommand extends BucketCommand {
+  @Option(
+      names = "--workers-stopped",
+      description =
+          "Confirms that no worker still runs under a lease that the bucket has forgotten.")
+  private boolean areWorkersStopped;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description =
+          "Instead, grants nothing for this long. It must exceed the longest TTL and visibility timeout in use.")
+  private Duration waitDuration = Duration.ZERO;
+
+  @Option(
+      names = "--min-generation",
+      paramLabel = "N",
+      description =
+          "For a copy that predates an earlier recovery: a number above the generation that it printed.")
+  private int minGeneration = 1;
+
+  public RecoverCommand() {
+    super("recover", /* probesStore= */ true);
+  }
+
+  @Override
+  void validateFlags() {
+    checkArgument(
+        areWorkersStopped || waitDuration.isPositive(),
+        "Workers may still hold leases that the bucket has forgotten. Stop them and pass --workers-stopped, or pass --wait with more than the longest TTL.");
+    checkArgument(
+        minGeneration >= 1 && minGeneration <= BucketRecovery.MAX_GENERATION,
+        "--min-generation must be 1 to %s, not %s.",
+        BucketRecovery.MAX_GENERATION,
+        minGeneration);
+  }
+
+  @Override
+  String changeBucket(Loop loop, ObjectStore store) throws UnusableBucketException {
+    Format format =
+        FormatOptions.awaitFormat(
+            loop,
+            (onFormat, onRefused) ->
+                new BucketRecovery(loop, store, onRefused)
+                    .recoverBucket(minGeneration, waitDuration.toMillis(), onFormat));
+    return "is recovered: generation " + format.getGeneration();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.wayline.integration;
+
+import static dev.wayline.integration.support.Waits.pollUntil;
+import static dev.wayline.integration.support.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import com.google.common.io.MoreFiles;
+import com.google.gson.JsonParser;
+import dev.wayline.cluster.LocalCluster;
+import dev.wayline.store.StoreProcess;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** MinIO loses acknowledged writes under a running server. */
+@Timeout(600)
+final class RollbackTest {
+  private static final String PREFIX_DIRECTORY = "data/" + StoreProcess.BUCKET + "/test";
+
+  @TempDir private Path directory;
+  @AutoClose private StoreProcess store;
+  @AutoClose private LocalCluster cluster;
+  @AutoClose private Shell shell;
+  @AutoClose private final HttpClient http = HttpClient.newHttpClient();
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    store = StoreProcess.start(StoreProcess.Kind.MINIO, directory);
+    cluster =
+        LocalCluster.newBuilder()
+            .setServerCount(1)
+            .setExternalStore(StoreProcess.createAccess(store.getEndpointUrl()))
+            .start();
+    shell = new Shell(directory, Shell.DISTRIBUTION);
+    shell.setVariable("WAYLINE_STORE", cluster.getStoreAccess().url());
+    shell.setVariable("WAYLINE_STORE_ENDPOINT", store.getEndpointUrl());
+    shell.setVariable("AWS_ACCESS_KEY_ID", StoreProcess.CREDENTIALS.accessKeyId());
+    shell.setVariable("AWS_SECRET_ACCESS_KEY", StoreProcess.CREDENTIALS.secretAccessKey());
+    shell.setVariable("AWS_EC2_METADATA_DISABLED", true);
+  }
+
+  @Test
+  void oldDiskStopsTheServerUntilTheBucketIsRecovered() throws Exception {
+    store.close();
+    shell.runScript("cp -a data backup");
+    store.startProcess();
+    long lostToken = acquireToken();
+
+    store.close();
+    shell.runScript("rm -r data && mv backup data");
+    store.startProcess();
+
+    assertAlarm();
+    cluster.killServers();
+    assertThatIllegalStateException()
+        .isThrownBy(cluster::startServers)
+        .withMessageContaining("wayline recover");
+    shell.assertFailure("wayline recover", 2, "--workers-stopped");
+    assertThat(shell.runScript("wayline recover --workers-stopped")).endsWith("generation 1");
+    cluster.startServers();
+    assertThat(acquireToken()).isGreaterThan(lostToken);
+  }
+
+  @Test
+  void emptiedBucketStopsTheServer() throws Exception {
+    acquireToken();
+
+    store.close();
+    MoreFiles.deleteRecursively(directory.resolve(PREFIX_DIRECTORY));
+    store.startProcess();
+
+    assertAlarm();
+    assertThat(directory.resolve(PREFIX_DIRECTORY + "/format")).doesNotExist();
+    assertThat(shell.runScript("wayline init && wayline recover --wait 1s"))
+        .endsWith("generation 1");
+    waitUntil("the server's exit", () -> !cluster.isServerRunning(0));
+  }
+
+  @Test
+  void recoveryStopsAServerThatStillRuns() throws Exception {
+    assertThat(shell.runScript("wayline recover --workers-stopped --min-generation 7"))
+        .endsWith("generation 7");
+
+    try {
+      assertThat(sendAcquire("key").statusCode()).isGreaterThanOrEqualTo(500);
+    } catch (IOException expected) {
+      // The server exited before it had answered.
+    }
+    waitUntil("the server's exit", () -> !cluster.isServerRunning(0));
+  }
+
+  private void assertAlarm() throws Exception {
+    assertThat(sendAcquire("unused").statusCode()).isGreaterThanOrEqualTo(500);
+    waitUntil(
+        "the stored alarm",
+        () -> Files.exists(directory.resolve(PREFIX_DIRECTORY + "/alarm/xl.meta")));
+    assertThat(sendAcquire("key").body()).contains("wayline recover");
+    assertThat(cluster.isServerReady(0)).isFalse();
+  }
+
+  private long acquireToken() {
+    String body =
+        pollUntil(() -> sendAcquire("key"), response -> response.statusCode() == 200).body();
+    return JsonParser.parseString(body).getAsJsonObject().get("token").getAsLong();
+  }
+
+  private HttpResponse<String> sendAcquire(String key) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://" + cluster.getEndpoint(0) + "/v1/leases/acquire"))
+            .version(HttpClient.Version.HTTP_1_1)
+            .header("content-type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"key\": \"" + key + "\"}"))
+            .build();
+    return http.send(request, HttpResponse.BodyHandlers.ofString());
+  }
+}
