@@ -27,7 +27,7 @@ final class RequestScheduler {
   private static final double MAX_QUEUED_SECONDS = 0.5;
   private static final double BURST_SECONDS = 0.05;
   private static final double MIN_BURST_COUNT = 4;
-  private static final long PACING_MEMORY_MILLIS = 2000;
+  private static final long PACING_MEMORY_MILLIS = 5000;
   private static final double HEDGES_PER_REQUEST = 0.05;
   private static final double HEDGES_PER_MILLI = 0.002;
   private static final double MAX_HEDGE_TOKENS = 20;

@@ -35,6 +35,7 @@ public final class StoreClient {
   private static final Logger logger = LoggerFactory.getLogger(StoreClient.class);
   private static final int MIN_TRANSFER_BYTES_PER_MILLI = 10_000;
   private static final long MAX_QUEUED_WRITE_BYTES = 128 << 20;
+  private static final long PACED_BATCH_DELAY_MILLIS = 300;
   private static final int MAX_NOT_FOUND_COUNT = 10;
   private static final long LOG_INTERVAL_MILLIS = 10_000;
 
@@ -77,6 +78,11 @@ public final class StoreClient {
    */
   public boolean isPacingWrites() {
     return writes.isPacing();
+  }
+
+  /** Returns how long a write that serves many calls should wait for more of them. */
+  public long getBatchDelayMillis() {
+    return writes.isPacing() ? PACED_BATCH_DELAY_MILLIS : 0;
   }
 
   /** Reads an {@link Envelope}. The handler sees a damaged one only if it is stored that way. */

@@ -40,6 +40,7 @@ final class Claimer {
   /** The numbers of the acquisitions that may still lead to a claim. */
   private final Set<Long> openClaimNumbers = new HashSet<>();
 
+  private final AcquisitionWindow window = new AcquisitionWindow();
   private long lastClaimNumber;
   private boolean hasRemoteKeys;
 
@@ -71,6 +72,11 @@ final class Claimer {
   /** Returns whether the newest task's key was in another root. */
   boolean hasRemoteKeys() {
     return hasRemoteKeys;
+  }
+
+  /** Returns whether further deliveries must wait, because the store cannot take their writes. */
+  boolean isThrottled() {
+    return window.isFull() && root.getStorage().store().isPacingWrites();
   }
 
   boolean isIdle() {
@@ -168,13 +174,18 @@ final class Claimer {
             .setTtlMs(dequeue.getVisibilityMs())
             .setTask(partition.getTaskId(task.entry()))
             .setClaim(ClaimId.newBuilder().setTerm(root.getTerm()).setNumber(claimNumber));
+    long startMillis = root.getStorage().loop().getMonotonicMillis();
+ window.recordStart();
     keys.acquireKey(
         task.getKey(),
         Command.AcquireTask.newBuilder()
             .setLease(lease)
             .setDeliveredToken(task.entry().getMessage().getToken())
             .build(),
-        callback);
+        grant -> {
+          window.recordEnd(root.getStorage().loop().getMonotonicMillis() - startMillis, grant.reply().hasFailure());
+          callback.accept(grant);
+        });
   }
 
   private void finishDelivery(Call call, List<Candidate> candidates) {

@@ -29,6 +29,8 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
 
   final Backlog backlog;
   final Claimer claimer;
+  private static final long PAUSE_MILLIS = 20;
+
   private final Partition partition;
   private final Root root;
   private final Runnable onLoadChange;
@@ -43,6 +45,8 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
 
   private Transfer forcedTransfer = Transfer.getDefaultInstance();
   private boolean isDispatchScheduled;
+
+  private boolean isPaused;
 
   ConsumerQueue(Partition partition, KeyClient keys, Runnable onLoadChange) {
     this.partition = partition;
@@ -237,12 +241,28 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
             .sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for deliveries");
         continue;
       }
+      if (claimer.isThrottled()) {
+ pauseDispatch();
+ return;
+}
       List<TakenMessage> messages =
           backlog.takeMessages(call.getCommand().getDequeue().getMaxMessages());
       if (messages.isEmpty()) {
         return;
       }
       claimer.startDelivery(pollWaiter(), messages).run();
+    }
+  }
+
+  private void pauseDispatch() {
+    if (!isPaused) {
+      isPaused = true;
+      partition.scope.scheduleTask(
+          PAUSE_MILLIS,
+          () -> {
+            isPaused = false;
+            onMessagesReady();
+          });
     }
   }
 

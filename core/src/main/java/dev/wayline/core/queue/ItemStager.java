@@ -50,10 +50,16 @@ final class ItemStager {
   /** Reports where the runs are, or null if they were not staged. A failure also ends the call. */
   void stageRuns(Call call, List<NewRun> runs, Consumer<@Nullable List<LocatedRun>> callback) {
     waiting.add(new Arrival(call, runs, new ArrayList<>(runs.size()), callback));
-    if (!isScheduled && (inFlightCount == 0 || call.getCommand().hasEnqueue())) {
+    if (inFlightCount == 0 || call.getCommand().hasEnqueue()) {
+      scheduleStaging(inFlightCount == 0 ? 0 : GROUPING_MILLIS);
+    }
+  }
+
+  private void scheduleStaging(long delayMillis) {
+    if (!isScheduled) {
       isScheduled = true;
       partition.scope.scheduleTask(
-          inFlightCount == 0 ? 0 : GROUPING_MILLIS,
+          delayMillis + partition.root.getStorage().store().getBatchDelayMillis(),
           () -> {
             isScheduled = false;
             stageWaiting();
@@ -88,8 +94,8 @@ final class ItemStager {
   }
 
   private void finishGroup() {
-    if (--inFlightCount == 0) {
-      stageWaiting();
+    if (--inFlightCount == 0 && !waiting.isEmpty()) {
+      scheduleStaging(0);
     }
   }
 

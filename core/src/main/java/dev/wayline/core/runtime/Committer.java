@@ -1,5 +1,6 @@
 package dev.wayline.core.runtime;
 
+import dev.wayline.core.proto.RootRef;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.v1.Failure;
@@ -342,6 +343,10 @@ final class Committer implements Root.Writer {
     // A release that just misses a write would halve the rate at which a hot key changes hands.
     long lingerMillis =
         expectedReleaseKey == null ? 0 : Math.min(Root.MAX_LINGER_MILLIS, writeMillis / 6);
+    if (id.kind() == RootRef.Kind.QUEUE) {
+      // Partitions would otherwise take the writes that a throttling store leaves for keys.
+      lingerMillis = storage.store().getBatchDelayMillis();
+    }
     if (lingerMillis > 0) {
       phase = Phase.LINGERING;
       activity = loop.schedule(lingerMillis, this::becomeReady);
