@@ -30,7 +30,9 @@ and an idle one sees none during a whole outage. The rule is now 500 ms without 
 runs beside the commit, and only the commit's result waits. The first call after a quiet half second therefore takes two write
 latencies, not one.
 
-Only a rollback that undoes a witness write can be seen, so a check also follows each commit within 2 s.
+Only a rollback that undoes a witness write can be seen, so a check also follows each commit within 2 s. At first that meant the
+server's own commits, and 8 of the first 133 rollback seeds granted a lease: a server that had been idle since the backup had an intact
+witness, and inherited the alarmed server's roots. Heartbeats now report commits, so every server checks while any of them commits.
 
 Deletions wait for a check *before* they are sent. A chunk is deleted 30 s after its value was replaced; after a rollback, the
 restored root references it again, and that deletion would destroy the backup.

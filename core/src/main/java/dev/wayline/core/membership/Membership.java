@@ -284,6 +284,9 @@ public final class Membership {
   }
 
   private void acceptHeartbeat(Peer peer, Heartbeat heartbeat) {
+    if (heartbeat.getHasRecentCommit()) {
+      storage.store().getRollbackDetector().recordPeerCommit();
+    }
     ProcessClocks clocks = storage.processClocks();
     clocks.importReadings(loop, heartbeat.getClockReadings());
     clocks.recordReading(
@@ -320,6 +323,7 @@ public final class Membership {
             .setMonotonicMs(loop.getMonotonicMillis())
             .setClusterTimeMs(storage.clusterClock().getTimeMillis(loop))
             .setHasRecentGrant(tickCount < recentGrantEndTick)
+            .setHasRecentCommit(storeMonitor.hasRecentCommit())
             .setStoreStatus(storeMonitor.getStatus());
     peers.values().stream()
         .filter(Peer::isOwning)

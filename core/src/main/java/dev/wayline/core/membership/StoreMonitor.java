@@ -23,6 +23,8 @@ final class StoreMonitor {
   private final Storage storage;
   private long successCount;
   private long requestCount;
+  private long commitCount;
+  private int ticksWithoutCommit = SILENT_TICK_COUNT;
   private int ticksWithoutSuccess;
   private int unansweredTickCount;
 
@@ -35,6 +37,10 @@ final class StoreMonitor {
     return unansweredTickCount >= DOWN_TICK_COUNT;
   }
 
+  boolean hasRecentCommit() {
+    return ticksWithoutCommit < SILENT_TICK_COUNT;
+  }
+
   StoreStatus getStatus() {
     if (unansweredTickCount >= SILENT_TICK_COUNT) {
       return StoreStatus.SILENT;
@@ -45,6 +51,10 @@ final class StoreMonitor {
   /** Updates the status. With {@code mustProbe}, an idle server also finds out what it is. */
   void updateStatus(boolean mustProbe) {
     Counters counters = storage.counters();
+    long newCommitCount = counters.getTotal(Counter.COMMITS);
+    ticksWithoutCommit =
+        newCommitCount == commitCount ? Math.min(ticksWithoutCommit + 1, SILENT_TICK_COUNT) : 0;
+    commitCount = newCommitCount;
     long newSuccessCount = counters.getTotal(Counter.STORE_SUCCESSES);
     long newRequestCount =
         counters.getTotal(Counter.STORE_READS) + counters.getTotal(Counter.STORE_WRITES);

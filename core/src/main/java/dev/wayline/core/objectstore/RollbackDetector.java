@@ -57,6 +57,11 @@ public final class RollbackDetector {
     awaitAllEndpoints(storage.loop(), onStep);
   }
 
+  /** An idle server inherits an alarmed peer's roots, so its witnesses must be as recent. */
+  public void recordPeerCommit() {
+    barriers.forEach(CommitBarrier::recordCommit);
+  }
+
   /** Returns the barrier of the endpoint that has {@code name}, or null before the start. */
   @Nullable CommitBarrier findBarrier(String name) {
     List<CommitBarrier> current = barriers;

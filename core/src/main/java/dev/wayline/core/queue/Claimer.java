@@ -175,7 +175,7 @@ final class Claimer {
             .setTask(partition.getTaskId(task.entry()))
             .setClaim(ClaimId.newBuilder().setTerm(root.getTerm()).setNumber(claimNumber));
     long startMillis = root.getStorage().loop().getMonotonicMillis();
- window.recordStart();
+    window.recordStart();
     keys.acquireKey(
         task.getKey(),
         Command.AcquireTask.newBuilder()
@@ -183,7 +183,9 @@ final class Claimer {
             .setDeliveredToken(task.entry().getMessage().getToken())
             .build(),
         grant -> {
-          window.recordEnd(root.getStorage().loop().getMonotonicMillis() - startMillis, grant.reply().hasFailure());
+          window.recordEnd(
+              root.getStorage().loop().getMonotonicMillis() - startMillis,
+              grant.reply().hasFailure());
           callback.accept(grant);
         });
   }

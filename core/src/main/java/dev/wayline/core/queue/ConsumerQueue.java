@@ -242,9 +242,9 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
         continue;
       }
       if (claimer.isThrottled()) {
- pauseDispatch();
- return;
-}
+        pauseDispatch();
+        return;
+      }
       List<TakenMessage> messages =
           backlog.takeMessages(call.getCommand().getDequeue().getMaxMessages());
       if (messages.isEmpty()) {

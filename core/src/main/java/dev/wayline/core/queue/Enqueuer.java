@@ -135,7 +135,7 @@ final class Enqueuer {
             && run.getMessageCount() == 1
             && !enqueue.getCommonKey().isEmpty()
             && run.getDelayMs() == 0
- && !consumers.claimer.isThrottled()
+            && !consumers.claimer.isThrottled()
             && !consumers.backlog.blocked.isBusy(enqueue.getCommonKey());
     Call consumer = isEligible ? consumers.pollIdleWaiter() : null;
     if (consumer == null) {

@@ -1,6 +1,5 @@
 package dev.wayline.core.runtime;
 
-import dev.wayline.core.proto.RootRef;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.v1.Failure;
@@ -16,6 +15,7 @@ import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.runtime.RootWriter.Committed;
 import dev.wayline.core.runtime.RootWriter.Lost;
 import dev.wayline.core.runtime.RootWriter.Predicted;
