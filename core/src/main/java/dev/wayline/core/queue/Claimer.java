@@ -183,9 +183,11 @@ final class Claimer {
             .setDeliveredToken(task.entry().getMessage().getToken())
             .build(),
         grant -> {
-          window.recordEnd(
-              root.getStorage().loop().getMonotonicMillis() - startMillis,
-              grant.reply().hasFailure());
+          partition.scope.runTask(
+              () ->
+                  window.recordEnd(
+                      root.getStorage().loop().getMonotonicMillis() - startMillis,
+                      grant.reply().hasFailure()));
           callback.accept(grant);
         });
   }
