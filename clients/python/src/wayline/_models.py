@@ -117,6 +117,9 @@ class QueueStatus:
     dead_count: int
     outgoing_count: int
     oldest_age: float
+    blocked_count: int = 0
+    consumer_count: int = 0
+    partition_count: int = 0
 
 
 def encode_message(message: bytes | NewMessage | FollowUp) -> Json:
@@ -178,4 +181,7 @@ def parse_queue_status(fields: Json) -> QueueStatus:
         dead_count=int(fields.get("dead_count", 0)),
         outgoing_count=int(fields.get("outgoing_count", 0)),
         oldest_age=int(fields.get("oldest_age_ms", 0)) / 1000,
+        blocked_count=int(fields.get("blocked_count", 0)),
+        consumer_count=int(fields.get("consumer_count", 0)),
+        partition_count=int(fields.get("partition_count", 0)),
     )

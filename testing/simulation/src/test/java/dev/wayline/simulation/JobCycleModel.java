@@ -55,7 +55,7 @@ public final class JobCycleModel {
   private final List<Long> cycleLatencies = new ArrayList<>();
   private final List<Long> deliveryDelays = new ArrayList<>();
   private final int keyCount;
-  private int cyclesPerSecond;
+  private final int cyclesPerSecond;
   private int partitionCount = 1;
 
   /** Starts the servers and the load. The peak has 3.75 workers for each cycle a second. */
@@ -112,10 +112,6 @@ public final class JobCycleModel {
     }
   }
 
-  void stopLoad() {
-    cyclesPerSecond = 0;
-  }
-
   /** Runs for a time, and returns its latencies in milliseconds and its counts for each cycle. */
   Map<String, Double> measureFigures(int seconds) {
     Multiset<String> before = readServerCounters();
@@ -170,9 +166,7 @@ public final class JobCycleModel {
   }
 
   private void enqueueTask() {
-    if (cyclesPerSecond == 0) {
-      return;
-    }
+
     scheduler.schedule(
         (long) (1e6 * random.nextExponential() / cyclesPerSecond + 0.5), this::enqueueTask);
     EnqueueRequest.Builder enqueue =

@@ -1,0 +1,94 @@
+package dev.wayline.core.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.core.proto.PartitionLoad;
+import dev.wayline.core.queue.MatchingRules.Move;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MatchingRulesTest {
+  @Test
+  void onlyConsumerGoesToTheOldestMessages() {
+    List<Move> moves =
+        MatchingRules.moveIdleConsumers(
+            List.of(createIdle(1), createUnserved(5, 100), createUnserved(1, 900)), 3);
+
+    assertThat(describeMoves(moves)).containsExactly("1 from 0 to 2");
+  }
+
+  @Test
+  void deepBacklogsShareTheIdleConsumers() {
+    List<Move> moves =
+        MatchingRules.moveIdleConsumers(
+            List.of(createIdle(10), createUnserved(1_000_000, 900), createUnserved(1_000_000, 100)),
+            3);
+
+    assertThat(describeMoves(moves)).containsExactly("5 from 0 to 1", "5 from 0 to 2");
+  }
+
+  @Test
+  void batchSizeLimitsTheTransfer() {
+    PartitionLoad idle = createIdle(50).toBuilder().setBatchSize(10).build();
+
+    assertThat(
+            describeMoves(MatchingRules.moveIdleConsumers(List.of(idle, createUnserved(25, 0)), 2)))
+        .containsExactly("3 from 0 to 1");
+  }
+
+  @Test
+  void idleConsumersSpreadOnlyOverTheActivePartitionsOfABusyQueue() {
+    PartitionLoad busy = createIdle(0).toBuilder().setWorkPerSecond(1).build();
+
+    assertThat(
+            MatchingRules.moveIdleConsumers(
+                List.of(createIdle(20), createIdle(0), createIdle(0)), 2))
+        .isEmpty();
+    assertThat(
+            describeMoves(
+                MatchingRules.moveIdleConsumers(List.of(createIdle(20), busy, createIdle(0)), 2)))
+        .containsExactly("10 from 0 to 1");
+  }
+
+  @Test
+  void busyConsumerLeavesOnlyForAMuchLongerDelay() {
+    PartitionLoad served = createUnserved(100, 1000).toBuilder().setDequeuesPerSecond(8).build();
+
+    assertThat(MatchingRules.moveBusyConsumers(List.of(served, createUnserved(1, 1400)))).isEmpty();
+    assertThat(
+            describeMoves(
+                MatchingRules.moveBusyConsumers(List.of(served, createUnserved(1, 2000)))))
+        .containsExactly("1 from 0 to 1");
+  }
+
+  @Test
+  void untouchedBacklogIsNotReportedAgain() {
+    PartitionLoad assumed = MatchingRules.extrapolateLoad(createUnserved(7, 100), 50_000);
+
+    assertThat(MatchingRules.isDifferent(assumed, createUnserved(7, 50_100))).isFalse();
+    assertThat(MatchingRules.isDifferent(assumed, createIdle(0))).isTrue();
+  }
+
+  private static PartitionLoad createIdle(int consumerCount) {
+    return PartitionLoad.newBuilder().setIdleConsumerCount(consumerCount).setBatchSize(1).build();
+  }
+
+  private static PartitionLoad createUnserved(int messageCount, int delayMillis) {
+    return PartitionLoad.newBuilder()
+        .setUnservedCount(messageCount)
+        .setDelayMs(delayMillis)
+        .build();
+  }
+
+  private static List<String> describeMoves(List<Move> moves) {
+    return moves.stream()
+        .map(
+            move ->
+                "%d from %d to %d"
+                    .formatted(
+                        move.transfer().getConsumerCount(),
+                        move.sourceIndex(),
+                        move.transfer().getTargetPartition()))
+        .toList();
+  }
+}

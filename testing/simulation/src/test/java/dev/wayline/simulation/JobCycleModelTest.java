@@ -1,0 +1,29 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.core.port.Layout;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The counts of a job cycle, which bound its CPU time and its packets. */
+final class JobCycleModelTest {
+  @Test
+  void countsPerCycleDoNotGrowWithTheCluster() {
+    Map<String, Double> small = measureCluster(3);
+    Map<String, Double> large = measureCluster(12);
+
+    assertThat(large.get("partitions")).isEqualTo(24);
+    for (String name : List.of("commands", "commits", "written_kb", "cycle_p99")) {
+      assertThat(large.get(name)).as(name).isLessThan(1.25 * small.get(name));
+    }
+  }
+
+  private static Map<String, Double> measureCluster(int serverCount) {
+    JobCycleModel model =
+        new JobCycleModel(Layout.PACKED, serverCount, 2 * serverCount, 150 * serverCount, 3.75);
+    model.measureFigures(4);
+    return model.measureFigures(3);
+  }
+}
