@@ -203,7 +203,7 @@ public final class Root {
   void start(@Nullable Root previous) {
     ExpiryIndex expiries = getTable().getExpiries();
     if (previous != null) {
-      expiries.inheritFrom(previous.getTable().getExpiries(), clock.getLeadMillis(previous.clock));
+      getTable().inheritExpiries(previous.getTable(), clock.getLeadMillis(previous.clock));
     }
     expiries.setListener(this::scheduleExpiry);
     committedChangeCount = getTable().getChangeCount();

@@ -29,7 +29,7 @@ final class BlockIndex {
   static void addFilter(SegmentIndex.Builder index, List<Row> rows) {
     long[] words = new long[Math.ceilDiv(rows.size(), KEYS_PER_FILTER_WORD)];
     for (Row row : rows) {
-      long fingerprint = row.getKey().computeFingerprint();
+      long fingerprint = row.getKey().getFingerprint();
       words[selectWord(fingerprint, words.length)] |= computeMask(fingerprint);
     }
     Arrays.stream(words).forEach(index::addFilter);

@@ -1,87 +1,97 @@
 package dev.wayline.core.table;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.wayline.core.proto.Entry;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The deadlines of a root's rows, on its logical clock. */
+/** The deadlines of a root's rows, on its logical clock. The grants of a commit share one. */
 public final class ExpiryIndex {
-  private final Map<RowKey, Expiry> expiriesByKey = new HashMap<>(2);
-  private final NavigableSet<Expiry> expiries = new TreeSet<>(ExpiryIndex::compareExpiries);
-  private LongConsumer onNewExpiry = _ -> {};
+  /** Each value is the sentinel of a list. */
+  private final NavigableMap<Long, ResidentRow> listsByMillis = new TreeMap<>();
 
-  /** {@code millis} precedes the deadline after {@link #inheritFrom}. */
-  private record Expiry(RowKey key, long millis, long deadlineMillis, long revision) {}
+  private long nextMillis = Long.MAX_VALUE;
+  private LongConsumer onNewExpiry = _ -> {};
 
   public void setListener(LongConsumer listener) {
     onNewExpiry = listener;
-    listener.accept(getNextMillis());
+    listener.accept(nextMillis);
   }
 
   public boolean isEmpty() {
-    return expiries.isEmpty();
+    return listsByMillis.isEmpty();
   }
 
   public long getNextMillis() {
-    return expiries.isEmpty() ? Long.MAX_VALUE : expiries.first().millis;
+    return nextMillis;
   }
 
   /** Returns the row that expires first, and does not return it again unless it is stored again. */
   public RowKey pollNext() {
-    RowKey key = requireNonNull(expiries.pollFirst()).key;
-    expiriesByKey.remove(key);
-    return key;
+    ResidentRow row = requireNonNull(requireNonNull(listsByMillis.firstEntry()).getValue().next);
+    removeRow(row);
+    return row.key;
   }
 
-  /**
-   * Keeps the time for which this server has already observed each lease revision. Without it, two
-   * servers that write alternately and cannot reach each other would discard elapsed time forever.
-   */
-  public void inheritFrom(ExpiryIndex previous, long clockDifferenceMillis) {
-    for (Expiry observed : previous.expiries) {
-      Expiry loaded = expiriesByKey.get(observed.key);
-      long millis = observed.millis + clockDifferenceMillis;
-      if (isSameLease(loaded, observed.deadlineMillis, observed.revision)
-          && millis < requireNonNull(loaded).millis) {
-        putExpiry(new Expiry(observed.key, millis, observed.deadlineMillis, observed.revision));
+  /** Follows the change of a row whose entry was {@code previous}. */
+  void updateRow(ResidentRow row, @Nullable Entry previous) {
+    Entry entry = row.entry;
+    if (entry == null || entry.getDeadlineMs() == 0) {
+      removeRow(row);
+    } else if (row.next == null || !isSameLease(previous, entry)) {
+      setExpiry(row, entry.getDeadlineMs());
+    }
+  }
+
+  /** Lets {@code row} expire when {@code observed} would have, if both have one lease revision. */
+  void inheritExpiry(ResidentRow row, ResidentRow observed, long clockDifferenceMillis) {
+    if (row.next != null && observed.next != null && isSameLease(row.entry, observed.entry)) {
+      setExpiry(row, Math.min(row.expiryMillis, observed.expiryMillis + clockDifferenceMillis));
+    }
+  }
+
+  private void setExpiry(ResidentRow row, long millis) {
+    if (row.next != null && row.expiryMillis == millis) {
+      return;
+    }
+    removeRow(row);
+    ResidentRow sentinel = listsByMillis.computeIfAbsent(millis, _ -> new ResidentRow(RowKey.MIN));
+    ResidentRow last = requireNonNullElse(sentinel.previous, sentinel);
+    row.expiryMillis = millis;
+    row.previous = last;
+    row.next = sentinel;
+    last.next = row;
+    sentinel.previous = row;
+    nextMillis = Math.min(nextMillis, millis);
+    onNewExpiry.accept(millis);
+  }
+
+  private void removeRow(ResidentRow row) {
+    ResidentRow previous = row.previous;
+    ResidentRow next = row.next;
+    if (previous == null || next == null) {
+      return;
+    }
+    previous.next = next;
+    next.previous = previous;
+    row.previous = null;
+    row.next = null;
+    if (previous.equals(next)) {
+      listsByMillis.remove(row.expiryMillis);
+      if (row.expiryMillis == nextMillis) {
+        nextMillis = isEmpty() ? Long.MAX_VALUE : listsByMillis.firstKey();
       }
     }
   }
 
-  void updateRow(RowKey key, Entry previous, Entry entry) {
-    long deadlineMillis = entry.getDeadlineMs();
-    if (deadlineMillis == 0) {
-      Expiry removed = previous.getDeadlineMs() == 0 ? null : expiriesByKey.remove(key);
-      if (removed != null) {
-        expiries.remove(removed);
-      }
-    } else if (!isSameLease(expiriesByKey.get(key), deadlineMillis, entry.getRevision())) {
-      putExpiry(new Expiry(key, deadlineMillis, deadlineMillis, entry.getRevision()));
-    }
-  }
-
-  private void putExpiry(Expiry expiry) {
-    Expiry replaced = expiriesByKey.put(expiry.key, expiry);
-    if (replaced != null) {
-      expiries.remove(replaced);
-    }
-    expiries.add(expiry);
-    onNewExpiry.accept(expiry.millis);
-  }
-
-  private static boolean isSameLease(@Nullable Expiry expiry, long deadlineMillis, long revision) {
-    return expiry != null && expiry.deadlineMillis == deadlineMillis && expiry.revision == revision;
-  }
-
-  private static int compareExpiries(Expiry first, Expiry second) {
-    return first.millis != second.millis
-        ? Long.compare(first.millis, second.millis)
-        : first.key.compareTo(second.key);
+  private static boolean isSameLease(@Nullable Entry first, @Nullable Entry second) {
+    return first != null
+        && second != null
+        && first.getDeadlineMs() == second.getDeadlineMs()
+        && first.getRevision() == second.getRevision();
   }
 }

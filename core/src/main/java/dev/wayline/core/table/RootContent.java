@@ -111,6 +111,7 @@ public final class RootContent {
 
   public NextVersion buildNextVersion(long clockMillis) {
     records.removeExpired(clockMillis);
+    table.saveResident();
     List<DataObject> unreferenced = space.saveChanges(table.resident);
     // An inline row is in memory both decoded and encoded.
     memory.addBytes(2 * (table.getInlineBytes() - accountedInlineBytes));

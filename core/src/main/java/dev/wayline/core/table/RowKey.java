@@ -16,6 +16,7 @@ public final class RowKey implements Comparable<RowKey> {
   static final RowKey MAX = new RowKey(new byte[] {-1});
 
   final byte[] bytes;
+  private long fingerprint;
 
   RowKey(byte[] bytes) {
     this.bytes = bytes;
@@ -86,8 +87,11 @@ public final class RowKey implements Comparable<RowKey> {
   }
 
   /** Returns a hash that is part of the storage format. */
-  long computeFingerprint() {
-    return Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
+  long getFingerprint() {
+    if (fingerprint == 0) {
+      fingerprint = Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
+    }
+    return fingerprint;
   }
 
   @Override
@@ -107,7 +111,7 @@ public final class RowKey implements Comparable<RowKey> {
   @Override
   public int hashCode() {
     // Arrays.hashCode collides on consecutive big-endian numbers.
-    return Long.hashCode(computeFingerprint());
+    return Long.hashCode(getFingerprint());
   }
 
   @Override

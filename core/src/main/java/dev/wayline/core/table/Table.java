@@ -37,7 +37,8 @@ public final class Table {
   final SpaceMap space;
   final SegmentFetcher fetcher;
   private final MemoryAccount memory;
-  private final Map<RowKey, Entry> residentEntries = new HashMap<>(4);
+  private final Map<RowKey, ResidentRow> residentRows = new HashMap<>(4);
+  private final List<ResidentRow> changedRows = new ArrayList<>(2);
   private final Map<RowKey, Entry> pinnedEntries = new HashMap<>(0);
   private final ExpiryIndex expiries = new ExpiryIndex();
   private long changeCount;
@@ -55,28 +56,44 @@ public final class Table {
   }
 
   public @Nullable Entry getResident(RowKey key) {
-    return residentEntries.get(key);
+    ResidentRow row = residentRows.get(key);
+    return row == null ? null : row.entry;
+  }
+
+  /**
+   * Keeps the time for which this server has already observed each lease revision. Without it, two
+   * servers that write alternately and cannot reach each other would discard elapsed time forever.
+   */
+  public void inheritExpiries(Table previous, long clockDifferenceMillis) {
+    for (ResidentRow observed : previous.residentRows.values()) {
+      ResidentRow row = residentRows.get(observed.key);
+      if (row != null) {
+        expiries.inheritExpiry(row, observed, clockDifferenceMillis);
+      }
+    }
   }
 
   /** Returns the resident rows under {@code prefix}, in key order. It visits all of them. */
   public List<Row> listResident(RowKey prefix) {
     List<Row> rows = new ArrayList<>(0);
-    residentEntries.forEach(
-        (key, entry) -> {
-          if (key.startsWith(prefix)) {
-            rows.add(new Row(key, entry));
-          }
-        });
+    for (ResidentRow row : residentRows.values()) {
+      if (row.entry != null && row.key.startsWith(prefix)) {
+        rows.add(new Row(row.key, row.entry));
+      }
+    }
     rows.sort(Comparator.comparing(Row::getKey));
     return rows;
   }
 
   public void putResident(RowKey key, Entry entry) {
-    storeRow(resident, key, indexResident(key, entry), entry);
+    changeResident(getOrAddResident(key), entry);
   }
 
   public void removeResident(RowKey key) {
-    storeRow(resident, key, indexResident(key, null), null);
+    ResidentRow row = residentRows.get(key);
+    if (row != null) {
+      changeResident(row, null);
+    }
   }
 
   /** Runs {@code query} on the paged rows; at once if their blocks are cached. */
@@ -89,18 +106,19 @@ public final class Table {
   public void replacePaged(RowKey key, @Nullable Entry previous, @Nullable Entry entry) {
     checkArgument(entry == null || entry.getDeadlineMs() == 0, "paged row %s has a deadline", key);
     if (pinnedEntries.containsKey(key)) {
-      putInMemory(pinnedEntries, key, entry);
+      putPinned(key, entry);
     }
+    changeCount += previous == null && entry == null ? 0 : 1;
     storeRow(paged, key, previous, entry);
   }
 
   /** Keeps a paged row's present entry available to {@link #getPinned}, until it is removed. */
   public void pinRow(RowKey key, Entry entry) {
-    putInMemory(pinnedEntries, key, entry);
+    putPinned(key, entry);
   }
 
   public void unpinRow(RowKey key) {
-    putInMemory(pinnedEntries, key, null);
+    putPinned(key, null);
   }
 
   public Entry getPinned(RowKey key) {
@@ -109,6 +127,7 @@ public final class Table {
 
   /** Returns the size of the rows that the root object itself holds. */
   public long getInlineBytes() {
+    saveResident();
     return resident.getInlineBytes() + paged.getInlineBytes();
   }
 
@@ -126,7 +145,9 @@ public final class Table {
                 if (row.getEntry().hasUsage()) {
                   space.loadUsage(row.getEntry().getUsage());
                 } else {
-                  indexResident(row.getKey(), row.getEntry());
+                  ResidentRow loaded = getOrAddResident(row.getKey());
+                  markSaved(loaded, row.getEntry());
+                  expiries.updateRow(loaded, null);
                 }
               }
               if (page.next() == null) {
@@ -143,6 +164,7 @@ public final class Table {
    * the location of its payload. The row may have changed since the flush began.
    */
   void finishFlush(Tree tree, Row original, Row stored) {
+    saveResident();
     RowKey key = original.getKey();
     Row current = requireNonNull(tree.getInline(key));
     boolean isUnchanged = current.equals(original);
@@ -161,9 +183,9 @@ public final class Table {
     }
     space.replacePayload(Payload.getDefaultInstance(), entry.getPayload());
     if (tree.equals(resident)) {
-      putInMemory(residentEntries, key, entry);
+      markSaved(getOrAddResident(key), entry);
     } else if (pinnedEntries.containsKey(key)) {
-      putInMemory(pinnedEntries, key, entry);
+      putPinned(key, entry);
     }
   }
 
@@ -182,25 +204,58 @@ public final class Table {
     if (previous == null && entry == null) {
       return;
     }
-    changeCount++;
     space.replacePayload(
         requireNonNullElse(previous, NO_ENTRY).getPayload(),
         requireNonNullElse(entry, NO_ENTRY).getPayload());
     tree.putRow(entry == null ? Row.createTombstone(key) : new Row(key, entry), previous != null);
   }
 
-  private @Nullable Entry indexResident(RowKey key, @Nullable Entry entry) {
-    Entry previous = putInMemory(residentEntries, key, entry);
-    expiries.updateRow(
-        key, requireNonNullElse(previous, NO_ENTRY), requireNonNullElse(entry, NO_ENTRY));
-    return previous;
+  /** Brings the tree and the space map up to date with the resident rows. */
+  void saveResident() {
+    for (ResidentRow row : changedRows) {
+      storeRow(resident, row.key, row.savedEntry, row.entry);
+      markSaved(row, row.entry);
+      if (row.entry == null) {
+        residentRows.remove(row.key);
+        memory.addBytes(-ROW_OVERHEAD_BYTES);
+      }
+    }
+    changedRows.clear();
   }
 
-  private @Nullable Entry putInMemory(
-      Map<RowKey, Entry> entries, RowKey key, @Nullable Entry entry) {
-    Entry previous = entry == null ? entries.remove(key) : entries.put(key, entry);
+  private ResidentRow getOrAddResident(RowKey key) {
+    ResidentRow row = residentRows.get(key);
+    if (row == null) {
+      row = new ResidentRow(key);
+      residentRows.put(key, row);
+      memory.addBytes(ROW_OVERHEAD_BYTES);
+    }
+    return row;
+  }
+
+  private void changeResident(ResidentRow row, @Nullable Entry entry) {
+    Entry previous = row.entry;
+    row.entry = entry;
+    expiries.updateRow(row, previous);
+    changeCount++;
+    if (!row.isChanged) {
+      row.isChanged = true;
+      changedRows.add(row);
+    }
+  }
+
+  private void markSaved(ResidentRow row, @Nullable Entry entry) {
+    memory.addBytes(
+        requireNonNullElse(entry, NO_ENTRY).getSerializedSize()
+            - requireNonNullElse(row.savedEntry, NO_ENTRY).getSerializedSize());
+    row.entry = entry;
+    row.savedEntry = entry;
+    row.isChanged = false;
+  }
+
+  private void putPinned(RowKey key, @Nullable Entry entry) {
+    Entry previous = entry == null ? pinnedEntries.remove(key) : pinnedEntries.put(key, entry);
     memory.addBytes(estimateMemoryBytes(entry) - estimateMemoryBytes(previous));
-    return previous;
   }
 
   private static long estimateMemoryBytes(@Nullable Entry entry) {

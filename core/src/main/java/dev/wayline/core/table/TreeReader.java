@@ -64,7 +64,7 @@ public final class TreeReader {
 
   public Optional<Entry> findEntry(RowKey key) {
     Row row = tree.getInline(key);
-    long fingerprint = key.computeFingerprint();
+    long fingerprint = key.getFingerprint();
     for (int index = tree.layers.size() - 1; row == null && index >= 0; index--) {
       int missCount = misses.size();
       row = findRow(tree.layers.get(index), key, fingerprint);

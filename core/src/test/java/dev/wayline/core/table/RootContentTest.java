@@ -99,19 +99,20 @@ class RootContentTest {
 
   @Test
   void expiryIsInheritedOnlyForTheSameRevision() {
-    RowKey key = RowKind.KEY.toKey();
     Entry lease = Entry.newBuilder().setDeadlineMs(5000).setRevision(1).build();
-    ExpiryIndex previous = new ExpiryIndex();
-    ExpiryIndex expiries = new ExpiryIndex();
-    previous.updateRow(key, Entry.getDefaultInstance(), lease);
+    loadVersion(RootVersion.getDefaultInstance());
+    Table previous = content.getTable();
+    previous.putResident(RowKey.MIN, lease);
+    loadVersion(RootVersion.getDefaultInstance());
+    Table table = content.getTable();
 
-    expiries.updateRow(key, Entry.getDefaultInstance(), lease);
-    expiries.inheritFrom(previous, -3000);
-    assertThat(expiries.getNextMillis()).isEqualTo(2000);
+    table.putResident(RowKey.MIN, lease);
+    table.inheritExpiries(previous, -3000);
+    assertThat(table.getExpiries().getNextMillis()).isEqualTo(2000);
 
-    expiries.updateRow(key, lease, lease.toBuilder().setRevision(2).build());
-    expiries.inheritFrom(previous, -3000);
-    assertThat(expiries.getNextMillis()).isEqualTo(5000);
+    table.putResident(RowKey.MIN, lease.toBuilder().setRevision(2).build());
+    table.inheritExpiries(previous, -3000);
+    assertThat(table.getExpiries().getNextMillis()).isEqualTo(5000);
   }
 
   private void changeRow(Random random, RowKey key) {

@@ -1,0 +1,27 @@
+package dev.wayline.core.table;
+
+import dev.wayline.core.proto.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** The mutable state of one resident row, so that a change costs one lookup. */
+final class ResidentRow {
+  final RowKey key;
+
+  /** Null once the row is removed. */
+  @Nullable Entry entry;
+
+  /** What the tree and the space map have. They follow once for each commit. */
+  @Nullable Entry savedEntry;
+
+  boolean isChanged;
+
+  /** The rows that expire at one time form a circular list. Both are null outside any. */
+  @Nullable ResidentRow previous;
+
+  @Nullable ResidentRow next;
+  long expiryMillis;
+
+  ResidentRow(RowKey key) {
+    this.key = key;
+  }
+}
