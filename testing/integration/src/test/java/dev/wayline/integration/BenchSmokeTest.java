@@ -50,6 +50,7 @@ class BenchSmokeTest {
     assertThat(exitStatus).as(output).isIn(0, EXIT_BEHIND_SCHEDULE);
     JsonNode report = new ObjectMapper().readTree(output.lines().toList().getLast());
     assertThat(report.get("violations").asLong()).as(output).isZero();
+    assertThat(report.get("crashed_servers").asLong()).as(output).isZero();
     assertThat(report.get("cycles_per_second").asDouble()).as(output).isPositive();
     assertThat(report.get("usd_per_million_cycles").asDouble()).as(output).isPositive();
     assertThat(report.get("cycle_latency_p50_ms").asDouble()).as(output).isPositive();

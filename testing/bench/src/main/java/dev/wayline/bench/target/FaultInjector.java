@@ -8,6 +8,7 @@ import dev.wayline.cluster.ProcessUsage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 
 /** Applies a workload's faults to a local cluster. Thread-safe. */
 final class FaultInjector {
@@ -69,10 +70,17 @@ final class FaultInjector {
               () -> cluster.setSendDelay(server, Duration.ZERO));
       case FLAP_SERVER -> cluster.flapServer(server, duration);
       case KILL_ALL_SERVERS ->
-          applyFor(duration, cluster::killServersAndDropWrites, cluster::startServers);
+          applyFor(duration, cluster::killServersAndDropWrites, this::spawnServers);
       case ADD_SERVER -> cluster.addServer();
       case ROLLING_RESTART -> runRollingRestart(duration);
     }
+  }
+
+  /**
+   * Does not wait for readiness, because the next fault may kill a server that is still starting.
+   */
+  private void spawnServers() {
+    IntStream.range(0, cluster.getServerCount()).forEach(cluster::spawnServer);
   }
 
   private static void applyFor(Duration duration, Runnable inject, Runnable undo) {
