@@ -16,6 +16,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,19 +27,19 @@ final class ProtocolSelector extends ByteToMessageDecoder {
   private static final byte TLS_HANDSHAKE_RECORD = 0x16;
 
   private final ClientConnection connection;
-  private final ServerConfig config;
+  private final Supplier<InboundConnection> peerHandlers;
   private final ImmutableMap<EventLoop, Gateway> gateways;
   private final HttpApi httpApi;
   private final GrpcApi grpcApi;
 
   ProtocolSelector(
       ClientConnection connection,
-      ServerConfig config,
+      Supplier<InboundConnection> peerHandlers,
       ImmutableMap<EventLoop, Gateway> gateways,
       HttpApi httpApi,
       GrpcApi grpcApi) {
     this.connection = connection;
-    this.config = config;
+    this.peerHandlers = peerHandlers;
     this.gateways = gateways;
     this.httpApi = httpApi;
     this.grpcApi = grpcApi;
@@ -60,7 +61,7 @@ final class ProtocolSelector extends ByteToMessageDecoder {
     }
     if (InboundConnection.matchesPreface(firstBytes)) {
       connection.markAsPeer();
-      context.pipeline().addLast(new InboundConnection(config.security(), gateways));
+      context.pipeline().addLast(peerHandlers.get());
     } else if (firstBytes.equals(HTTP2_PREFACE_START)) {
       grpcApi.serveConnection(connection, gateway);
     } else {

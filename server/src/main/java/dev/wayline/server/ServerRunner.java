@@ -1,12 +1,13 @@
 package dev.wayline.server;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import dev.wayline.core.membership.Membership;
 import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.Format;
-import dev.wayline.server.peer.PeerClient;
+import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.store.NettyTransport;
 import dev.wayline.store.ProbeResult;
 import dev.wayline.store.RoutingCheck;
@@ -53,8 +54,9 @@ record ServerRunner(
         .addKeyValue("authentication", config.security().authenticator().isEnabled())
         .log("Starting");
     EventLoopGroup group = NettyTransport.createEventLoopGroup(threadCount, "wayline");
+    EventLoopGroup controlGroup = NettyTransport.createEventLoopGroup(1, "wayline-control");
     try (S3StoreFactory stores = new S3StoreFactory(storeConfig)) {
-      return startNode(group, stores);
+      return startNode(group, NettyLoop.wrapGroup(controlGroup).getFirst(), stores);
     } catch (UnusableBucketException exception) {
       LOGGER.error("Cannot use the bucket {}: {}", storeConfig.getUrl(), exception.getMessage());
       return ExitCode.SOFTWARE;
@@ -65,21 +67,24 @@ record ServerRunner(
           Throwables.getRootCause(exception).getMessage());
       return ExitCode.SOFTWARE;
     } finally {
-      group.shutdownGracefully(0, 2, TimeUnit.SECONDS).await(5, TimeUnit.SECONDS);
+      for (EventLoopGroup ended : List.of(controlGroup, group)) {
+        ended.shutdownGracefully(0, 2, TimeUnit.SECONDS).await(5, TimeUnit.SECONDS);
+      }
     }
   }
 
-  private int startNode(EventLoopGroup group, S3StoreFactory stores)
+  private int startNode(EventLoopGroup group, NettyLoop controlLoop, S3StoreFactory stores)
       throws IOException, InterruptedException, UnusableBucketException {
     List<NettyLoop> loops = NettyLoop.wrapGroup(group);
     List<Node.LoopResources> resources = new ArrayList<>();
-    for (int index = 0; index < loops.size(); index++) {
-      EventLoop eventLoop = loops.get(index).getEventLoop();
-      PeerClient peers = new PeerClient(eventLoop, index, config.security());
+    PeerNetwork peers = new PeerNetwork(controlLoop.getEventLoop(), config.security());
+    for (NettyLoop loop : Iterables.concat(loops, List.of(controlLoop))) {
+      EventLoop eventLoop = loop.getEventLoop();
       resources.add(
           hooks.decorateResources(
-              index,
-              new Node.LoopResources(loops.get(index), stores.createStore(eventLoop), peers)));
+              resources.size(),
+              new Node.LoopResources(
+                  loop, stores.createStore(eventLoop), peers.createTransport(eventLoop))));
     }
     // First, so that nothing is written to a mistyped prefix.
     Format format = formatOptions.readFormat(loops.getFirst(), resources.getFirst().store());
@@ -93,7 +98,8 @@ record ServerRunner(
     Node node =
         hooks.decorateNode(
             new WaylineNode(nodeConfig, resources, Membership.MAX_FEATURE_LEVEL, config.memory()));
-    return serveUntilSignal(new WaylineServer(config, group, loops, node), nodeConfig);
+    peers.followStoreLatency(node::getStoreLatencyMicros);
+    return serveUntilSignal(new WaylineServer(config, group, loops, peers, node), nodeConfig);
   }
 
   static void checkRouting(S3StoreFactory stores, NettyLoop loop)

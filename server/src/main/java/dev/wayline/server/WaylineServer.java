@@ -9,6 +9,8 @@ import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.grpc.GrpcApi;
 import dev.wayline.server.http.HttpApi;
 import dev.wayline.server.metrics.Metrics;
+import dev.wayline.server.peer.InboundConnection;
+import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.server.security.Authenticator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -45,8 +47,13 @@ final class WaylineServer {
   private @Nullable Channel serverChannel;
   private volatile boolean stopping;
 
-  /** {@code loops} has the node's loops, in the order of their indexes. */
-  WaylineServer(ServerConfig config, EventLoopGroup group, List<NettyLoop> loops, Node node) {
+  /** {@code loops} has the node's loops but the control loop, in the order of their indexes. */
+  WaylineServer(
+      ServerConfig config,
+      EventLoopGroup group,
+      List<NettyLoop> loops,
+      PeerNetwork peers,
+      Node node) {
     this.node = node;
     this.group = group;
     Metrics metrics = new Metrics(config.memory());
@@ -56,7 +63,12 @@ final class WaylineServer {
       gatewaysByLoop.put(
           loop.getEventLoop(),
           new Gateway(
-              loop, node.getService(index), metrics, config.memory(), config.stallTimeoutMillis()));
+              loop,
+              node.getService(index),
+              node::getShedFraction,
+              metrics,
+              config.memory(),
+              config.stallTimeoutMillis()));
     }
     this.gateways = gatewaysByLoop.buildOrThrow();
 
@@ -68,7 +80,13 @@ final class WaylineServer {
             config,
             gateways,
             metrics,
-            connection -> new ProtocolSelector(connection, config, gateways, httpApi, grpcApi));
+            connection ->
+                new ProtocolSelector(
+                    connection,
+                    () -> new InboundConnection(peers, node, gateways.values().asList()),
+                    gateways,
+                    httpApi,
+                    grpcApi));
   }
 
   /**

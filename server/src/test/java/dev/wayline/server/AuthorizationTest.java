@@ -223,8 +223,7 @@ class AuthorizationTest {
       try (TestPeer peer =
           new TestPeer(
               new SecurityConfig(
-                  Authenticator.DISABLED, SecurityConfig.derivePeerKey(secret), null),
-              0)) {
+                  Authenticator.DISABLED, SecurityConfig.derivePeerKey(secret), null))) {
         assertThat(peer.callPeer(server.getAddress(), ByteString.EMPTY))
             .isEqualTo(secret.equals("secret") ? ByteString.EMPTY : TestPeer.Failed.NOT_SENT);
       }

@@ -24,7 +24,7 @@ class ConnectionTest {
     List<RawHttp> silentClients = new ArrayList<>();
     try (TestServer server = startServer(1)) {
       try (RawHttp waiter = server.openHttp();
-          TestPeer peer = new TestPeer(SecurityConfig.DISABLED, 0)) {
+          TestPeer peer = new TestPeer(SecurityConfig.DISABLED)) {
         waiter.sendHeaders(ACQUIRE + "?wait_ms=60000");
         waitUntil(() -> server.node.waitCount.get() == 1);
         while (silentClients.size() < ConnectionManager.MAX_EXCESS_COUNT + 50) {

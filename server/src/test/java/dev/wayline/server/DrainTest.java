@@ -19,7 +19,7 @@ class DrainTest {
   @Test
   void shutdownEndsWaitsAndCompletesEveryOtherCall() throws Exception {
     try (TestServer server = new TestServer();
-        TestPeer peer = new TestPeer(SecurityConfig.DISABLED, 0);
+        TestPeer peer = new TestPeer(SecurityConfig.DISABLED);
         RawHttp waiter = server.openHttp();
         RawHttp upload = server.openHttp();
         RawHttp idle = server.openHttp()) {

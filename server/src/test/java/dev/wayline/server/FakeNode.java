@@ -100,6 +100,21 @@ final class FakeNode implements Node, Service {
   }
 
   @Override
+  public int selectLoop(PeerRequest request) {
+    return getPayload(request).size() % loops.size();
+  }
+
+  @Override
+  public float getShedFraction() {
+    return 0;
+  }
+
+  @Override
+  public long getStoreLatencyMicros() {
+    return 0;
+  }
+
+  @Override
   public boolean isReady() {
     return ready;
   }

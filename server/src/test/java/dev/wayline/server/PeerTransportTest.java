@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +19,7 @@ class PeerTransportTest {
   private static final ByteString PAYLOAD = createRandomBytes(1000);
 
   @AutoClose private final TestServer server;
-  @AutoClose private final TestPeer peer = new TestPeer(SecurityConfig.DISABLED, 0);
+  @AutoClose private final TestPeer peer = new TestPeer(SecurityConfig.DISABLED);
 
   PeerTransportTest() throws IOException {
     server = new TestServer();
@@ -91,12 +91,27 @@ class PeerTransportTest {
   }
 
   @Test
-  void callersLoopIndexSelectsTheServingLoop() throws Exception {
-    for (int loopIndex : List.of(0, 2, 0, 4, 1)) {
-      try (TestPeer caller = new TestPeer(SecurityConfig.DISABLED, loopIndex)) {
-        assertThat(caller.callPeer(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
-      }
-      assertThat(server.node.peerCallThreads).hasSize(loopIndex == 1 ? 2 : 1);
+  void blockedLoopDelaysOnlyItsOwnCallsUntilItsQueueIsFull() throws Exception {
+    // Also makes the connection, whose handshake could be on the blocked loop.
+    assertThat(peer.callPeer(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
+    CompletableFuture<?> resumption = new CompletableFuture<>();
+    server.loops.getFirst().execute(resumption::join);
+    ByteString firstLoopPayload = createRandomBytes(8 << 20);
+    ByteString secondLoopPayload = createRandomBytes(1);
+    TestPeer.PeerCall lastCall;
+    try {
+      TestPeer.PeerCall blockedCall = peer.startCall(server.getAddress(), firstLoopPayload);
+      assertThat(peer.callPeer(server.getAddress(), secondLoopPayload))
+          .isEqualTo(secondLoopPayload);
+      assertThat(blockedCall.result).isNotDone();
+
+      peer.startCalls(server.getAddress(), firstLoopPayload, 10);
+      lastCall = peer.startCall(server.getAddress(), secondLoopPayload);
+      Thread.sleep(1000);
+      assertThat(lastCall.result).isNotDone();
+    } finally {
+      resumption.complete(null);
     }
+    assertThat(lastCall.awaitResult()).isEqualTo(secondLoopPayload);
   }
 }

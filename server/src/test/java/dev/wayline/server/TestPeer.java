@@ -5,7 +5,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
-import dev.wayline.server.peer.PeerClient;
+import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.server.security.SecurityConfig;
 import dev.wayline.store.NettyTransport;
 import io.netty.channel.EventLoopGroup;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** A {@link PeerClient} on a loop of its own. */
+/** A {@link PeerNetwork} with one calling loop. */
 final class TestPeer implements AutoCloseable {
   /** The result of a call whose connection failed. Any other result is the response's payload. */
   enum Failed {
@@ -23,10 +23,14 @@ final class TestPeer implements AutoCloseable {
   }
 
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "peer");
-  private final PeerClient client;
+  private final EventLoopGroup controlGroup =
+      NettyTransport.createEventLoopGroup(1, "peer-control");
+  private final PeerTransport client;
 
-  TestPeer(SecurityConfig security, int loopIndex) {
-    client = new PeerClient(group.next(), loopIndex, security);
+  TestPeer(SecurityConfig security) {
+    PeerNetwork network = new PeerNetwork(controlGroup.next(), security);
+    network.followStoreLatency(() -> 20_000);
+    client = network.createTransport(group.next());
   }
 
   Object callPeer(String address, ByteString payload) throws Exception {
@@ -47,6 +51,9 @@ final class TestPeer implements AutoCloseable {
 
   @Override
   public void close() {
+    controlGroup
+        .shutdownGracefully(0, TestServer.TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .syncUninterruptibly();
     group.shutdownGracefully(0, TestServer.TIMEOUT_SECONDS, TimeUnit.SECONDS).syncUninterruptibly();
   }
 

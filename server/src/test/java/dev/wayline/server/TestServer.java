@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.sun.management.ThreadMXBean;
 import dev.wayline.api.Limits;
 import dev.wayline.core.port.TransferMemory;
+import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.server.security.SecurityConfig;
 import dev.wayline.store.NettyTransport;
 import io.grpc.ChannelCredentials;
@@ -39,6 +40,8 @@ final class TestServer implements AutoCloseable {
   final int port;
 
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(2, "server");
+  private final EventLoopGroup controlGroup =
+      NettyTransport.createEventLoopGroup(1, "server-control");
   private final List<ManagedChannel> channels = new ArrayList<>();
 
   TestServer() throws IOException {
@@ -81,6 +84,7 @@ final class TestServer implements AutoCloseable {
                 stallTimeoutMillis),
             group,
             loops,
+            new PeerNetwork(controlGroup.next(), security),
             node);
     server.start(() -> {}, _ -> {});
     this.port = server.getPort();
@@ -160,6 +164,7 @@ final class TestServer implements AutoCloseable {
   @Override
   public void close() {
     channels.forEach(ManagedChannel::shutdownNow);
+    controlGroup.shutdownGracefully(0, TIMEOUT_SECONDS, TimeUnit.SECONDS).syncUninterruptibly();
     group.shutdownGracefully(0, TIMEOUT_SECONDS, TimeUnit.SECONDS).syncUninterruptibly();
   }
 }

@@ -145,7 +145,7 @@ class TlsTest {
   }
 
   private static Object callPeer(TestServer server, SecurityConfig security) throws Exception {
-    try (TestPeer peer = new TestPeer(security, 1)) {
+    try (TestPeer peer = new TestPeer(security)) {
       return peer.callPeer(server.getAddress(), ByteString.EMPTY);
     }
   }

@@ -41,7 +41,7 @@ final class TransportBenchmark {
 
   public static void main(String[] arguments) throws Exception {
     try (TestServer server = new TestServer();
-        TestPeer peer = new TestPeer(SecurityConfig.DISABLED, 0);
+        TestPeer peer = new TestPeer(SecurityConfig.DISABLED);
         RawHttp http = server.openHttp()) {
       List<Scenario> scenarios = createScenarios(server, peer, http);
       // Run 0 is the warm-up.

@@ -180,7 +180,7 @@ final class Connection {
     }
     silentTickCount++;
     if (silentTickCount == SILENT_TICKS_BEFORE_PING) {
-      stream.sendMessage(RequestBatch.getDefaultInstance());
+      sendPing();
     } else if (isUnresponsive(nowNanos)) {
       openCalls.values().forEach(RetryingCall::recordPingTimeout);
       close("no response for " + silentTickCount * Dispatcher.TICK_MILLIS + " ms");
@@ -195,6 +195,10 @@ final class Connection {
       cancelWait(callId);
       endAttempt(callId, createUnknownOutcome("no response before the attempt's deadline"));
     }
+  }
+
+  void sendPing() {
+    stream.sendMessage(RequestBatch.getDefaultInstance());
   }
 
   private boolean isUnresponsive(long nowNanos) {
@@ -215,6 +219,7 @@ final class Connection {
       return;
     }
     recordActivity();
+    endpoint.recordShedFraction(responses.getShedFraction());
     if (responses.getDraining() && phase != Phase.DRAINING) {
       phase = Phase.DRAINING;
       endpoint.recordDisconnection(this, "the server is shutting down");

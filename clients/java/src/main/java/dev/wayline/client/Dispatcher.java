@@ -114,6 +114,7 @@ final class Dispatcher {
       Connection connection = endpoint.acquireConnection(nowNanos);
       if (connection != null
           && !endpoint.isEjected(nowNanos)
+          && !endpoint.isShed()
           && !call.shouldAvoid(endpoint.address)) {
         return connection;
       }
@@ -187,7 +188,10 @@ final class Dispatcher {
         peakOpenCallCount >= MIN_OPEN_CALLS_FOR_STANDBY ? 2 : Math.min(1, peakOpenCallCount);
     for (int index = 0; index < endpoints.size() && neededCount > 0; index++) {
       Endpoint endpoint = endpoints.get(index);
-      endpoint.acquireConnection(nowNanos);
+      Connection connection = endpoint.acquireConnection(nowNanos);
+      if (connection != null && endpoint.isShed()) {
+        connection.sendPing();
+      }
       neededCount -= endpoint.isHealthy(nowNanos) ? 1 : 0;
     }
   }

@@ -19,6 +19,8 @@ final class Endpoint {
 
   final String address;
   private final Dispatcher dispatcher;
+  private final float shedThreshold = ThreadLocalRandom.current().nextFloat();
+  private boolean isShed;
   private @Nullable Connection connection;
   private String lastError = "no response";
   private int disconnectionCount;
@@ -44,7 +46,7 @@ final class Endpoint {
 
   /** Returns whether calls should use this endpoint, or wait for its handshake. */
   boolean isHealthy(long nowNanos) {
-    return !hasFailed() && !isEjected(nowNanos) && nowNanos - returnAtNanos >= 0;
+    return !hasFailed() && !isShed && !isEjected(nowNanos) && nowNanos - returnAtNanos >= 0;
   }
 
   private boolean hasFailed() {
@@ -54,6 +56,15 @@ final class Endpoint {
   /** Returns whether the server answers but fails every call, as an isolated server does. */
   boolean isEjected(long nowNanos) {
     return consecutiveFailureCount >= FAILURES_BEFORE_EJECTION && nowNanos - ejectedUntilNanos < 0;
+  }
+
+  /** Returns whether the server has asked this client to prefer another one. */
+  boolean isShed() {
+    return isShed;
+  }
+
+  void recordShedFraction(float shedFraction) {
+    isShed = shedFraction > shedThreshold;
   }
 
   String describeError() {

@@ -91,6 +91,25 @@ final class FailoverTest extends ClientTestBase {
   }
 
   @Test
+  void sheddingServerIsLeftUntilItRecovers() throws Exception {
+    server.shedFraction = 1;
+    ExchangeClient client = createFailoverClient().getExchangeClient();
+    assertThat(client.send(createAcquireRequest(0)).get().response().hasAcquire()).isTrue();
+    assertThat(server.requests).isEmpty();
+
+    server.shedFraction = 0;
+    sendUntilPreferredServerAnswers(client);
+  }
+
+  @Test
+  void sheddingServerIsUsedWhenNoOtherAnswers() throws Exception {
+    server.shedFraction = 1;
+    standby.killServer();
+
+    sendUntilPreferredServerAnswers(createFailoverClient().getExchangeClient());
+  }
+
+  @Test
   void restartedServerIsPreferredToIsolatedOne() throws Exception {
     server.setHandler(ACQUIRE, request -> createFailure(FailureCode.UNAVAILABLE));
     ExchangeClient client = createFailoverClient().getExchangeClient();

@@ -66,6 +66,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   final AtomicInteger pingCount = new AtomicInteger();
   final AtomicInteger batchCount = new AtomicInteger();
   volatile boolean answersHandshakes = true;
+  volatile float shedFraction;
   volatile boolean answersPings = true;
   volatile Duration delayPerBatch = Duration.ZERO;
   volatile String expectedAuthorization;
@@ -182,7 +183,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     if (batch.getSerializedSize() == 0) {
       pingCount.incrementAndGet();
       if (streams.add(stream) ? answersHandshakes : answersPings) {
-        sendBatch(stream, ResponseBatch.newBuilder());
+        sendBatch(stream, ResponseBatch.newBuilder().setShedFraction(shedFraction));
       }
       return;
     }

@@ -1,6 +1,7 @@
 package dev.wayline.core.membership;
 
 import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Priority;
@@ -9,6 +10,7 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.proto.ClockReadings;
+import java.util.Collection;
 
 /**
  * Keeps the clock readings in the bucket, for the servers that start after every server has
@@ -16,13 +18,16 @@ import dev.wayline.core.proto.ClockReadings;
  */
 final class ClockRecorder {
   private static final long INTERVAL_MILLIS = 2000;
+  private static final long ACTIVE_MILLIS = 60_000;
 
   /** A read may be stale, and the next one may reach another replica. */
   private static final int READ_COUNT = 3;
 
   private final Storage storage;
   private int readCount;
-  private long nextWriteMillis = Long.MIN_VALUE;
+  private long grantCount;
+  private long activeUntilMillis;
+  private long nextWriteMillis;
 
   ClockRecorder(Storage storage) {
     this.storage = storage;
@@ -47,8 +52,23 @@ final class ClockRecorder {
             });
   }
 
-  void saveReadingsIfDue() {
-    if (storage.loop().getMonotonicMillis() >= nextWriteMillis) {
+  boolean hasRecentGrant() {
+    return storage.loop().getMonotonicMillis() < activeUntilMillis;
+  }
+
+  /** One server writes for all, and only soon after a grant, so an idle cluster writes nothing. */
+  void countTick(boolean isWriter, Collection<Peer> peers) {
+    long nowMillis = storage.loop().getMonotonicMillis();
+    long newGrantCount = storage.counters().getTotal(Counter.LEASE_CALLS);
+    if (newGrantCount != grantCount) {
+      grantCount = newGrantCount;
+      activeUntilMillis = nowMillis + ACTIVE_MILLIS;
+    }
+    if (isWriter
+        && nowMillis >= nextWriteMillis
+        && (hasRecentGrant()
+            || peers.stream()
+                .anyMatch(peer -> peer.isReachable() && peer.heartbeat.getHasRecentGrant()))) {
       saveReadings();
     }
   }

@@ -1,13 +1,10 @@
 package dev.wayline.core.membership;
 
-import com.google.common.collect.Lists;
-import dev.wayline.core.objectstore.Counters.Counter;
-import dev.wayline.core.objectstore.ProcessClocks;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.PeerTransport;
-import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.Heartbeat.StoreStatus;
@@ -15,52 +12,46 @@ import dev.wayline.core.proto.Members.Member;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Exchanges heartbeats with the other servers, and derives this server's {@link View}. */
+/** Takes a server into and out of the cluster, and derives its {@link View} from heartbeats. */
 public final class Membership {
   public static final long TICK_MILLIS = 200;
 
   /**
    * The highest feature level that this release supports. A release that stores or sends something
-   * new raises it, and does so only once {@link View#featureLevel} has followed.
+   * new raises it, and uses the feature only once {@link View#featureLevel} has followed.
    */
   public static final int MAX_FEATURE_LEVEL = 1;
 
   private static final Logger logger = LoggerFactory.getLogger(Membership.class);
   private static final int MAX_REGISTRATION_TICK_COUNT = 15;
   private static final int MAX_STARTUP_TICK_COUNT = 50;
-  private static final int TICKS_PER_SHARE = 8;
-  private static final long WARM_UPTIME_MILLIS = 10_000;
-  private static final int RECENT_GRANT_TICK_COUNT = 300;
 
-  private final Storage storage;
   private final Loop loop;
   private final String address;
-  private final List<String> seedAddresses;
-  private final long bucketId;
-  private final long processId;
-  private final PeerTransport transport;
-  private final StoreMonitor storeMonitor;
-  private final MemberRegistry registry;
-  private final PeerAdmission admission;
-  private final ClockRecorder clockRecorder;
+  private final int loopCount;
   private final Listener listener;
-  private final Map<String, Peer> peers = new TreeMap<>();
+  private final HeartbeatExchange heartbeats;
+  private final Collection<Peer> peers;
+  private final MemberRegistry registry;
+  private final ClockRecorder clockRecorder;
+  private final StoreMonitor storeMonitor;
+  private final LatencyMonitor latencyMonitor;
+  private final PlacementPlanner planner;
+  private final ShareController shares = new ShareController();
   private View view = View.EMPTY;
   private Phase phase = Phase.REGISTERING;
   private long viewNumber;
-  private long heartbeatCount;
+  private long ownersDigest;
   private long tickCount;
-  private long grantCount;
-  private long recentGrantEndTick;
-  private int share = 1;
 
   private enum Phase {
     REGISTERING,
@@ -78,40 +69,45 @@ public final class Membership {
 
     void onPeerViewChange();
 
+    /** Runs once a tick. {@code shedFraction} of the clients should use another server. */
+    void onHealthSample(long storeLatencyMicros, float shedFraction);
+
     /** The server must stop using the bucket. */
     void onRefused(String reason);
   }
 
+  /** {@code storage} belongs to the control loop, and the roots live on {@code loops}. */
   public Membership(
       Storage storage,
+      List<Loop> loops,
       Format format,
       int maxFeatureLevel,
       PeerTransport transport,
       Listener listener) {
-    this.storage = storage;
     this.loop = storage.loop();
     this.address = storage.config().address();
-    this.seedAddresses = storage.config().seedAddresses();
-    this.bucketId = format.getBucketId();
-    this.processId = storage.processClocks().getLocalProcessId();
-    this.transport = transport;
-    this.storeMonitor = new StoreMonitor(storage);
+    this.listener = listener;
     Member self =
         Member.newBuilder()
             .setAddress(address)
-            .setProcessId(processId)
+            .setProcessId(storage.processClocks().getLocalProcessId())
             .setMaxFeatureLevel(maxFeatureLevel)
             .build();
-    this.admission = new PeerAdmission(storage, self);
+    this.heartbeats =
+        new HeartbeatExchange(storage, self, format.getBucketId(), transport, new ViewGossip());
+    this.peers = heartbeats.getPeers();
     this.registry =
-        new MemberRegistry(storage, self, this::addMember, this::isAbandoned, listener::onRefused);
+        new MemberRegistry(
+            storage, self, heartbeats::addMember, heartbeats::isAbandoned, listener::onRefused);
     this.clockRecorder = new ClockRecorder(storage);
-    this.listener = listener;
+    this.storeMonitor = new StoreMonitor(storage);
+    this.latencyMonitor = new LatencyMonitor(loop, loops, storage.counters());
+    this.planner = new PlacementPlanner(address, format);
+    this.loopCount = loops.size();
   }
 
   public void start() {
-    seedAddresses.forEach(this::addPeer);
-    admission.publishProcess();
+    heartbeats.start();
     registry.start();
     clockRecorder.loadReadings();
     loop.schedule(TICK_MILLIS, this::runTick);
@@ -119,7 +115,7 @@ public final class Membership {
 
   public void leaveCluster(Runnable onLeft) {
     phase = phase == Phase.SERVING ? Phase.LEAVING : Phase.LEFT;
-    peers.values().forEach(this::sendHeartbeat);
+    heartbeats.sendHeartbeats(/* hasNews= */ true);
     clockRecorder.saveReadings();
     loop.schedule(
         TICK_MILLIS / 10,
@@ -130,205 +126,65 @@ public final class Membership {
         });
   }
 
-  public PeerResponse answerHeartbeat(Heartbeat heartbeat) {
-    if (!admission.tryAdmit(heartbeat.getProcessId())) {
-      return PeerResponse.newBuilder().setNotAdmitted(Empty.getDefaultInstance()).build();
-    }
-    addPeer(heartbeat.getAddress());
-    Peer peer = peers.get(heartbeat.getAddress());
-    if (peer != null) {
-      // Only a response proves that calls get through in this direction, and to which process.
-      boolean isKnownProcess = heartbeat.getProcessId() == peer.heartbeat.getProcessId();
-      if (!(isKnownProcess && peer.isReachable()) && peer.pendingCall == null) {
-        sendHeartbeat(peer);
-      }
-      if (isKnownProcess) {
-        acceptHeartbeat(peer, heartbeat);
-      }
-    }
-    Heartbeat.Builder response = createHeartbeat();
-    if (heartbeat.getIsHandshake()) {
-      response.setClockReadings(storage.processClocks().exportReadings(loop));
-    }
-    return PeerResponse.newBuilder().setHeartbeat(response).build();
+  public PeerResponse answerHeartbeat(PeerRequest request) {
+    // Before the late tick has run, or the peers would give the roots back for a moment.
+    detectStall();
+    return heartbeats.answerHeartbeat(request);
   }
 
   public void markUnreachable(String peerAddress) {
-    Peer peer = peers.get(peerAddress);
-    if (peer != null && peer.isReachable()) {
-      peer.markUnreachable();
-      updateView();
-    }
+    heartbeats.markUnreachable(peerAddress);
   }
 
   private void runTick() {
     loop.schedule(TICK_MILLIS, this::runTick);
     tickCount++;
+    int previousShare = shares.getShare();
     storeMonitor.updateStatus(hasPeerWith(StoreStatus.SILENT));
+    heartbeats.countTick();
     advancePhase();
-    peers.values().removeIf(peer -> peer.mayBeForgotten() && !seedAddresses.contains(peer.address));
-    for (Peer peer : peers.values()) {
-      peer.countTick();
-      if (phase != Phase.REGISTERING && peer.isHeartbeatDue()) {
-        sendHeartbeat(peer);
-      }
-    }
+    updateShare();
     updateView();
-    saveClocks();
+    planner.countTick(loop.getRandom());
+    if (phase != Phase.REGISTERING) {
+      heartbeats.sendHeartbeats(/* hasNews= */ shares.getShare() != previousShare);
+    }
+    clockRecorder.countTick(view.isOwner(address, RootId.CATALOG), peers);
   }
 
   private void advancePhase() {
-    boolean isOverdue = tickCount > MAX_STARTUP_TICK_COUNT;
     boolean isPrepared =
-        registry.isRegistered() && clockRecorder.isLoaded() && !admission.isPublishing();
+        registry.isRegistered() && clockRecorder.isLoaded() && heartbeats.isPublished();
     if (phase == Phase.REGISTERING && (isPrepared || tickCount > MAX_REGISTRATION_TICK_COUNT)) {
       phase = Phase.DISCOVERING;
     } else if (phase == Phase.DISCOVERING
-        && (isOverdue || peers.values().stream().noneMatch(Peer::isAwaitingAdmission))) {
+        && (tickCount > MAX_STARTUP_TICK_COUNT
+            || peers.stream().noneMatch(Peer::isAwaitingAdmission))) {
       phase = Phase.SERVING;
     }
+  }
+
+  private void detectStall() {
+    if (phase == Phase.SERVING && latencyMonitor.isStalled()) {
+      shares.dropShare();
+    }
+  }
+
+  private void updateShare() {
+    detectStall();
+    latencyMonitor.takeSample(
+        LatencyMonitor.computeMedian(
+            peers.stream().filter(Peer::isReachable).mapToLong(peer -> peer.roundTripMillis)));
     if (phase == Phase.SERVING) {
-      raiseShare();
+      shares.countTick(
+          latencyMonitor.getHealth(),
+          peers.stream()
+              .filter(peer -> peer.isOwning() && peer.heartbeat.getShare() > 0)
+              .map(peer -> peer.heartbeat)
+              .toList());
     }
-  }
-
-  /** One server writes for all, and only soon after a grant, so an idle cluster writes nothing. */
-  private void saveClocks() {
-    long newGrantCount = storage.counters().getTotal(Counter.LEASE_CALLS);
-    if (newGrantCount != grantCount) {
-      grantCount = newGrantCount;
-      recentGrantEndTick = tickCount + RECENT_GRANT_TICK_COUNT;
-    }
-    if (view.isOwner(address, RootId.CATALOG)
-        && (tickCount < recentGrantEndTick
-            || peers.values().stream()
-                .anyMatch(peer -> peer.isReachable() && peer.heartbeat.getHasRecentGrant()))) {
-      clockRecorder.saveReadingsIfDue();
-    }
-  }
-
-  /** Takes roots over gradually from warm servers, because this one's code is not compiled yet. */
-  private void raiseShare() {
-    if (peers.values().stream()
-        .noneMatch(peer -> peer.isOwning() && peer.heartbeat.getUptimeMs() >= WARM_UPTIME_MILLIS)) {
-      share = View.Owner.FULL_SHARE;
-    } else if (share < View.Owner.FULL_SHARE && tickCount % TICKS_PER_SHARE == 0) {
-      share++;
-    }
-  }
-
-  private void addMember(Member member) {
-    addPeer(member.getAddress());
-    // Saves a round of refused heartbeats.
-    var _ = admission.tryAdmit(member.getProcessId());
-  }
-
-  private void addPeer(String peerAddress) {
-    if (!peerAddress.equals(address)) {
-      peers.computeIfAbsent(peerAddress, Peer::new);
-    }
-  }
-
-  private boolean isAbandoned(Member member) {
-    Peer peer = peers.get(member.getAddress());
-    return peer != null && peer.isAbandoned();
-  }
-
-  private void sendHeartbeat(Peer peer) {
-    if (peer.pendingCall != null) {
-      peer.pendingCall.cancel();
-    }
-    Heartbeat.Builder heartbeat = createHeartbeat().setIsHandshake(!peer.isReachable());
-    PeerRequest request =
-        PeerRequest.newBuilder().setBucketId(bucketId).setHeartbeat(heartbeat).build();
-    peer.pendingCall =
-        transport.call(
-            peer.address,
-            request,
-            new PeerTransport.Callback() {
-              @Override
-              public void onResponse(PeerResponse response) {
-                peer.pendingCall = null;
-                acceptResponse(peer, response);
-              }
-
-              @Override
-              public void onConnectionFailure(boolean mayBeDelivered) {
-                peer.pendingCall = null;
-                markUnreachable(peer.address);
-              }
-            });
-  }
-
-  private void acceptResponse(Peer peer, PeerResponse response) {
-    Heartbeat heartbeat = response.getHeartbeat();
-    if (response.hasHeartbeat() && admission.tryAdmit(heartbeat.getProcessId())) {
-      if (heartbeat.getAddress().equals(peer.address)) {
-        peer.markReachable();
-        acceptHeartbeat(peer, heartbeat);
-        return;
-      }
-      // A seed can be another name for a server.
-      addPeer(heartbeat.getAddress());
-      peer.clearRefusals();
-    } else if (response.hasHeartbeat() || response.hasNotAdmitted()) {
-      admission.publishProcess();
-      if (peer.countRefusal()) {
-        logger.warn(
-            "{} does not cooperate with {}: their buckets have the same ID but different content, so one is a copy or the store's reads are stale",
-            address,
-            peer.address);
-      }
-    }
-    markUnreachable(peer.address);
-  }
-
-  private void acceptHeartbeat(Peer peer, Heartbeat heartbeat) {
-    if (heartbeat.getHasRecentCommit()) {
-      storage.store().getRollbackDetector().recordPeerCommit();
-    }
-    ProcessClocks clocks = storage.processClocks();
-    clocks.importReadings(loop, heartbeat.getClockReadings());
-    clocks.recordReading(
-        heartbeat.getProcessId(), heartbeat.getMonotonicMs(), loop.getMonotonicMillis());
-    // Without the 1 ms for truncation, each exchange could push the cluster's time ahead.
-    storage.clusterClock().advanceTo(loop, heartbeat.getClusterTimeMs() - 1);
-    int previousShare = peer.heartbeat.getShare();
-    if (heartbeat.getProcessId() != peer.heartbeat.getProcessId()
-        || heartbeat.getSequence() > peer.heartbeat.getSequence()) {
-      if (heartbeat.getViewNumber() != peer.heartbeat.getViewNumber()) {
-        listener.onPeerViewChange();
-      }
-      peer.heartbeat = heartbeat;
-    }
-    heartbeat.getReachableOwnersList().forEach(this::addPeer);
-    long reachableProcessId = peer.isReachable() ? peer.heartbeat.getProcessId() : 0;
-    if (reachableProcessId != view.getProcessId(peer.address)
-        || peer.heartbeat.getShare() != previousShare
-        || peer.heartbeat.getOwning() != view.isOwning(peer.address)) {
-      updateView();
-    }
-  }
-
-  private Heartbeat.Builder createHeartbeat() {
-    Heartbeat.Builder heartbeat =
-        Heartbeat.newBuilder()
-            .setAddress(address)
-            .setProcessId(processId)
-            .setSequence(++heartbeatCount)
-            .setOwning(phase == Phase.SERVING && canOwn())
-            .setShare(share)
-            .setViewNumber(viewNumber)
-            .setUptimeMs(tickCount * TICK_MILLIS)
-            .setMonotonicMs(loop.getMonotonicMillis())
-            .setClusterTimeMs(storage.clusterClock().getTimeMillis(loop))
-            .setHasRecentGrant(tickCount < recentGrantEndTick)
-            .setHasRecentCommit(storeMonitor.hasRecentCommit())
-            .setStoreStatus(storeMonitor.getStatus());
-    peers.values().stream()
-        .filter(Peer::isOwning)
-        .forEach(peer -> heartbeat.addReachableOwners(peer.address));
-    return heartbeat;
+    listener.onHealthSample(
+        latencyMonitor.getHealth().getStoreLatencyUs(), shares.getShedFraction());
   }
 
   /** In an outage that peers share, moving roots gains nothing and loses caches and waiters. */
@@ -340,7 +196,7 @@ public final class Membership {
   }
 
   private boolean hasPeerWith(StoreStatus status) {
-    return peers.values().stream()
+    return peers.stream()
         .anyMatch(peer -> peer.isReachable() && peer.heartbeat.getStoreStatus() == status);
   }
 
@@ -348,44 +204,71 @@ public final class Membership {
     List<View.Owner> owners = new ArrayList<>();
     Map<String, Long> processIds = new LinkedHashMap<>();
     if ((phase == Phase.SERVING || phase == Phase.LEAVING) && canOwn()) {
-      owners.add(new View.Owner(address, address, share));
+      owners.add(new View.Owner(address, address, shares.getShare(), loopCount));
     }
-    peers.forEach(
-        (peerAddress, peer) -> {
-          if (peer.isReachable()) {
-            processIds.put(peerAddress, peer.heartbeat.getProcessId());
-          }
-          String nextHop = findNextHop(peerAddress, peer);
-          if (nextHop != null) {
-            int peerShare = peer.isReachable() ? peer.heartbeat.getShare() : View.Owner.FULL_SHARE;
-            owners.add(new View.Owner(peerAddress, nextHop, peerShare));
-          }
-        });
-    View newView = new View(owners, processIds, storeMonitor.isDown(), registry.getFeatureLevel());
+    for (Peer peer : peers) {
+      if (peer.isReachable()) {
+        processIds.put(peer.address, peer.heartbeat.getProcessId());
+      }
+      peer.findRoute(peers).ifPresent(owners::add);
+    }
+    owners.sort(Comparator.comparing(View.Owner::address));
+    View newView =
+        new View(
+            owners,
+            planner.planPlacement(owners),
+            processIds,
+            storeMonitor.isDown(),
+            registry.getFeatureLevel());
     if (!newView.equals(view)) {
       view = newView;
       viewNumber++;
+      ownersDigest = Digests.hashText(owners.toString()).high();
       logger.info(
-          "{} sees the owners {}; the store is {}",
-          address,
-          Lists.transform(owners, View.Owner::address),
-          storeMonitor.getStatus());
+          "{} sees the owners {}; the store is {}", address, owners, storeMonitor.getStatus());
       listener.onViewChange(newView);
     }
   }
 
-  /** Routes around a broken link, so that the servers at its ends do not compete for roots. */
-  private @Nullable String findNextHop(String peerAddress, Peer peer) {
-    if (peer.isReachable()) {
-      return peer.heartbeat.getOwning() ? peerAddress : null;
+  /** Sends a digest of the view, and the details only to a peer whose digest differs. */
+  private final class ViewGossip implements HeartbeatExchange.Listener {
+    @Override
+    public Heartbeat.Builder describeServer(@Nullable Heartbeat request) {
+      Heartbeat.Builder heartbeat =
+          Heartbeat.newBuilder()
+              .setOwning(phase == Phase.SERVING && canOwn())
+              .setShare(shares.getShare())
+              .setLoopCount(loopCount)
+              .setViewNumber(viewNumber)
+              .setOwnersDigest(ownersDigest)
+              .setTableVersion(planner.getTable().getVersion())
+              .setUptimeMs(tickCount * TICK_MILLIS)
+              .setHasRecentGrant(clockRecorder.hasRecentGrant())
+              .setHasRecentCommit(storeMonitor.hasRecentCommit())
+              .setHealth(latencyMonitor.getHealth())
+              .setStoreStatus(storeMonitor.getStatus());
+      if (request != null && request.getOwnersDigest() != ownersDigest) {
+        heartbeat.addAllOwners(view.listDirectOwners());
+      }
+      if (request != null && request.getTableVersion() < heartbeat.getTableVersion()) {
+        heartbeat.setTable(planner.getTable());
+      }
+      return heartbeat;
     }
-    if (peer.mayBeRelayed()) {
-      for (Peer other : peers.values()) {
-        if (other.isReachable() && other.heartbeat.getReachableOwnersList().contains(peerAddress)) {
-          return other.heartbeat.getAddress();
-        }
+
+    @Override
+    public void onPeerUpdate(Peer peer, Heartbeat previous) {
+      Heartbeat heartbeat = peer.heartbeat;
+      if (heartbeat.getViewNumber() != previous.getViewNumber()) {
+        listener.onPeerViewChange();
+      }
+      long reachableProcessId = peer.isReachable() ? heartbeat.getProcessId() : 0;
+      if (planner.acceptTable(heartbeat.getTable())
+          || reachableProcessId != view.getProcessId(peer.address)
+          || heartbeat.getShare() != previous.getShare()
+          || heartbeat.getOwning() != previous.getOwning()) {
+        updateView();
       }
     }
-    return null;
   }
 }

@@ -2,6 +2,9 @@ package dev.wayline.core.membership;
 
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Heartbeat;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * server that resumes after a pause does not take the others for dead.
  */
 final class Peer {
-  private static final int UNREACHABLE_TICK_COUNT = 7;
+  private static final int UNREACHABLE_TICK_COUNT = 4;
   private static final int RESEND_TICK_COUNT = 14;
   private static final int ABANDONED_TICK_COUNT = 600;
 
@@ -21,6 +24,10 @@ final class Peer {
   /** The newest heartbeat of the process that last answered at this address. */
   Heartbeat heartbeat = Heartbeat.getDefaultInstance();
 
+  /** The owners that the peer reaches directly. It is empty if this server reaches the same. */
+  List<Heartbeat.Owner> reportedOwners = List.of();
+
+  long roundTripMillis;
   @Nullable Cancellable pendingCall;
   private boolean isReachable;
   private int silentTickCount;
@@ -44,9 +51,25 @@ final class Peer {
     return refusalCount > 0;
   }
 
-  /** Until the others have had time to notice a failure too, their reports are out of date. */
-  boolean mayBeRelayed() {
-    return unreachableTickCount > UNREACHABLE_TICK_COUNT;
+  /** Routes around a broken link, so that the servers at its ends do not compete for roots. */
+  Optional<View.Owner> findRoute(Collection<Peer> relays) {
+    if (isOwning()) {
+      return Optional.of(
+          new View.Owner(address, address, heartbeat.getShare(), heartbeat.getLoopCount()));
+    }
+    // Until the others have had time to notice a failure too, their reports are out of date.
+    if (unreachableTickCount <= UNREACHABLE_TICK_COUNT + 1) {
+      return Optional.empty();
+    }
+    for (Peer relay : relays) {
+      for (Heartbeat.Owner owner : relay.reportedOwners) {
+        if (relay.isReachable && owner.getAddress().equals(address)) {
+          return Optional.of(
+              new View.Owner(address, relay.address, owner.getShare(), owner.getLoopCount()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   boolean isAbandoned() {

@@ -1,80 +1,136 @@
 package dev.wayline.core.membership;
 
-import dev.wayline.core.objectstore.Digests;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.proto.SlotTable;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns roots to owners by rendezvous hashing, so that mainly a lost server's roots move. The
- * shards, and the partitions of one queue, are too few for a hash to spread them evenly, so they
- * are assigned in order of index, skipping owners that already have more than their share.
- * Thread-safe.
+ * Assigns roots to owners and their loops. Every root maps to one of a fixed number of slots: a
+ * shard to its own, a key by its hash, and a queue's partitions to consecutive ones. A placement is
+ * the cluster's {@link SlotTable}, balanced over the present owners with the fewest moves, so
+ * servers that see the same owners agree without an exchange. Immutable.
  */
 public final class Placement {
+  static final Placement EMPTY = new Placement(List.of(), new int[0], new int[0]);
 
   private final List<View.Owner> owners;
-  private final Map<RootId, View.Owner[]> ownersByGroup = new ConcurrentHashMap<>();
+  private final int[] ownerIndexes;
+  private final int[] loopIndexes;
 
-  Placement(List<View.Owner> owners) {
+  private Placement(List<View.Owner> owners, int[] ownerIndexes, int[] loopIndexes) {
     this.owners = owners;
+    this.ownerIndexes = ownerIndexes;
+    this.loopIndexes = loopIndexes;
+  }
+
+  /** Balances {@code table}, which may be empty, over the sorted {@code owners}. */
+  static Placement fromTable(SlotTable table, int slotCount, List<View.Owner> owners) {
+    if (owners.isEmpty()) {
+      return EMPTY;
+    }
+    List<String> addresses = owners.stream().map(View.Owner::address).toList();
+    int[] newIndexes = table.getAddressesList().stream().mapToInt(addresses::indexOf).toArray();
+    int[] tableOwners = fillArray(slotCount, SlotBalancer.UNASSIGNED);
+    if (table.getAddressIndexesCount() == slotCount) {
+      Arrays.setAll(tableOwners, slot -> newIndexes[table.getAddressIndexes(slot)]);
+    }
+    int[] ownerIndexes = tableOwners.clone();
+    int[] shares = owners.stream().mapToInt(View.Owner::share).toArray();
+    SlotBalancer.balanceSlots(
+        ownerIndexes, IntStream.of(shares).sum() > 0 ? shares : fillArray(shares.length, 1));
+    int[] loopIndexes = new int[slotCount];
+    Arrays.setAll(
+        loopIndexes,
+        slot ->
+            ownerIndexes[slot] == tableOwners[slot]
+                ? table.getLoopIndexes(slot)
+                : SlotBalancer.UNASSIGNED);
+    Placement placement = new Placement(owners, ownerIndexes, loopIndexes);
+    IntStream.range(0, owners.size()).forEach(placement::balanceLoops);
+    return placement;
+  }
+
+  private void balanceLoops(int ownerIndex) {
+    int loopCount = owners.get(ownerIndex).loopCount();
+    int[] slots =
+        IntStream.range(0, ownerIndexes.length)
+            .filter(slot -> ownerIndexes[slot] == ownerIndex)
+            .toArray();
+    // A server can restart with fewer loops.
+    int[] holders =
+        IntStream.of(slots)
+            .map(
+                slot -> loopIndexes[slot] < loopCount ? loopIndexes[slot] : SlotBalancer.UNASSIGNED)
+            .toArray();
+    SlotBalancer.balanceSlots(holders, fillArray(loopCount, 1));
+    for (int index = 0; index < slots.length; index++) {
+      loopIndexes[slots[index]] = holders[index];
+    }
+  }
+
+  SlotTable toTable(long version) {
+    return SlotTable.newBuilder()
+        .setVersion(version)
+        .addAllAddresses(Lists.transform(owners, View.Owner::address))
+        .addAllAddressIndexes(Ints.asList(ownerIndexes))
+        .addAllLoopIndexes(Ints.asList(loopIndexes))
+        .build();
+  }
+
+  List<View.Owner> getOwners() {
+    return owners;
   }
 
   public View.@Nullable Owner findOwner(long hash) {
-    return owners.isEmpty() ? null : owners.get(selectOwner(hash, _ -> true));
+    return owners.isEmpty()
+        ? null
+        : owners.get(ownerIndexes[Math.floorMod(hash, ownerIndexes.length)]);
   }
 
   public View.@Nullable Owner findOwner(RootId root) {
-    if (root.index() == 0 || owners.isEmpty()) {
-      return findOwner(root.getStableHash());
-    }
-    RootId group = root.withIndex(0);
-    View.Owner[] assigned = ownersByGroup.get(group);
-    if (assigned == null || assigned.length <= root.index()) {
-      assigned = assignGroup(group, 2 * root.index());
-      ownersByGroup.put(group, assigned);
-    }
-    return assigned[root.index()];
+    return findOwner(getSlotHash(root));
   }
 
-  private View.Owner[] assignGroup(RootId group, int rootCount) {
-    View.Owner[] assigned = new View.Owner[rootCount];
-    int[] loads = new int[owners.size()];
-    int totalShare = owners.stream().mapToInt(View.Owner::share).sum();
-    for (int index = 0; index < rootCount; index++) {
-      double rootsPerShare = (index + 1.0) / totalShare;
-      // Without the slack of 1, a change of owners would move most roots.
-      int selected =
-          selectOwner(
-              group.withIndex(index).getStableHash(),
-              owner -> loads[owner] < rootsPerShare * owners.get(owner).share() + 1);
-      loads[selected]++;
-      assigned[index] = owners.get(selected);
-    }
-    return assigned;
+  /** Returns the index of a root's loop on its owner. There must be an owner. */
+  public int getLoopIndex(RootId root) {
+    int slot = Math.floorMod(getSlotHash(root), loopIndexes.length);
+    return root.isSingleKey()
+        ? Math.floorMod(root.low(), owners.get(ownerIndexes[slot]).loopCount())
+        : loopIndexes[slot];
   }
 
-  private int selectOwner(long hash, IntPredicate hasCapacity) {
-    int selected = 0;
-    long bestScore = Long.MIN_VALUE;
-    for (int owner = 0; owner < owners.size(); owner++) {
-      long mixed = Digests.mixBits(hash ^ owners.get(owner).hash());
-      boolean isInShare = Math.floorMod(mixed, View.Owner.FULL_SHARE) < owners.get(owner).share();
-      long score = (mixed >>> 1) | (isInShare ? 0 : Long.MIN_VALUE);
-      if (score >= bestScore && hasCapacity.test(owner)) {
-        selected = owner;
-        bestScore = score;
-      }
-    }
-    return selected;
+  /** Returns whether a root is on another server or loop than in {@code previous}. */
+  public boolean hasMoved(RootId root, Placement previous) {
+    View.Owner owner = findOwner(root);
+    View.Owner previousOwner = previous.findOwner(root);
+    return owner == null
+        || previousOwner == null
+        || !owner.address().equals(previousOwner.address())
+        || getLoopIndex(root) != previous.getLoopIndex(root);
+  }
+
+  private static int[] fillArray(int length, int value) {
+    int[] array = new int[length];
+    Arrays.fill(array, value);
+    return array;
+  }
+
+  private static long getSlotHash(RootId root) {
+    return root.kind() == RootRef.Kind.SHARD ? root.index() : (root.high() >> 1) + root.index();
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Placement placement && owners.equals(placement.owners);
+    return other instanceof Placement placement
+        && owners.equals(placement.owners)
+        && Arrays.equals(ownerIndexes, placement.ownerIndexes)
+        && Arrays.equals(loopIndexes, placement.loopIndexes);
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.wayline.core.membership;
 
-import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Heartbeat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +9,7 @@ import java.util.Set;
 /**
  * One server's opinion of the cluster. Views can differ between servers; that costs only conflicts.
  *
+ * @param owners in the order of their addresses
  * @param processIds the other servers that answer heartbeats, owning or not, by address
  * @param isStoreDown whether the store has stopped answering this server
  * @param featureLevel the level that every server of the bucket supports, now and later
@@ -19,20 +20,19 @@ public record View(
     Map<String, Long> processIds,
     boolean isStoreDown,
     int featureLevel) {
-  public static final View EMPTY = new View(List.of(), Map.of(), false, 1);
+  public static final View EMPTY = new View(List.of(), Placement.EMPTY, Map.of(), false, 1);
 
   /** An owning server. Calls for it go to {@code nextHop}, which differs if it is unreachable. */
-  public record Owner(String address, String nextHop, int share, long hash) {
-    /** The share of a server that takes all the roots that hash to it. */
+  public record Owner(String address, String nextHop, int share, int loopCount) {
+    /** The share of a server that is neither new nor slow. */
     static final int FULL_SHARE = 8;
 
-    Owner(String address, String nextHop, int share) {
-      this(address, nextHop, share, Digests.hashText(address).high());
+    @Override
+    public String toString() {
+      return address
+          + (nextHop.equals(address) ? "" : " through " + nextHop)
+          + (share == FULL_SHARE ? "" : " at " + share + "/" + FULL_SHARE);
     }
-  }
-
-  View(List<Owner> owners, Map<String, Long> processIds, boolean isStoreDown, int featureLevel) {
-    this(owners, new Placement(owners), processIds, isStoreDown, featureLevel);
   }
 
   public Set<String> reachableAddresses() {
@@ -55,5 +55,19 @@ public record View(
 
   public boolean isOwning(String address) {
     return owners.stream().anyMatch(owner -> owner.address.equals(address));
+  }
+
+  /** Returns the owners that need no relay. */
+  List<Heartbeat.Owner> listDirectOwners() {
+    return owners.stream()
+        .filter(owner -> owner.nextHop.equals(owner.address))
+        .map(
+            owner ->
+                Heartbeat.Owner.newBuilder()
+                    .setAddress(owner.address)
+                    .setShare(owner.share)
+                    .setLoopCount(owner.loopCount)
+                    .build())
+        .toList();
   }
 }

@@ -13,12 +13,11 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
-import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.routing.Router;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Service} of one loop. It refuses every call until the bucket has been opened. */
@@ -26,20 +25,15 @@ final class LoopService implements Service {
   private Response refusal = createRefusal("The server has not opened its bucket yet; retry");
   private @Nullable Handlers handlers;
   private boolean isRefusing;
+  private Function<PeerRequest, PeerResponse> heartbeatHandler =
+      _ -> PeerResponse.getDefaultInstance();
 
   /** What serves the calls. */
-  record Handlers(
-      long bucketId,
-      Storage storage,
-      Frontend frontend,
-      Router router,
-      StatusReporter status,
-      BiConsumer<Heartbeat, Consumer<PeerResponse>> heartbeats) {
-    boolean isReceiver(PeerRequest request) {
-      return request.hasHeartbeat()
-          ? request.getBucketId() == bucketId
-          : request.getProcessId() == storage.processClocks().getLocalProcessId();
-    }
+  record Handlers(Storage storage, Frontend frontend, Router router, StatusReporter status) {}
+
+  /** Makes this the control loop's service, which answers nothing else. */
+  void setHeartbeatHandler(Function<PeerRequest, PeerResponse> handler) {
+    heartbeatHandler = handler;
   }
 
   void setHandlers(Handlers openHandlers) {
@@ -91,14 +85,15 @@ final class LoopService implements Service {
 
   @Override
   public Cancellable callFromPeer(PeerRequest request, Consumer<PeerResponse> callback) {
-    if (handlers == null || !handlers.isReceiver(request)) {
+    if (request.hasHeartbeat()) {
+      callback.accept(heartbeatHandler.apply(request));
+    } else if (handlers == null
+        || request.getProcessId() != handlers.storage.processClocks().getLocalProcessId()) {
       callback.accept(PeerResponse.getDefaultInstance());
     } else if (request.hasForward()) {
       return handlers.router.receiveForward(
           request.getForward(),
           reply -> callback.accept(PeerResponse.newBuilder().setReply(reply).build()));
-    } else if (request.hasHeartbeat()) {
-      handlers.heartbeats.accept(request.getHeartbeat(), callback);
     } else {
       handlers.status.getServerStatus(
           status -> callback.accept(PeerResponse.newBuilder().setStatus(status).build()));

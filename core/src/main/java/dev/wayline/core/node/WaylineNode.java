@@ -11,6 +11,7 @@ import dev.wayline.core.objectstore.ClusterClock;
 import dev.wayline.core.objectstore.Counters;
 import dev.wayline.core.objectstore.ProcessClocks;
 import dev.wayline.core.objectstore.RollbackDetector;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.StateMemory;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -20,8 +21,7 @@ import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.proto.Format;
-import dev.wayline.core.proto.PeerResponse;
-import dev.wayline.core.routing.LoopSelector;
+import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A server's logic, assembled on the host's loops. Each root lives on one loop, and loops share
- * nothing but tasks and counters. Membership and the background scans run on loop 0.
+ * nothing but tasks and counters. The background scans run on loop 0. Membership runs on the
+ * control loop, so that load does not look like a failure.
  */
 public final class WaylineNode implements Node {
   /** Lets the last writes finish, and their waiting calls reach the new owners. */
@@ -44,14 +45,17 @@ public final class WaylineNode implements Node {
   private final List<LoopResources> resources;
   private final TransferMemory memory;
   private final ChunkCache chunks;
-  private final Loop mainLoop;
+  private final int controlIndex;
+  private final Loop controlLoop;
   private final List<Storage> storages = new ArrayList<>();
   private final List<LoopService> services = new ArrayList<>();
   private final List<Router> routers = new ArrayList<>();
   private @Nullable Membership membership;
   private @Nullable Runnable onFirstReady;
   private Cancellable confirmationTimer = Cancellable.NONE;
-  private volatile boolean isServing;
+  private volatile View view = View.EMPTY;
+  private volatile long storeLatencyMicros;
+  private volatile float shedFraction;
   private volatile boolean isLeaving;
 
   public WaylineNode(NodeConfig config, List<LoopResources> resources) {
@@ -78,15 +82,16 @@ public final class WaylineNode implements Node {
     this.config = config;
     this.maxFeatureLevel = maxFeatureLevel;
     this.resources = List.copyOf(resources);
-    this.mainLoop = resources.getFirst().loop();
+    this.controlIndex = resources.size() - 1;
+    this.controlLoop = resources.getLast().loop();
     Counters counters = new Counters();
     ClusterClock clusterClock = new ClusterClock();
-    clusterClock.advanceTo(mainLoop, Math.max(1, mainLoop.getWallMillis()));
-    ProcessClocks processClocks = new ProcessClocks(mainLoop.getRandom().nextLong());
+    clusterClock.advanceTo(controlLoop, Math.max(1, controlLoop.getWallMillis()));
+    ProcessClocks processClocks = new ProcessClocks(controlLoop.getRandom().nextLong());
     StateMemory stateMemory = new StateMemory(config.limits().stateBytes());
     RollbackDetector rollbackDetector = new RollbackDetector();
     // The last third is for blocks of rows.
-    long payloadCacheBytes = config.cacheBytes() * 2 / 3 / resources.size();
+    long payloadCacheBytes = config.cacheBytes() * 2 / 3 / controlIndex;
     for (LoopResources loop : resources) {
       storages.add(
           Storage.create(
@@ -105,16 +110,16 @@ public final class WaylineNode implements Node {
 
   @Override
   public void start(Runnable onReady, Consumer<String> onRefused) {
-    mainLoop.execute(
+    controlLoop.execute(
         () -> {
           onFirstReady = onReady;
-          LoopResources main = resources.getFirst();
+          LoopResources control = resources.getLast();
           RollbackGuard guard =
-              new RollbackGuard(storages.getFirst(), main.store(), this::refuseCalls, onRefused);
+              new RollbackGuard(storages.getLast(), control.store(), this::refuseCalls, onRefused);
           new BucketOpener(
-                  storages.getFirst(),
-                  main.peers(),
-                  new BucketFormat(mainLoop, main.store(), onRefused),
+                  storages.getLast(),
+                  control.peers(),
+                  new BucketFormat(controlLoop, control.store(), onRefused),
                   format -> guard.watchBucket(format, () -> joinCluster(format, onRefused)))
               .openBucket();
         });
@@ -127,18 +132,40 @@ public final class WaylineNode implements Node {
 
   @Override
   public boolean isReady() {
-    return isServing && !isLeaving;
+    return view.isServing(config.address()) && shedFraction < 1 && !isLeaving;
+  }
+
+  @Override
+  public int selectLoop(PeerRequest request) {
+    if (!request.hasForward()) {
+      return request.hasHeartbeat() ? controlIndex : 0;
+    }
+    RootId root = RootId.fromRef(request.getForward().getCommand().getRoot());
+    View currentView = view;
+    return currentView.isOwner(config.address(), root)
+        ? currentView.placement().getLoopIndex(root)
+        : Math.floorMod(root.getStableHash(), controlIndex);
+  }
+
+  @Override
+  public float getShedFraction() {
+    return shedFraction;
+  }
+
+  @Override
+  public long getStoreLatencyMicros() {
+    return storeLatencyMicros;
   }
 
   @Override
   public void handOver(Runnable onDone) {
     isLeaving = true;
-    mainLoop.execute(
+    controlLoop.execute(
         () -> {
           if (membership == null) {
             onDone.run();
           } else {
-            membership.leaveCluster(() -> mainLoop.schedule(HAND_OVER_MILLIS, onDone));
+            membership.leaveCluster(() -> controlLoop.schedule(HAND_OVER_MILLIS, onDone));
           }
         });
   }
@@ -158,38 +185,44 @@ public final class WaylineNode implements Node {
     if (isLeaving) {
       return;
     }
-    LoopSelector<Router> selector = new LoopSelector<>(routers);
-    for (int index = 0; index < resources.size(); index++) {
+    for (int index = 0; index < controlIndex; index++) {
       routers.add(
           new Router(
               storages.get(index),
               format,
               resources.get(index).peers(),
-              selector,
+              routers,
               RootMachines::new,
               this::markUnreachable));
     }
-    for (int index = 0; index < resources.size(); index++) {
+    for (int index = 0; index < controlIndex; index++) {
       int loopIndex = index;
-      resources.get(index).loop().execute(() -> openService(loopIndex, format));
+      resources.get(index).loop().execute(() -> openService(loopIndex));
     }
     RootScanner scanner = new RootScanner(storages.getFirst(), format, routers.getFirst());
     membership =
         new Membership(
-            storages.getFirst(),
+            storages.getLast(),
+            routers.stream().map(Router::getLoop).toList(),
             format,
             maxFeatureLevel,
-            resources.getFirst().peers(),
+            resources.getLast().peers(),
             new Membership.Listener() {
               @Override
-              public void onViewChange(View view) {
-                publishView(view);
-                scheduleConfirmation(scanner);
+              public void onViewChange(View newView) {
+                publishView(newView);
+                onPeerViewChange();
               }
 
               @Override
               public void onPeerViewChange() {
-                scheduleConfirmation(scanner);
+                routers.getFirst().getLoop().execute(() -> scheduleConfirmation(scanner));
+              }
+
+              @Override
+              public void onHealthSample(long newStoreLatencyMicros, float newShedFraction) {
+                storeLatencyMicros = newStoreLatencyMicros;
+                shedFraction = newShedFraction;
               }
 
               @Override
@@ -197,8 +230,12 @@ public final class WaylineNode implements Node {
                 handOver(() -> onRefused.accept(reason));
               }
             });
+    services.getLast().setHeartbeatHandler(membership::answerHeartbeat);
     membership.start();
-    new Sweeper(storages.getFirst(), routers.getFirst()).scheduleSweep();
+    routers
+        .getFirst()
+        .getLoop()
+        .execute(new Sweeper(storages.getFirst(), routers.getFirst())::scheduleSweep);
   }
 
   /** While views differed, another server may have written what this one's calls wait for. */
@@ -206,43 +243,38 @@ public final class WaylineNode implements Node {
     scanner.onViewChange();
     confirmationTimer.cancel();
     confirmationTimer =
-        mainLoop.schedule(
-            RootScanner.VIEW_CHANGE_DELAY_MILLIS,
-            () ->
-                routers.forEach(
-                    router -> router.getLoop().execute(router.getHost()::confirmAwaitedKeys)));
+        routers
+            .getFirst()
+            .getLoop()
+            .schedule(
+                RootScanner.VIEW_CHANGE_DELAY_MILLIS,
+                () ->
+                    routers.forEach(
+                        router -> router.getLoop().execute(router.getHost()::confirmAwaitedKeys)));
   }
 
-  private void openService(int loopIndex, Format format) {
+  private void openService(int loopIndex) {
     Storage storage = storages.get(loopIndex);
     Router router = routers.get(loopIndex);
     services
         .get(loopIndex)
         .setHandlers(
             new LoopService.Handlers(
-                format.getBucketId(),
                 storage,
                 new Frontend(storage, router, router.getDirectory(), memory, chunks),
                 router,
-                new StatusReporter(storage, router, routers, resources.get(loopIndex).peers()),
-                (heartbeat, callback) ->
-                    mainLoop.execute(
-                        () -> {
-                          PeerResponse response =
-                              requireNonNull(membership).answerHeartbeat(heartbeat);
-                          storage.loop().execute(() -> callback.accept(response));
-                        })));
+                new StatusReporter(storage, router, routers, resources.get(loopIndex).peers())));
   }
 
   private void markUnreachable(String address) {
-    mainLoop.execute(() -> requireNonNull(membership).markUnreachable(address));
+    controlLoop.execute(() -> requireNonNull(membership).markUnreachable(address));
   }
 
-  private void publishView(View view) {
-    routers.forEach(router -> router.getLoop().execute(() -> router.setView(view)));
-    isServing = view.isServing(config.address());
-    if (isServing && onFirstReady != null) {
-      mainLoop.execute(onFirstReady);
+  private void publishView(View newView) {
+    routers.forEach(router -> router.getLoop().execute(() -> router.setView(newView)));
+    view = newView;
+    if (newView.isServing(config.address()) && onFirstReady != null) {
+      controlLoop.execute(onFirstReady);
       onFirstReady = null;
     }
   }

@@ -22,6 +22,9 @@ public final class Counters {
     STORE_FAILURES,
     STORE_READ_BYTES,
     STORE_WRITTEN_BYTES,
+    /** Successful writes that are small enough for their latencies to be compared. */
+    STORE_TIMED_WRITES,
+    STORE_TIMED_WRITE_MILLIS,
     STORE_HEDGES,
     /** Successful calls that can start or extend a lease or a delivery. */
     LEASE_CALLS,

@@ -37,6 +37,7 @@ public final class StoreClient {
   private static final long MAX_QUEUED_WRITE_BYTES = 128 << 20;
   private static final long PACED_BATCH_DELAY_MILLIS = 300;
   private static final int MAX_NOT_FOUND_COUNT = 10;
+  private static final int MAX_TIMED_WRITE_BYTES = 1 << 20;
   private static final long LOG_INTERVAL_MILLIS = 10_000;
 
   final Loop loop;
@@ -246,7 +247,19 @@ public final class StoreClient {
           }
           counters.incrementCounter(Counter.STORE_WRITES);
           counters.addToCounter(Counter.STORE_WRITTEN_BYTES, body.size());
-          store.put(name, body, precondition, callback);
+          long startMillis = loop.getMonotonicMillis();
+          store.put(
+              name,
+              body,
+              precondition,
+              result -> {
+                if (result instanceof Written && body.size() <= MAX_TIMED_WRITE_BYTES) {
+                  counters.incrementCounter(Counter.STORE_TIMED_WRITES);
+                  counters.addToCounter(
+                      Counter.STORE_TIMED_WRITE_MILLIS, loop.getMonotonicMillis() - startMillis);
+                }
+                callback.accept(result);
+              });
         };
     return new Operation<>(name, writes, sender, writeLatency, body.size(), isCommit);
   }

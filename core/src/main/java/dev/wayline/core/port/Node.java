@@ -1,8 +1,12 @@
 package dev.wayline.core.port;
 
+import dev.wayline.core.proto.PeerRequest;
 import java.util.function.Consumer;
 
-/** The logic of one server. Its methods may be called from any thread; callbacks run on loop 0. */
+/**
+ * The logic of one server. Its last loop is the control loop, which has no roots or clients and
+ * serves only heartbeats. Methods may be called from any thread; callbacks run on the control loop.
+ */
 public interface Node {
   /**
    * Reads the bucket's format object and joins the cluster. It retries for as long as the store is
@@ -14,8 +18,20 @@ public interface Node {
 
   Service getService(int loopIndex);
 
-  /** Returns whether the server has started, is not shutting down, and can reach the store. */
+  /** Returns the index of the loop whose service must get {@code request}. */
+  int selectLoop(PeerRequest request);
+
+  /**
+   * Returns whether the server has started, is not shutting down, can reach the store, and is not
+   * much slower than its peers.
+   */
   boolean isReady();
+
+  /** Returns the fraction of clients, from 0 to 1, that should prefer another server. */
+  float getShedFraction();
+
+  /** Returns the recent latency of a store write, or 0 if there have been few. */
+  long getStoreLatencyMicros();
 
   /**
    * Hands every root over to the other servers. The services keep forwarding calls, so the host

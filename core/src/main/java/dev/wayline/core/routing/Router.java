@@ -39,7 +39,7 @@ public final class Router implements CommandSender {
   private final String address;
   private final Format format;
   private final PeerTransport transport;
-  private final LoopSelector<Router> routers;
+  private final List<Router> routers;
   private final Consumer<String> onUnreachable;
   private final RootHost host;
   private final QueueDirectory directory;
@@ -50,7 +50,7 @@ public final class Router implements CommandSender {
       Storage storage,
       Format format,
       PeerTransport transport,
-      LoopSelector<Router> routers,
+      List<Router> routers,
       BiFunction<CommandSender, QueueDirectory, StateMachine.Factory> machines,
       Consumer<String> onUnreachable) {
     this.loop = storage.loop();
@@ -90,12 +90,8 @@ public final class Router implements CommandSender {
         }
       }
     }
-    host.retireRoots(root -> !view.isOwner(address, root));
-    host.onOwnersChanged(
-        root -> {
-          View.Owner owner = previous.placement().findOwner(root);
-          return owner == null || !newView.isOwner(owner.address(), root);
-        });
+    host.retireRoots(root -> !isHost(root));
+    host.onOwnersChanged(root -> newView.placement().hasMoved(root, previous.placement()));
   }
 
   @Override
@@ -135,12 +131,20 @@ public final class Router implements CommandSender {
     if (!call.isLive()) {
       call.startDeadlineTimer();
     } else if (owner != null && owner.address().equals(address)) {
-      moveToLoop(routers.selectLoop(call.getRootId()), call);
+      moveToLoop(findRouter(call.getRootId()), call);
     } else if (owner != null && call.getHopCount() < MAX_HOP_COUNT) {
       new Forwarding(call, owner.nextHop()).start(view.getProcessId(owner.nextHop()));
     } else {
       loop.execute(() -> call.sendFailure(FailureCode.UNAVAILABLE, "has no reachable owner"));
     }
+  }
+
+  private boolean isHost(RootId root) {
+    return view.isOwner(address, root) && equals(findRouter(root));
+  }
+
+  private Router findRouter(RootId ownedRoot) {
+    return routers.get(view.placement().getLoopIndex(ownedRoot));
   }
 
   private void moveToLoop(Router target, Call call) {
@@ -157,7 +161,7 @@ public final class Router implements CommandSender {
   }
 
   private void submitCall(Call call, long queuedMillis) {
-    if (!call.isLive() || !view.isOwner(address, call.getRootId())) {
+    if (!call.isLive() || !isHost(call.getRootId())) {
       routeCall(call);
     } else if (view.isStoreDown()) {
       call.sendFailure(FailureCode.UNAVAILABLE, "needs the store, which does not answer");

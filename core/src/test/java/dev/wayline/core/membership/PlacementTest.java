@@ -1,58 +1,116 @@
 package dev.wayline.core.membership;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.RootRef;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
-  private static final List<RootId> PARTITIONS =
-      IntStream.range(0, 120)
-          .mapToObj(
-              index -> new RootId(RootRef.Kind.QUEUE, Digests.hashText("jobs").high(), 0, index))
-          .toList();
-  private static final List<View.Owner> OWNERS =
-      IntStream.range(0, 6)
-          .mapToObj(index -> new View.Owner("server-" + index, "", View.Owner.FULL_SHARE))
+  private static final String LOCAL_ADDRESS = "local";
+  private static final int LOOP_COUNT = 4;
+  private static final List<RootId> SHARDS =
+      IntStream.range(0, 64)
+          .mapToObj(index -> new RootId(RootRef.Kind.SHARD, 0, 0, index))
           .toList();
 
+  private final List<View.Owner> owners = new ArrayList<>();
+  private Placement placement = Placement.EMPTY;
+  private int slotCount = SHARDS.size();
+
   @Test
-  void spreadsPartitionsEvenly() {
-    List<View.Owner> assigned = assignPartitions(OWNERS);
-    assertThat(OWNERS)
-        .allSatisfy(
-            owner -> assertThat(Collections.frequency(assigned, owner)).isLessThanOrEqualTo(21));
+  void onlyTheChangedServersShardsMoveAndServersAndLoopsStayEven() {
+    SplittableRandom random = new SplittableRandom(1);
+    setShare(LOCAL_ADDRESS, View.Owner.FULL_SHARE);
+    for (int step = 0; step < 2000; step++) {
+      Placement before = placement;
+      String address = "server-" + random.nextInt(1 + step / 100);
+      boolean isLost = owners.removeIf(owner -> owner.address().equals(address));
+      if (isLost) {
+        reassignSlots();
+      } else {
+        setShare(address, View.Owner.FULL_SHARE);
+      }
+
+      for (RootId shard : SHARDS) {
+        if (!(isLost ? before : placement).findOwner(shard).address().equals(address)) {
+          assertThat(placement.findOwner(shard)).isEqualTo(before.findOwner(shard));
+          assertThat(isLost && placement.hasMoved(shard, before)).isFalse();
+        }
+      }
+      assertEven(SHARDS.stream().map(placement::findOwner).toList(), owners.size());
+      assertEven(
+          SHARDS.stream()
+              .filter(shard -> placement.findOwner(shard).address().equals(LOCAL_ADDRESS))
+              .map(placement::getLoopIndex)
+              .toList(),
+          LOOP_COUNT);
+      Placement unpublished = placement;
+      reassignSlots();
+      assertThat(placement).isEqualTo(unpublished);
+    }
   }
 
   @Test
-  void doesNotDependOnTheOrderOfOwners() {
-    assertThat(assignPartitions(OWNERS.reversed())).isEqualTo(assignPartitions(OWNERS));
+  void partitionsOfOneQueueAreSpreadOut() {
+    slotCount = 512;
+    for (String address : List.of("a", "b", "c")) {
+      IntStream.rangeClosed(1, View.Owner.FULL_SHARE).forEach(share -> setShare(address, share));
+    }
+
+    for (int queue = 0; queue < 512; queue++) {
+      RootId first = new RootId(RootRef.Kind.QUEUE, 2L * queue, 0, 0);
+      assertThat(
+              countValues(
+                  IntStream.range(0, 12).mapToObj(first::withIndex).map(placement::findOwner)))
+          .hasSize(3)
+          .allMatch(count -> count <= 5);
+    }
   }
 
   @Test
-  void movesFewPartitionsWhenAServerIsLost() {
-    List<View.Owner> before = assignPartitions(OWNERS);
-    List<View.Owner> after = assignPartitions(OWNERS.subList(1, 6));
-    assertThat(IntStream.range(0, 120).filter(index -> !before.get(index).equals(after.get(index))))
-        .hasSizeLessThan(50);
+  void shardsFollowTheSharesUnlessAllAreZero() {
+    setShare("a", 0);
+    setShare("b", 0);
+    assertThat(countShards()).containsExactly(32L, 32L);
+    setShare("a", 7);
+    assertThat(countShards()).containsExactly(64L);
+    setShare("b", 1);
+    assertThat(countShards()).containsExactlyInAnyOrder(56L, 8L);
   }
 
-  @Test
-  void joiningServerTakesOnlyItsShare() {
-    View.Owner joining = new View.Owner("joining", "", 1);
-    assertThat(
-            Collections.frequency(
-                assignPartitions(List.of(OWNERS.get(0), OWNERS.get(1), joining)), joining))
-        .isBetween(1, 9);
+  private void setShare(String address, int share) {
+    owners.removeIf(owner -> owner.address().equals(address));
+    owners.add(new View.Owner(address, address, share, LOOP_COUNT));
+    owners.sort(Comparator.comparing(View.Owner::address));
+    reassignSlots();
   }
 
-  private static List<View.Owner> assignPartitions(List<View.Owner> owners) {
-    Placement placement = new Placement(owners);
-    return PARTITIONS.stream().map(placement::findOwner).toList();
+  private void reassignSlots() {
+    placement = Placement.fromTable(placement.toTable(1), slotCount, List.copyOf(owners));
+  }
+
+  private Collection<Long> countShards() {
+    return countValues(SHARDS.stream().map(placement::findOwner));
+  }
+
+  private static void assertEven(List<?> holders, int holderCount) {
+    Collection<Long> counts = countValues(holders.stream());
+    assertThat(counts).hasSize(Math.min(holderCount, holders.size()));
+    long minCount = holders.size() / holderCount;
+    assertThat(counts).isSubsetOf(minCount, minCount + 1);
+  }
+
+  private static Collection<Long> countValues(Stream<?> values) {
+    return values.collect(groupingBy(value -> value, counting())).values();
   }
 }

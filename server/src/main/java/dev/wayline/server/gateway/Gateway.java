@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ public final class Gateway {
 
   private final Loop loop;
   private final Service service;
+  private final DoubleSupplier shedFraction;
   private final Metrics metrics;
   private final TransferMemory memory;
   private final long stallTimeoutMillis;
@@ -58,9 +60,15 @@ public final class Gateway {
   private boolean draining;
 
   public Gateway(
-      Loop loop, Service service, Metrics metrics, TransferMemory memory, long stallTimeoutMillis) {
+      Loop loop,
+      Service service,
+      DoubleSupplier shedFraction,
+      Metrics metrics,
+      TransferMemory memory,
+      long stallTimeoutMillis) {
     this.loop = loop;
     this.service = service;
+    this.shedFraction = shedFraction;
     this.metrics = metrics;
     this.memory = memory;
     this.stallTimeoutMillis = stallTimeoutMillis;
@@ -78,6 +86,11 @@ public final class Gateway {
 
   public Loop getLoop() {
     return loop;
+  }
+
+  /** Returns the fraction of clients that should prefer another server. */
+  public float getShedFraction() {
+    return (float) shedFraction.getAsDouble();
   }
 
   /** Counts a request that a transport has refused. */

@@ -188,7 +188,11 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
     if (batch == null) {
       return;
     }
-    ResponseBatch message = batch.setDraining(stream.connection.isDraining()).build();
+    ResponseBatch message =
+        batch
+            .setDraining(stream.connection.isDraining())
+            .setShedFraction(gateway.getShedFraction())
+            .build();
     batch = null;
     stream.sendBuffer.addBytes(-batchBytes);
     batchBytes = 0;

@@ -137,6 +137,12 @@ abstract class FramedConnection extends ByteToMessageDecoder {
     }
   }
 
+  /** The decoder passes no message on, so the superclass would continue a paused read. */
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
   @Override
   public final void userEventTriggered(ChannelHandlerContext context, Object event)
       throws IOException {

@@ -14,7 +14,7 @@ import javax.crypto.SecretKey;
  * list may name an address that now belongs to another program.
  *
  * <pre>
- * caller: preface, loop index (4 bytes), nonce
+ * caller: preface, 4 unused bytes, nonce
  * callee: nonce, proof
  * caller: proof
  * </pre>

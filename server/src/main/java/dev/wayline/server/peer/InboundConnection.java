@@ -1,13 +1,13 @@
 package dev.wayline.server.peer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.CodedInputStream;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Node;
 import dev.wayline.core.proto.PeerRequest;
+import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.server.gateway.DrainListener;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.security.SecurityConfig;
@@ -16,30 +16,39 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** Serves the calls of one loop of another server. */
+/** Serves the calls of another server, each on the loop that its root lives on. */
 public final class InboundConnection extends FramedConnection implements DrainListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
 
+  /** Reading stops while the loops have this much to start, and the peer's buffer fills instead. */
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  private static final long READ_RETRY_MILLIS = 10;
+  private static final int CALL_OVERHEAD_BYTES = 512;
+
+  private final PeerNetwork network;
   private final SecurityConfig security;
-  private final ImmutableMap<EventLoop, Gateway> gateways;
-  private final Map<Long, Cancellable> openCalls = new HashMap<>();
+  private final Node node;
+  private final List<Gateway> gateways;
+  private final Map<Long, InboundCall> openCalls = new HashMap<>();
   private byte @Nullable [] expectedProof;
-  private @Nullable Gateway gateway;
 
   /** {@code gateways} is in the order of the loop indexes. */
-  public InboundConnection(SecurityConfig security, ImmutableMap<EventLoop, Gateway> gateways) {
-    this.security = security;
+  public InboundConnection(PeerNetwork network, Node node, List<Gateway> gateways) {
+    this.network = network;
+    this.security = network.security;
+    this.node = node;
     this.gateways = gateways;
   }
 
@@ -60,8 +69,8 @@ public final class InboundConnection extends FramedConnection implements DrainLi
       readHello(context, input);
     } else if (expectedProof != null && input.readableBytes() >= Handshake.PROOF_BYTES) {
       Handshake.verifyProof(input, expectedProof);
-      gateway = requireNonNull(gateways.get(context.channel().eventLoop()));
-      gateway.addDrainListener(this);
+      Gateway gateway = gateways.getFirst();
+      gateway.getLoop().execute(() -> gateway.addDrainListener(this));
       finishHandshake();
     }
   }
@@ -74,22 +83,17 @@ public final class InboundConnection extends FramedConnection implements DrainLi
         && !Tls.hasVerifiedCertificate(context.channel())) {
       throw new IOException("the peer has no TLS client certificate");
     }
-    EventLoop eventLoop =
-        gateways.keySet().asList().get(Math.floorMod(input.readInt(), gateways.size()));
+    input.skipBytes(Integer.BYTES);
     byte[] callerNonce = Handshake.readBytes(input, Handshake.NONCE_BYTES);
     byte[] nonce = Handshake.createNonce();
     byte[] proof =
         Handshake.computeProof(security.peerKey(), Handshake.Role.CALLEE, callerNonce, nonce);
     expectedProof =
         Handshake.computeProof(security.peerKey(), Handshake.Role.CALLER, callerNonce, nonce);
-    moveToLoop(context, eventLoop, Unpooled.wrappedBuffer(nonce, proof));
+    moveToControlLoop(context, Unpooled.wrappedBuffer(nonce, proof));
   }
 
-  /**
-   * A few peer connections carry most of a server's calls, so each is served by the loop that has
-   * its caller's index, not by the loop that happened to accept it.
-   */
-  private void moveToLoop(ChannelHandlerContext context, EventLoop eventLoop, ByteBuf reply) {
+  private void moveToControlLoop(ChannelHandlerContext context, ByteBuf reply) {
     context.pipeline().remove(IdleStateHandler.class);
     ChannelFutureListener onRegistered =
         registration -> {
@@ -100,57 +104,94 @@ public final class InboundConnection extends FramedConnection implements DrainLi
         };
     context
         .deregister()
-        .addListener(_ -> eventLoop.register(context.channel()).addListener(onRegistered));
+        .addListener(
+            _ -> network.controlLoop.register(context.channel()).addListener(onRegistered));
   }
 
   @Override
   void onFrame(byte type, long callId, CodedInputStream payload) throws IOException {
     if (type == REQUEST) {
-      startCall(callId, PeerRequest.parseFrom(payload));
+      startCall(callId, PeerRequest.parseFrom(payload), payload.getTotalBytesRead());
     } else if (type == CANCEL) {
-      Cancellable call = openCalls.get(callId);
+      InboundCall call = openCalls.get(callId);
       if (call != null) {
         call.cancel();
       }
     }
   }
 
-  private void startCall(long callId, PeerRequest request) {
-    openCalls.put(callId, Cancellable.NONE);
-    Cancellable call =
-        requireNonNull(gateway)
-            .callFromPeer(
-                request,
-                response -> {
-                  openCalls.remove(callId);
-                  if (getChannel().isActive()) {
-                    sendFrame(RESPONSE, callId, response);
-                  }
-                });
-    openCalls.replace(callId, call);
+  private void startCall(long callId, PeerRequest request, int byteCount) {
+    int loopIndex = node.selectLoop(request);
+    if (loopIndex == gateways.size()) {
+      node.getService(loopIndex).callFromPeer(request, response -> sendResponse(callId, response));
+      return;
+    }
+    InboundCall call = new InboundCall(gateways.get(loopIndex));
+    openCalls.put(callId, call);
+    long chargedBytes = (long) byteCount + CALL_OVERHEAD_BYTES;
+    if (network.queuedBytes.addAndGet(chargedBytes) > MAX_QUEUED_BYTES) {
+      pauseReading();
+    }
+    call.gateway
+        .getLoop()
+        .execute(
+            () -> {
+              network.queuedBytes.addAndGet(-chargedBytes);
+              call.handle =
+                  call.gateway.callFromPeer(
+                      request,
+                      response -> network.nextTick.execute(() -> sendResponse(callId, response)));
+            });
+  }
+
+  private void sendResponse(long callId, PeerResponse response) {
+    openCalls.remove(callId);
+    if (getChannel().isActive()) {
+      sendFrame(RESPONSE, callId, response);
+    }
+  }
+
+  private void pauseReading() {
+    if (getChannel().config().isAutoRead()) {
+      getChannel().config().setAutoRead(false);
+      resumeReadingWhenReady();
+    }
+  }
+
+  private void resumeReadingWhenReady() {
+    if (getChannel().isWritable() && network.queuedBytes.get() <= MAX_QUEUED_BYTES) {
+      getChannel().config().setAutoRead(true);
+    } else if (getChannel().isActive()) {
+      var _ =
+          network.controlLoop.schedule(
+              this::resumeReadingWhenReady, READ_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   @Override
   public void onDrainStarted() {
-    cancelCalls();
+    network.controlLoop.execute(this::cancelCalls);
   }
 
   private void cancelCalls() {
-    List.copyOf(openCalls.values()).forEach(Cancellable::cancel);
+    openCalls.values().forEach(InboundCall::cancel);
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    context.channel().config().setAutoRead(context.channel().isWritable());
+    if (!context.channel().isWritable()) {
+      pauseReading();
+    }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    if (gateway != null) {
-      gateway.removeDrainListener(this);
+    if (isAuthenticated() && !network.controlLoop.isShuttingDown()) {
+      Gateway gateway = gateways.getFirst();
+      gateway.getLoop().execute(() -> gateway.removeDrainListener(this));
+      cancelCalls();
     }
-    cancelCalls();
   }
 
   @Override
@@ -164,5 +205,21 @@ public final class InboundConnection extends FramedConnection implements DrainLi
         .addKeyValue("remote", context.channel().remoteAddress())
         .log("Closing a peer's connection");
     var _ = context.close();
+  }
+
+  private static final class InboundCall implements Cancellable {
+    final Gateway gateway;
+
+    /** Belongs to the gateway's loop. */
+    Cancellable handle = Cancellable.NONE;
+
+    InboundCall(Gateway gateway) {
+      this.gateway = gateway;
+    }
+
+    @Override
+    public void cancel() {
+      gateway.getLoop().execute(() -> handle.cancel());
+    }
   }
 }

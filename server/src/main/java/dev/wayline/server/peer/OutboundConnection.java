@@ -28,7 +28,6 @@ final class OutboundConnection extends FramedConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundConnection.class);
 
   private final EventLoop eventLoop;
-  private final int loopIndex;
   private final SecretKey peerKey;
   private final Consumer<String> onFailure;
   private final byte[] nonce = Handshake.createNonce();
@@ -38,10 +37,8 @@ final class OutboundConnection extends FramedConnection {
   private boolean failed;
 
   /** {@code onFailure} runs once, with the reason, before the open calls fail. */
-  OutboundConnection(
-      EventLoop eventLoop, int loopIndex, SecretKey peerKey, Consumer<String> onFailure) {
+  OutboundConnection(EventLoop eventLoop, SecretKey peerKey, Consumer<String> onFailure) {
     this.eventLoop = eventLoop;
-    this.loopIndex = loopIndex;
     this.peerKey = peerKey;
     this.onFailure = onFailure;
   }
@@ -92,7 +89,7 @@ final class OutboundConnection extends FramedConnection {
   public void channelActive(ChannelHandlerContext context) {
     startIdleTimers(context);
     ByteBuf hello = context.alloc().buffer(Handshake.HELLO_BYTES);
-    hello.writeBytes(Handshake.PREFACE.getBytes(ISO_8859_1)).writeInt(loopIndex).writeBytes(nonce);
+    hello.writeBytes(Handshake.PREFACE.getBytes(ISO_8859_1)).writeInt(0).writeBytes(nonce);
     var _ = context.writeAndFlush(hello);
   }
 

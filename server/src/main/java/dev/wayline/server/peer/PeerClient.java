@@ -22,15 +22,15 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One loop's connections to other servers. Each is opened by the first call that needs it. */
-public final class PeerClient implements PeerTransport {
+/** The connections to other servers. Each is opened by the first call that needs it. */
+final class PeerClient implements PeerTransport {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerClient.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
   /** After a connection fails, calls to its address fail at once for this time. */
   private static final int RECONNECT_DELAY_MILLIS = 50;
 
-  /** Limits the log to a line a minute for a failure that each loop has 20 times a second. */
+  /** Limits the log to a line a minute for a failure that recurs up to 20 times a second. */
   private static final Map<String, String> LOGGED_FAILURES =
       CacheBuilder.newBuilder()
           .expireAfterWrite(Duration.ofMinutes(1))
@@ -38,13 +38,11 @@ public final class PeerClient implements PeerTransport {
           .asMap();
 
   private final EventLoop eventLoop;
-  private final int loopIndex;
   private final SecurityConfig security;
   private final Map<String, OutboundConnection> connections = new HashMap<>();
 
-  public PeerClient(EventLoop eventLoop, int loopIndex, SecurityConfig security) {
+  PeerClient(EventLoop eventLoop, SecurityConfig security) {
     this.eventLoop = eventLoop;
-    this.loopIndex = loopIndex;
     this.security = security;
   }
 
@@ -55,8 +53,7 @@ public final class PeerClient implements PeerTransport {
 
   private OutboundConnection openConnection(String address) {
     OutboundConnection connection =
-        new OutboundConnection(
-            eventLoop, loopIndex, security.peerKey(), reason -> onFailure(address, reason));
+        new OutboundConnection(eventLoop, security.peerKey(), reason -> onFailure(address, reason));
     // Name resolution blocks, so it must not run on the loop.
     Thread.startVirtualThread(
         () -> {

@@ -63,7 +63,7 @@ final class PeerConnection implements PeerTransport {
         failConnection(false);
         return;
       }
-      VirtualLoop peerLoop = peer.drawLoop();
+      VirtualLoop peerLoop = peer.selectLoop(request);
       cancelOnPeer = () -> peerLoop.execute(() -> peerHandle.cancel());
       peer.<PeerResponse>serveCall(
           peerLoop,

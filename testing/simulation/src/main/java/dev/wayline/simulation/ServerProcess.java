@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
+import dev.wayline.core.proto.PeerRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,7 +49,7 @@ final class ServerProcess {
     this.clockRate = 1 + MAX_CLOCK_RATE_ERROR * random.nextInt(-1, 2);
     this.clockOriginMillis = random.nextLong(1L << 32);
     List<Node.LoopResources> resources = new ArrayList<>();
-    for (int count = random.nextInt(1, 3); count > 0; count--) {
+    for (int count = random.nextInt(2, 4); count > 0; count--) {
       VirtualLoop loop = new VirtualLoop(scheduler, this, loops.size());
       loops.add(loop);
       resources.add(cluster.createResources(loop));
@@ -168,8 +169,13 @@ final class ServerProcess {
     return loop.equals(runningLoop);
   }
 
+  /** Returns any loop but the control loop. */
   VirtualLoop drawLoop() {
-    return scheduler.getRandom().drawElement(loops);
+    return scheduler.getRandom().drawElement(loops.subList(0, loops.size() - 1));
+  }
+
+  VirtualLoop selectLoop(PeerRequest request) {
+    return loops.get(node.selectLoop(request));
   }
 
   Node getNode() {

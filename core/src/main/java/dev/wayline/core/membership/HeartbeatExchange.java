@@ -1,0 +1,218 @@
+package dev.wayline.core.membership;
+
+import dev.wayline.core.objectstore.ProcessClocks;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.PeerTransport;
+import dev.wayline.core.proto.Command.Empty;
+import dev.wayline.core.proto.Heartbeat;
+import dev.wayline.core.proto.Members.Member;
+import dev.wayline.core.proto.PeerRequest;
+import dev.wayline.core.proto.PeerResponse;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges heartbeats with every known address, and keeps what they say in {@link Peer}s. It sends
+ * and accepts a response only between processes that {@link PeerAdmission} has admitted.
+ */
+final class HeartbeatExchange {
+  private static final Logger logger = LoggerFactory.getLogger(HeartbeatExchange.class);
+
+  private final Storage storage;
+  private final Loop loop;
+  private final Member self;
+  private final long bucketId;
+  private final PeerTransport transport;
+  private final PeerAdmission admission;
+  private final Listener listener;
+  private final Map<String, Peer> peers = new TreeMap<>();
+  private long heartbeatCount;
+
+  /** Supplies and consumes the content of heartbeats. */
+  interface Listener {
+    /** Returns this server's state; {@code request} is the heartbeat that it answers, if any. */
+    Heartbeat.Builder describeServer(@Nullable Heartbeat request);
+
+    /** Runs when a peer's heartbeat or reachability has been set. */
+    void onPeerUpdate(Peer peer, Heartbeat previous);
+  }
+
+  HeartbeatExchange(
+      Storage storage, Member self, long bucketId, PeerTransport transport, Listener listener) {
+    this.storage = storage;
+    this.loop = storage.loop();
+    this.self = self;
+    this.bucketId = bucketId;
+    this.transport = transport;
+    this.admission = new PeerAdmission(storage, self);
+    this.listener = listener;
+  }
+
+  void start() {
+    storage.config().seedAddresses().forEach(this::addPeer);
+    admission.publishProcess();
+  }
+
+  /** Returns whether peers can admit this server. */
+  boolean isPublished() {
+    return !admission.isPublishing();
+  }
+
+  /** Returns the peers in the order of their addresses. */
+  Collection<Peer> getPeers() {
+    return peers.values();
+  }
+
+  void addMember(Member member) {
+    addPeer(member.getAddress());
+    // Saves a round of refused heartbeats.
+    var _ = admission.tryAdmit(member.getProcessId());
+  }
+
+  boolean isAbandoned(Member member) {
+    Peer peer = peers.get(member.getAddress());
+    return peer != null && peer.isAbandoned();
+  }
+
+  void countTick() {
+    List<String> seedAddresses = storage.config().seedAddresses();
+    peers.values().removeIf(peer -> peer.mayBeForgotten() && !seedAddresses.contains(peer.address));
+    peers.values().forEach(Peer::countTick);
+  }
+
+  /** With {@code hasNews}, it does not wait for the response to a peer's previous heartbeat. */
+  void sendHeartbeats(boolean hasNews) {
+    for (Peer peer : peers.values()) {
+      if (peer.isHeartbeatDue() || (hasNews && peer.isReachable())) {
+        sendHeartbeat(peer);
+      }
+    }
+  }
+
+  PeerResponse answerHeartbeat(PeerRequest request) {
+    Heartbeat heartbeat = request.getHeartbeat();
+    if (request.getBucketId() != bucketId) {
+      return PeerResponse.getDefaultInstance();
+    }
+    if (!admission.tryAdmit(heartbeat.getProcessId())) {
+      return PeerResponse.newBuilder().setNotAdmitted(Empty.getDefaultInstance()).build();
+    }
+    addPeer(heartbeat.getAddress());
+    Peer peer = peers.get(heartbeat.getAddress());
+    if (peer != null) {
+      // Only a response proves that calls get through in this direction, and to which process.
+      boolean isKnownProcess = heartbeat.getProcessId() == peer.heartbeat.getProcessId();
+      if (!(isKnownProcess && peer.isReachable()) && peer.pendingCall == null) {
+        sendHeartbeat(peer);
+      }
+      if (isKnownProcess) {
+        acceptHeartbeat(peer, heartbeat);
+      }
+    }
+    Heartbeat.Builder response = createHeartbeat(heartbeat);
+    if (heartbeat.getIsHandshake()) {
+      response.setClockReadings(storage.processClocks().exportReadings(loop));
+    }
+    return PeerResponse.newBuilder().setHeartbeat(response).build();
+  }
+
+  void markUnreachable(String address) {
+    Peer peer = peers.get(address);
+    if (peer != null && peer.isReachable()) {
+      peer.markUnreachable();
+      listener.onPeerUpdate(peer, peer.heartbeat);
+    }
+  }
+
+  private void addPeer(String address) {
+    if (!address.equals(self.getAddress())) {
+      peers.computeIfAbsent(address, Peer::new);
+    }
+  }
+
+  private void sendHeartbeat(Peer peer) {
+    if (peer.pendingCall != null) {
+      peer.pendingCall.cancel();
+    }
+    Heartbeat heartbeat = createHeartbeat(null).setIsHandshake(!peer.isReachable()).build();
+    PeerRequest request =
+        PeerRequest.newBuilder().setBucketId(bucketId).setHeartbeat(heartbeat).build();
+    peer.pendingCall =
+        transport.call(
+            peer.address,
+            request,
+            new PeerTransport.Callback() {
+              @Override
+              public void onResponse(PeerResponse response) {
+                peer.pendingCall = null;
+                peer.roundTripMillis = loop.getMonotonicMillis() - heartbeat.getMonotonicMs();
+                acceptResponse(peer, response);
+              }
+
+              @Override
+              public void onConnectionFailure(boolean mayBeDelivered) {
+                peer.pendingCall = null;
+                markUnreachable(peer.address);
+              }
+            });
+  }
+
+  private void acceptResponse(Peer peer, PeerResponse response) {
+    Heartbeat heartbeat = response.getHeartbeat();
+    if (response.hasHeartbeat() && admission.tryAdmit(heartbeat.getProcessId())) {
+      if (heartbeat.getAddress().equals(peer.address)) {
+        peer.markReachable();
+        peer.reportedOwners = heartbeat.getOwnersList();
+        peer.reportedOwners.forEach(owner -> addPeer(owner.getAddress()));
+        acceptHeartbeat(peer, heartbeat);
+        return;
+      }
+      // A seed can be another name for a server.
+      addPeer(heartbeat.getAddress());
+      peer.clearRefusals();
+    } else if (response.hasHeartbeat() || response.hasNotAdmitted()) {
+      admission.publishProcess();
+      if (peer.countRefusal()) {
+        logger.warn(
+            "{} does not cooperate with {}: their buckets have the same ID but different content, so one is a copy or the store's reads are stale",
+            self.getAddress(),
+            peer.address);
+      }
+    }
+    markUnreachable(peer.address);
+  }
+
+  private void acceptHeartbeat(Peer peer, Heartbeat heartbeat) {
+    if (heartbeat.getHasRecentCommit()) {
+      storage.store().getRollbackDetector().recordPeerCommit();
+    }
+    ProcessClocks clocks = storage.processClocks();
+    clocks.importReadings(loop, heartbeat.getClockReadings());
+    clocks.recordReading(
+        heartbeat.getProcessId(), heartbeat.getMonotonicMs(), loop.getMonotonicMillis());
+    // Without the 1 ms for truncation, each exchange could push the cluster's time ahead.
+    storage.clusterClock().advanceTo(loop, heartbeat.getClusterTimeMs() - 1);
+    Heartbeat previous = peer.heartbeat;
+    if (heartbeat.getProcessId() != previous.getProcessId()
+        || heartbeat.getSequence() > previous.getSequence()) {
+      peer.heartbeat = heartbeat;
+    }
+    listener.onPeerUpdate(peer, previous);
+  }
+
+  private Heartbeat.Builder createHeartbeat(@Nullable Heartbeat request) {
+    return listener
+        .describeServer(request)
+        .setAddress(self.getAddress())
+        .setProcessId(self.getProcessId())
+        .setSequence(++heartbeatCount)
+        .setMonotonicMs(loop.getMonotonicMillis())
+        .setClusterTimeMs(storage.clusterClock().getTimeMillis(loop));
+  }
+}

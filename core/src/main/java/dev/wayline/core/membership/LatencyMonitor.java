@@ -1,0 +1,127 @@
+package dev.wayline.core.membership;
+
+import dev.wayline.core.objectstore.Counters;
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.proto.Health;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+
+/** Measures this server's {@link Health} once a tick. */
+final class LatencyMonitor {
+  private static final int SAMPLE_COUNT = 5;
+
+  /** Fewer writes in a tick say too little about the store's latency. */
+  private static final int MIN_WRITE_COUNT = 3;
+
+  /** A pause of the process after which its peers may have replaced it. */
+  private static final long PROCESS_STALL_MILLIS = 600;
+
+  /** A lag that no load explains, because a loop refuses producers long before. */
+  private static final long LOOP_STALL_MILLIS = 5000;
+
+  private final Loop controlLoop;
+  private final List<LagProbe> probes;
+  private final Counters counters;
+  private final Deque<Health> samples = new ArrayDeque<>();
+  private Health health = Health.getDefaultInstance();
+  private long tickDueMillis;
+  private long writeCount;
+  private long writeMillis;
+  private long writtenBytes;
+
+  LatencyMonitor(Loop controlLoop, List<Loop> loops, Counters counters) {
+    this.controlLoop = controlLoop;
+    this.probes = loops.stream().map(LagProbe::new).toList();
+    this.counters = counters;
+    this.tickDueMillis = controlLoop.getMonotonicMillis() + Membership.TICK_MILLIS;
+  }
+
+  /** Returns the lower median, or 0 if there are no values. */
+  static long computeMedian(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  Health getHealth() {
+    return health;
+  }
+
+  /** Returns whether the process has just resumed from a long pause, or a loop is blocked. */
+  boolean isStalled() {
+    long nowMillis = controlLoop.getMonotonicMillis();
+    return nowMillis - tickDueMillis > PROCESS_STALL_MILLIS
+        || probes.stream().anyMatch(probe -> probe.getLagMillis(nowMillis) > LOOP_STALL_MILLIS);
+  }
+
+  void takeSample(long roundTripMillis) {
+    long nowMillis = controlLoop.getMonotonicMillis();
+    long newWriteCount = counters.getTotal(Counter.STORE_TIMED_WRITES);
+    long newWriteMillis = counters.getTotal(Counter.STORE_TIMED_WRITE_MILLIS);
+    long newWrittenBytes = counters.getTotal(Counter.STORE_WRITTEN_BYTES);
+    Health.Builder sample =
+        Health.newBuilder()
+            .setLoopLagMs(
+                probes.stream().mapToLong(probe -> probe.getLagMillis(nowMillis)).min().orElse(0))
+            .setRoundTripMs(roundTripMillis)
+            .setWrittenBytesPerTick(newWrittenBytes - writtenBytes);
+    if (newWriteCount - writeCount >= MIN_WRITE_COUNT) {
+      sample.setStoreLatencyUs(
+          1000 * (newWriteMillis - writeMillis) / (newWriteCount - writeCount));
+    }
+    writeCount = newWriteCount;
+    writeMillis = newWriteMillis;
+    writtenBytes = newWrittenBytes;
+    addSample(sample.build());
+    // The lag counts from when the tick was due, so that it includes the pauses of a CPU limit.
+    probes.forEach(probe -> probe.sendProbe(tickDueMillis));
+    tickDueMillis = nowMillis + Membership.TICK_MILLIS;
+  }
+
+  private void addSample(Health sample) {
+    samples.addLast(sample);
+    if (samples.size() > SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+    health =
+        Health.newBuilder()
+            .setLoopLagMs(getRecentMedian(Health::getLoopLagMs))
+            .setRoundTripMs(getRecentMedian(Health::getRoundTripMs))
+            .setStoreLatencyUs(getRecentMedian(Health::getStoreLatencyUs))
+            .setWrittenBytesPerTick(getRecentMedian(Health::getWrittenBytesPerTick))
+            .build();
+  }
+
+  private long getRecentMedian(ToLongFunction<Health> field) {
+    return computeMedian(samples.stream().mapToLong(field));
+  }
+
+  /** Measures how long a task waits for one loop. At most one such task is queued. */
+  private static final class LagProbe {
+    private static final long PENDING = -1;
+
+    private final Loop loop;
+    private long dueMillis;
+    private volatile long lagMillis;
+
+    LagProbe(Loop loop) {
+      this.loop = loop;
+    }
+
+    long getLagMillis(long nowMillis) {
+      long measuredMillis = lagMillis;
+      return measuredMillis == PENDING ? nowMillis - dueMillis : measuredMillis;
+    }
+
+    void sendProbe(long newDueMillis) {
+      if (lagMillis != PENDING) {
+        lagMillis = PENDING;
+        dueMillis = newDueMillis;
+        loop.execute(() -> lagMillis = Math.max(0, loop.getMonotonicMillis() - newDueMillis));
+      }
+    }
+  }
+}

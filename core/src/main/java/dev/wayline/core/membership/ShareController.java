@@ -1,0 +1,111 @@
+package dev.wayline.core.membership;
+
+import static dev.wayline.core.membership.View.Owner.FULL_SHARE;
+
+import dev.wayline.core.proto.Health;
+import dev.wayline.core.proto.Heartbeat;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * Decides how many eighths of its roots a server takes. A server compares its own health with its
+ * peers' and announces the result, so all of them act on one verdict.
+ *
+ * <p>A slow server drops to 0. Without load it may look healthy, so it stays there for a time that
+ * grows with each relapse, and then rises in steps. A new server rises in the same steps while its
+ * code is compiled.
+ */
+final class ShareController {
+  private static final int TICKS_PER_STEP = 8;
+  private static final int SLOW_TICK_COUNT = 4;
+  private static final int MIN_BACKOFF_TICK_COUNT = 25;
+  private static final int MAX_BACKOFF_TICK_COUNT = 1500;
+  private static final int RECOVERED_TICK_COUNT = 300;
+
+  /** A server is slow at first, and only load makes it faster. */
+  private static final int WARM_UP_TICK_COUNT = 100;
+
+  private static final long WARM_PEER_UPTIME_MILLIS = 10_000;
+
+  /** Above this lag, the peers have no capacity for more roots. */
+  private static final long MAX_PEER_LAG_MILLIS = 50;
+
+  private static final long LAG_MARGIN_MILLIS = 80;
+  private static final long LATENCY_MARGIN_MILLIS = 50;
+  private static final long WRITTEN_MARGIN_BYTES = 256 << 10;
+
+  private int share = 1;
+  private long tickCount;
+  private int slowTickCount;
+  private long healthyTickCount;
+  private int backoffTickCount;
+  private long backoffEndTick;
+
+  int getShare() {
+    return share;
+  }
+
+  /** Returns the fraction of its clients that a server gives up because it was found slow. */
+  float getShedFraction() {
+    return backoffTickCount == 0 ? 0 : 1 - (float) share / FULL_SHARE;
+  }
+
+  /** {@code peers} has the heartbeats of the other owners that have a share. */
+  void countTick(Health health, List<Heartbeat> peers) {
+    tickCount++;
+    if (peers.stream().noneMatch(peer -> peer.getUptimeMs() >= WARM_PEER_UPTIME_MILLIS)) {
+      share = FULL_SHARE;
+    } else if (isSlow(health, peers)) {
+      healthyTickCount = 0;
+      if (++slowTickCount >= SLOW_TICK_COUNT && tickCount > WARM_UP_TICK_COUNT) {
+        dropShare();
+      }
+    } else {
+      slowTickCount = 0;
+      raiseShare();
+    }
+  }
+
+  /** Gives up every root, or delays taking them back. */
+  void dropShare() {
+    if (share > 0) {
+      share = 0;
+      backoffTickCount =
+          Math.clamp(4L * backoffTickCount, MIN_BACKOFF_TICK_COUNT, MAX_BACKOFF_TICK_COUNT);
+    }
+    healthyTickCount = 0;
+    backoffEndTick = tickCount + backoffTickCount;
+  }
+
+  private void raiseShare() {
+    if (tickCount > backoffEndTick && ++healthyTickCount % TICKS_PER_STEP == 0) {
+      share = Math.min(share + 1, FULL_SHARE);
+    }
+    if (healthyTickCount > RECOVERED_TICK_COUNT) {
+      backoffTickCount = 0;
+    }
+  }
+
+  private static boolean isSlow(Health own, List<Heartbeat> peers) {
+    long peerLagMillis = computeMedian(peers, Health::getLoopLagMs);
+    // Load that makes this server slow would make the next owner slow too.
+    boolean hasMoreLoad =
+        own.getWrittenBytesPerTick()
+            > computeMedian(peers, Health::getWrittenBytesPerTick) * 3 / 2 + WRITTEN_MARGIN_BYTES;
+    if (peerLagMillis > MAX_PEER_LAG_MILLIS || hasMoreLoad) {
+      return false;
+    }
+    long peerStoreMicros = computeMedian(peers, Health::getStoreLatencyUs);
+    return own.getLoopLagMs() > 4 * peerLagMillis + LAG_MARGIN_MILLIS
+        // With one peer, a round trip does not show which end is slow.
+        || (peers.size() > 1
+            && own.getRoundTripMs()
+                > 2 * computeMedian(peers, Health::getRoundTripMs) + LATENCY_MARGIN_MILLIS)
+        || (peerStoreMicros > 0
+            && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * LATENCY_MARGIN_MILLIS);
+  }
+
+  private static long computeMedian(List<Heartbeat> peers, ToLongFunction<Health> field) {
+    return LatencyMonitor.computeMedian(peers.stream().map(Heartbeat::getHealth).mapToLong(field));
+  }
+}

@@ -1,0 +1,57 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.AcquireRequest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A lease that nobody touches keeps counting, although no later owner has met its granter. */
+final class ExpiryAcrossOwnersTest {
+  private static final int TTL_MILLIS = 60_000;
+  private static final int MAX_LATENESS_MILLIS = 3_000;
+
+  private final Simulation simulation = Simulations.createSimulation(3);
+  private final VirtualScheduler scheduler = simulation.scheduler;
+  private long grantMillis;
+
+  @BeforeEach
+  void acquireKey() {
+    scheduler.runForMillis(15_000);
+    grantMillis = scheduler.getMillis();
+    awaitGrant();
+  }
+
+  @Test
+  void afterEveryServerWasReplacedInTurn() {
+    for (ServerProcess process : simulation.cluster.getProcesses()) {
+      scheduler.runForMillis(15_000);
+      process.kill();
+      simulation.cluster.startAllServers();
+    }
+
+    assertExpiry(0);
+  }
+
+  @Test
+  void afterEveryServerCrashed() {
+    scheduler.runForMillis(40_000);
+    simulation.cluster.killAllServers();
+    scheduler.runForMillis(5_000);
+    simulation.cluster.startAllServers();
+
+    assertExpiry(5_000);
+  }
+
+  private void assertExpiry(long downtimeMillis) {
+    scheduler.runForMillis(5_000);
+    assertThat(awaitGrant()).isEqualTo(2);
+    assertThat(scheduler.getMillis() - grantMillis)
+        .isBetween(TTL_MILLIS * 99L / 100, TTL_MILLIS + downtimeMillis + MAX_LATENESS_MILLIS);
+  }
+
+  private long awaitGrant() {
+    var acquire = AcquireRequest.newBuilder().setKey("key").setTtlMs(TTL_MILLIS).setWaitMs(60_000);
+    return simulation.clients.createCall(acquire).awaitSuccess().getAcquire().getToken();
+  }
+}

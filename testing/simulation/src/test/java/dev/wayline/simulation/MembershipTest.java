@@ -1,0 +1,156 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.core.node.WaylineNode;
+import dev.wayline.core.port.Node.LoopResources;
+import dev.wayline.core.port.PeerTransport;
+import dev.wayline.core.proto.Heartbeat;
+import dev.wayline.core.proto.PeerResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Watches the heartbeats of a cluster in which the first server may be unhealthy. */
+final class MembershipTest {
+  private static final String FIRST_ADDRESS = "s0:1";
+  private static final int FULL_SHARE = 8;
+
+  private final Map<String, Heartbeat> heartbeats = new TreeMap<>();
+  private Simulation simulation;
+  private int delayMillis;
+  private long heartbeatBytes;
+
+  enum Fault {
+    SLOW,
+    DISTANT,
+    FLAPPING
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void unhealthyServerLosesItsRootsAndClientsAndRegainsThemInSteps(Fault fault) {
+    startCluster(3);
+    ServerProcess first = simulation.cluster.getProcess(FIRST_ADDRESS);
+
+    injectFault(fault, List.of(first), 3_000);
+
+    assertThat(heartbeats.values()).extracting(Heartbeat::getShare).containsExactly(0, 8, 8);
+    assertThat(first.getNode().getShedFraction()).isEqualTo(1);
+    assertThat(first.getNode().isReady()).isFalse();
+    List<Long> viewNumbers = listViewNumbers();
+    injectFault(fault, List.of(first), 60_000);
+    assertThat(heartbeats.get(FIRST_ADDRESS).getShare()).isZero();
+    if (fault != Fault.FLAPPING) {
+      assertThat(listViewNumbers()).isEqualTo(viewNumbers);
+    }
+
+    delayMillis = 0;
+    List<Integer> shares = new ArrayList<>();
+    for (int second = 0; second < 25; second++) {
+      simulation.scheduler.runForMillis(1_000);
+      shares.add(heartbeats.get(FIRST_ADDRESS).getShare());
+    }
+    assertThat(shares).isSorted().contains(0, 1, 2, 3, 4, 5, 6, 7, FULL_SHARE);
+    assertThat(first.getNode().getShedFraction()).isZero();
+  }
+
+  @Test
+  void generalSlownessMovesNothing() {
+    startCluster(3);
+    List<Long> viewNumbers = listViewNumbers();
+
+    injectFault(Fault.SLOW, simulation.cluster.getProcesses(), 60_000);
+    simulation.scheduler.runForMillis(10_000);
+
+    assertThat(listViewNumbers()).isEqualTo(viewNumbers);
+  }
+
+  @Test
+  void slowServerTakesEverythingWhenNoOtherIsLeft() {
+    startCluster(2);
+    ServerProcess first = simulation.cluster.getProcess(FIRST_ADDRESS);
+    injectFault(Fault.SLOW, List.of(first), 5_000);
+    assertThat(first.getNode().isReady()).isFalse();
+
+    simulation.cluster.getProcesses().getLast().kill();
+    injectFault(Fault.SLOW, List.of(first), 3_000);
+
+    assertThat(first.getNode().isReady()).isTrue();
+  }
+
+  @Test
+  void heartbeatsOfOnePairDoNotGrowWithTheCluster() {
+    assertThat(measureBytesPerPair(20)).isLessThan(measureBytesPerPair(3) * 11 / 10);
+  }
+
+  private long measureBytesPerPair(int serverCount) {
+    startCluster(serverCount);
+    heartbeatBytes = 0;
+    simulation.scheduler.runForMillis(5_000);
+    return heartbeatBytes / serverCount / (serverCount - 1);
+  }
+
+  private void startCluster(int serverCount) {
+    heartbeats.clear();
+    simulation = Simulations.createSimulation(serverCount);
+    simulation.cluster.killAllServers();
+    simulation.cluster.setNodeFactory(
+        (config, resources) ->
+            new WaylineNode(
+                config,
+                resources.stream().map(loop -> watchCalls(config.address(), loop)).toList()));
+    simulation.cluster.startAllServers();
+    simulation.scheduler.runForMillis(25_000);
+    assertThat(heartbeats.values()).extracting(Heartbeat::getShare).containsOnly(FULL_SHARE);
+    assertThat(heartbeats.values().stream().map(Heartbeat::getTableVersion).distinct()).hasSize(1);
+  }
+
+  private void injectFault(Fault fault, List<ServerProcess> processes, int durationMillis) {
+    int periodMillis = fault == Fault.FLAPPING ? 1330 : 400;
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += periodMillis) {
+      if (fault == Fault.DISTANT) {
+        delayMillis = 250;
+      } else {
+        processes.forEach(process -> process.pauseForMillis(periodMillis * 3L / 4));
+      }
+      simulation.scheduler.runForMillis(periodMillis);
+    }
+  }
+
+  private List<Long> listViewNumbers() {
+    return heartbeats.values().stream().map(Heartbeat::getViewNumber).toList();
+  }
+
+  private LoopResources watchCalls(String source, LoopResources resources) {
+    PeerTransport transport =
+        (address, request, callback) -> {
+          if (!request.hasHeartbeat()) {
+            return resources.peers().call(address, request, callback);
+          }
+          heartbeats.put(source, request.getHeartbeat());
+          boolean isDelayed = source.equals(FIRST_ADDRESS) || address.equals(FIRST_ADDRESS);
+          PeerTransport.Callback watcher =
+              new PeerTransport.Callback() {
+                @Override
+                public void onResponse(PeerResponse response) {
+                  heartbeatBytes += request.getSerializedSize() + response.getSerializedSize();
+                  resources
+                      .loop()
+                      .schedule(isDelayed ? delayMillis : 0, () -> callback.onResponse(response));
+                }
+
+                @Override
+                public void onConnectionFailure(boolean mayBeDelivered) {
+                  callback.onConnectionFailure(mayBeDelivered);
+                }
+              };
+          return resources.peers().call(address, request, watcher);
+        };
+    return new LoopResources(resources.loop(), resources.store(), transport);
+  }
+}
