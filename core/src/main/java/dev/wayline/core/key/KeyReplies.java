@@ -1,11 +1,14 @@
 package dev.wayline.core.key;
 
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.StateMemory;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
@@ -114,6 +117,16 @@ public final class KeyReplies {
               }
             });
     root.confirmReply(call, finish);
+    StateMemory memory = root.getStorage().stateMemory();
+    int stateBytes = Payloads.getSize(key.getEntry().getPayload());
+    if (stateBytes > 0 && !memory.hasReplySpace()) {
+      reply.setFailure(
+          Failures.create(
+              FailureCode.OVERLOADED, "The state exceeds the server's memory for replies; retry"));
+      finish.run();
+      return;
+    }
+    call.addReplyBytes(memory.getReplyPool(), stateBytes);
     readGrantedState(
         root,
         key.getEntry(),

@@ -1,14 +1,28 @@
 package dev.wayline.core.objectstore;
 
+import dev.wayline.api.Limits;
+import dev.wayline.core.port.MemoryPool;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The estimated memory of a server's loaded roots, against its budget. Thread-safe. */
 public final class StateMemory {
   private final AtomicLong usedBytes = new AtomicLong();
   private final long budgetBytes;
+  private final MemoryPool replyPool;
 
   public StateMemory(long budgetBytes) {
     this.budgetBytes = budgetBytes;
+    this.replyPool = new MemoryPool(Math.max(budgetBytes / 2, 4L * Limits.MAX_BATCH_BYTES));
+  }
+
+  /** Returns the pool of the bodies and states that are read for replies, until those are sent. */
+  public MemoryPool getReplyPool() {
+    return replyPool;
+  }
+
+  /** Returns whether a reply may start. Its size is not known yet, so one may exceed the pool. */
+  public boolean hasReplySpace() {
+    return replyPool.hasSpace(0, 1);
   }
 
   public void addBytes(long byteCount) {

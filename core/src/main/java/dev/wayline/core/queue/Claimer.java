@@ -274,6 +274,10 @@ final class Claimer {
   }
 
   private void finishReplay(Call call, List<Candidate> candidates) {
+    if (!root.getStorage().stateMemory().hasReplySpace()) {
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for replies");
+      return;
+    }
     DequeueReply reply = new DequeueReply(partition, keys, call);
     for (Candidate candidate : candidates) {
       if (candidate.grant.reply().hasFailure()) {

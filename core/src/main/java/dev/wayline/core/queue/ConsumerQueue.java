@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.objectstore.StateMemory;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Transfer;
@@ -236,7 +237,8 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
         pollWaiter();
         continue;
       }
-      if (root.getStorage().stateMemory().isFull() && backlog.hasReady()) {
+      StateMemory memory = root.getStorage().stateMemory();
+      if ((memory.isFull() || !memory.hasReplySpace()) && backlog.hasReady()) {
         pollWaiter()
             .sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for deliveries");
         continue;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Receipt;
@@ -49,6 +50,7 @@ final class DequeueReply {
             .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt))
             .setAttempt(message.getAttempt());
     deliveries.add(delivery);
+    addReplyBytes(Payloads.getSize(entry.getPayload()));
     if (MessageRules.isTask(entry)) {
       addGrant(delivery.setKey(message.getKey()).setToken(message.getToken()), grant);
     } else {
@@ -79,6 +81,7 @@ final class DequeueReply {
     boolean isRevoked = grant.localKey() == null && grant.reply().getValidForMs() == 0;
     delivery.setValidForMs(isRevoked ? 0 : call.getMillisUntil(grant.endMillis()));
     pendingCount++;
+    addReplyBytes(keys.getStateBytes(grant));
     keys.readState(
         grant,
         state -> {
@@ -88,6 +91,10 @@ final class DequeueReply {
           finishStep();
         },
         this::failStep);
+  }
+
+  private void addReplyBytes(long byteCount) {
+    call.addReplyBytes(partition.root.getStorage().stateMemory().getReplyPool(), byteCount);
   }
 
   private void failStep(Failure readFailure) {

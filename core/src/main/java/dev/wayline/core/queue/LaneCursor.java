@@ -1,7 +1,9 @@
 package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Run;
@@ -14,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** Takes single messages from a {@link Lane}, whose runs it reads and splits on demand. */
 final class LaneCursor {
   private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
+  private static final long MEMORY_RETRY_MILLIS = 20;
+
+  // Reads leave part of the reply pool to the replies that they are for.
+  private static final double READ_FRACTION = 0.5;
+  private static final double READ_AHEAD_FRACTION = 0.25;
 
   /** A larger inline run keeps its payload while it is consumed, so that a flush can move that. */
   private static final int MAX_TRIMMED_BYTES = 16 << 10;
@@ -77,29 +84,56 @@ final class LaneCursor {
 
   private void readRun(Payload payload, long sequence) {
     isReading = true;
-    root.readPayload(
-        payload,
-        root.getScope()
-            .guardCallback(
-                data -> {
-                  isReading = false;
-                  if (isFirst(sequence)) {
-                    setOpenData(sequence, data);
-                  }
-                  listener.onMessagesReady();
-                }),
-        root.getScope()
-            .guardCallback(
-                failure -> {
-                  isReading = false;
-                  if (isFirst(sequence)) {
-                    onUnreadable.accept(this);
-                  }
-                  listener.onReadFailure(failure);
-                }));
-    if (isReading) {
+    boolean hasStarted =
+        tryReadPayload(
+            payload,
+            READ_FRACTION,
+            root.getScope()
+                .guardCallback(
+                    data -> {
+                      isReading = false;
+                      if (isFirst(sequence)) {
+                        setOpenData(sequence, data);
+                      }
+                      listener.onMessagesReady();
+                    }),
+            root.getScope()
+                .guardCallback(
+                    failure -> {
+                      isReading = false;
+                      if (isFirst(sequence)) {
+                        onUnreadable.accept(this);
+                      }
+                      listener.onReadFailure(failure);
+                    }));
+    if (!hasStarted) {
+      root.getScope()
+          .scheduleTask(
+              MEMORY_RETRY_MILLIS,
+              () -> {
+                isReading = false;
+                listener.onMessagesReady();
+              });
+    } else if (isReading) {
       readAhead();
     }
+  }
+
+  private boolean tryReadPayload(
+      Payload payload,
+      double maxFraction,
+      Consumer<ByteString> onData,
+      Consumer<Failure> onFailure) {
+    MemoryPool.Reservation reservation =
+        root.getStorage().stateMemory().getReplyPool().openReservation();
+    if (!reservation.tryGrowTo(payload.getLength(), maxFraction)) {
+      return false;
+    }
+    root.readPayload(
+        payload,
+        onData.andThen(_ -> reservation.releaseAll()),
+        onFailure.andThen(_ -> reservation.releaseAll()));
+    return true;
   }
 
   private void readAhead() {
@@ -107,7 +141,7 @@ final class LaneCursor {
     for (Entry entry : lane.listHead()) {
       byteCount += entry.getPayload().getLength();
       if (byteCount < MAX_READ_AHEAD_BYTES) {
-        root.readPayload(entry.getPayload(), _ -> {}, _ -> {});
+        tryReadPayload(entry.getPayload(), READ_AHEAD_FRACTION, _ -> {}, _ -> {});
       }
     }
   }

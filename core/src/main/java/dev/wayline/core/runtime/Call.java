@@ -8,6 +8,7 @@ import dev.wayline.core.objectstore.Priority;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Forward;
 import dev.wayline.core.proto.Reply;
@@ -38,6 +39,7 @@ public final class Call {
   private boolean isAbandoned;
   private boolean isFinished;
   private @Nullable Cancellable deadlineTimer;
+  private MemoryPool.@Nullable Reservation replyMemory;
   private Cancellable waitTimer = Cancellable.NONE;
   private Runnable onWaitEnd = Runnables.doNothing();
   private Runnable onFinish = Runnables.doNothing();
@@ -186,6 +188,16 @@ public final class Call {
     return isAbandoned;
   }
 
+  /** Counts {@code byteCount} bytes of the reply in {@code pool} until the call finishes. */
+  public void addReplyBytes(MemoryPool pool, long byteCount) {
+    if (!isFinished) {
+      if (replyMemory == null) {
+        replyMemory = pool.openReservation();
+      }
+      replyMemory.addBytes(byteCount);
+    }
+  }
+
   public void setFinishListener(Runnable listener) {
     onFinish = listener;
   }
@@ -217,6 +229,9 @@ public final class Call {
       deadlineTimer.cancel();
     }
     clearWaitListener();
+    if (replyMemory != null) {
+      replyMemory.releaseAll();
+    }
     onFinish.run();
     callback.accept(reply);
   }

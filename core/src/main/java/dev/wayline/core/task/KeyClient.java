@@ -8,6 +8,7 @@ import dev.wayline.core.key.KeyReplies;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
@@ -93,6 +94,13 @@ public final class KeyClient {
       KeyReplies.readGrantedState(
           root, requireNonNull(findHeldKey(grant)).getEntry(), onState, onFailure);
     }
+  }
+
+  /** Returns the size of the data that {@link #readState} returns. */
+  public int getStateBytes(KeyReply grant) {
+    return grant.localKey == null
+        ? grant.reply.getState().getData().size()
+        : Payloads.getSize(requireNonNull(findHeldKey(grant)).getEntry().getPayload());
   }
 
   /** Ends a lease that will not be claimed. If that fails, {@link ClaimVerifier} ends it. */
