@@ -11,7 +11,7 @@ The same port must serve gRPC, curl and the other servers, and the core may be c
 |---|---|---|
 | Armeria | 34-43 µs for a busy unary call, against 16-19 for grpc-netty, in an early prototype. Ties on batches. | Rejected |
 | Our own gRPC on Netty's HTTP/2 | Not built. We would own deadlines, keepalive, GOAWAY, health and reflection. | Rejected |
-| grpc-netty, with a protocol negotiator that reads the first 4 bytes | Below | Chosen |
+| grpc-netty, with a protocol negotiator that reads the first 4 bytes | Below | Chosen at first; [reserving memory](server-memory.md) later required the row above |
 
 The price is grpc-netty's `Internal*` API, confined to `ProtocolSelector`, and an unused gRPC handler on each HTTP connection.
 With 12,000 HTTP connections, the live heap apart from the core's fixed tables was 89 MB.
