@@ -102,20 +102,32 @@ final class BlockedTasks {
     }
   }
 
-  /** Stores a task whose key has turned out to be held. */
+  /** Stores a task whose key has turned out to be held. It keeps its position in the lane. */
   void addRefused(Entry task) {
     String key = task.getMessage().getKey();
-    addEntry(key, task);
+    addRow(key, getLanePrefix(key).withLong(task.getMessage().getSequence()), task);
     if (lockingSequences.remove(key, task.getMessage().getSequence())) {
       watchKey(key, getCursor(key));
     }
   }
 
-  /** Stores a task of {@code key}, or a run of them. */
+  /** Stores a task of {@code key}, or a run of them. A retry goes behind all present tasks. */
   void addEntry(String key, Entry entry) {
+    RowKey prefix = getLanePrefix(key);
+    addRow(
+        key,
+        entry.getMessage().getAttempt() == 0
+            ? prefix.withLong(MessageRules.getLastSequence(entry))
+            : prefix
+                .withLong(partition.state.getLastSequence())
+                .withLong(partition.allocateRetryNumber()),
+        entry);
+  }
+
+  private void addRow(String key, RowKey rowKey, Entry entry) {
     LaneCursor cursor =
         cursors.containsKey(key) ? getCursor(key) : openLane(key, LaneState.getDefaultInstance());
-    cursor.lane.addRow(getLanePrefix(key).withLong(MessageRules.getLastSequence(entry)), entry);
+    cursor.lane.addRow(rowKey, entry);
     messageCount += MessageRules.countMessages(entry);
     changedKeys.add(key);
   }

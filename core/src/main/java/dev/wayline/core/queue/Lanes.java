@@ -59,10 +59,8 @@ final class Lanes {
         delayed.lane.addRow(key, entry);
         dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
       }
-      case RETRIED -> {
-        partition.state.setLastRetryNumber(partition.state.getLastRetryNumber() + 1);
-        retried.lane.addRow(getPrefix(kind).withLong(partition.state.getLastRetryNumber()), entry);
-      }
+      case RETRIED ->
+          retried.lane.addRow(getPrefix(kind).withLong(partition.allocateRetryNumber()), entry);
       default -> fresh.lane.addRow(getPrefix(kind).withLong(sequence), entry);
     }
     listener.onMessagesReady();

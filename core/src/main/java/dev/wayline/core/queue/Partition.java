@@ -125,6 +125,11 @@ final class Partition {
     return firstSequence;
   }
 
+  long allocateRetryNumber() {
+    markChanged();
+    return state.setLastRetryNumber(state.getLastRetryNumber() + 1).getLastRetryNumber();
+  }
+
   RowKey getRowPrefix(RowKind kind) {
     return kind.toKey().withDigest(routes.digest());
   }
