@@ -36,9 +36,7 @@ final class CatalogRules {
               : queue;
       // The sender has closed the partitions at this version, so they are empty until a later one.
       case REDUCE_SPAN ->
-          isSenderCurrent
-              ? buildNext(queue.toBuilder().setSpan(QueueRoutes.getNeededSpan(queue)))
-              : queue;
+          isSenderCurrent ? buildNext(queue.toBuilder().setSpan(command.getReduceSpan())) : queue;
       default -> queue;
     };
   }

@@ -23,9 +23,11 @@ import dev.wayline.core.proto.WitnessVersion;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.StoredRows;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,14 +72,24 @@ public final class ObjectInspector {
     }
   }
 
+  public static Set<String> listReferences(
+      String name, ByteString body, Function<String, @Nullable ByteString> readObject)
+      throws CorruptObjectException {
+    return listReferences(name, body, readObject, new HashMap<>());
+  }
+
   /**
    * Returns the names of the immutable objects that a root of format 2 references.
    *
    * @param readObject returns the body of an object by its name, or null if it does not exist
+   * @param decodedSegments a cache that calls may share
    * @return nothing when {@code name} is not the name of a root
    */
   public static Set<String> listReferences(
-      String name, ByteString body, Function<String, @Nullable ByteString> readObject)
+      String name,
+      ByteString body,
+      Function<String, @Nullable ByteString> readObject,
+      Map<Payload, List<Row>> decodedSegments)
       throws CorruptObjectException {
     RootId root = ObjectNames.parseRootName(name);
     if (root == null) {
@@ -89,14 +101,16 @@ public final class ObjectInspector {
     for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
       rows.addAll(
           StoredRows.listRows(
-              tree, object -> readObject.apply(ObjectNames.getDataName(root, object))));
+              tree,
+              object -> readObject.apply(ObjectNames.getDataName(root, object)),
+              decodedSegments));
       tree.getLayersList()
           .forEach(
               layer ->
                   layer.getSegmentsList().forEach(segment -> payloads.add(segment.getIndex())));
     }
     version.getRecordLogsList().forEach(log -> payloads.addAll(log.getPartsList()));
-    Set<String> names = new TreeSet<>();
+    Set<String> names = new LinkedHashSet<>();
     for (Row row : rows) {
       Entry entry = row.getEntry();
       payloads.add(entry.getPayload());
@@ -107,7 +121,9 @@ public final class ObjectInspector {
     }
     payloads.stream()
         .filter(Payload::hasObject)
-        .forEach(payload -> names.add(ObjectNames.getDataName(root, payload.getObject())));
+        .map(Payload::getObject)
+        .distinct()
+        .forEach(object -> names.add(ObjectNames.getDataName(root, object)));
     return names;
   }
 

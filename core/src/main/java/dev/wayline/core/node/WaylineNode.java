@@ -181,6 +181,10 @@ public final class WaylineNode implements Node {
     handOver(() -> {});
   }
 
+  public Counters getCounters() {
+    return storages.getFirst().counters();
+  }
+
   private void joinCluster(Format format, Consumer<String> onRefused) {
     if (isLeaving) {
       return;

@@ -34,6 +34,17 @@ public final class Counters {
     EVACUATIONS,
     SEGMENT_READS,
     COMMANDS,
+    /** Calls that were refused because the memory for resident state was used up. */
+    MEMORY_REFUSALS,
+    QUEUE_GROWTHS,
+    QUEUE_SHRINKS,
+    PARTITION_CLOSES,
+    /** Closed partitions that a late follow-up, or a deleted queue's next message, opened again. */
+    PARTITION_REOPENS,
+    ENQUEUE_REDIRECTS,
+    DEQUEUE_REDIRECTS,
+    /** Ended deliveries of tasks whose key and partition are in the same root. */
+    SAME_ROOT_TASKS,
     CAS_CONFLICTS,
     STALE_READS,
     DAMAGED_READS,

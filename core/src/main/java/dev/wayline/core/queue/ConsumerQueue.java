@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.objectstore.StateMemory;
+import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Transfer;
@@ -148,7 +148,14 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
 
   @Override
   public void onNothingClaimed(Call call) {
-    dequeueMessages(call);
+    Command command = call.getCommand();
+    // More keys may be held than one call can try before its deadline.
+    if (call.getMillisUntil(root.getLoop().getMonotonicMillis())
+        > (command.getWaitMs() + command.getTimeoutMs()) / 2) {
+      replyEmpty(call, Outcomes.ACCEPTED);
+    } else {
+      dequeueMessages(call);
+    }
   }
 
   /** Returns false if {@code call} is itself the earlier attempt. */
@@ -237,8 +244,8 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
         pollWaiter();
         continue;
       }
-      StateMemory memory = root.getStorage().stateMemory();
-      if ((memory.isFull() || !memory.hasReplySpace()) && backlog.hasReady()) {
+      if ((lacksMemory() || !root.getStorage().stateMemory().hasReplySpace()) && backlog.hasReady()) {
+        root.getStorage().counters().incrementCounter(Counter.MEMORY_REFUSALS);
         pollWaiter()
             .sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for deliveries");
         continue;
@@ -268,7 +275,16 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
     }
   }
 
+  /** Only a delivery frees the memory of a blocked key, so one batch at a time stays possible. */
+  private boolean lacksMemory() {
+    return root.getStorage().stateMemory().isFull()
+        && (backlog.blocked.getWokenKeyCount() == 0
+            || partition.getInFlightCount() > 0
+            || !claimer.isIdle());
+  }
+
   private void redirectCall(Call call, int targetIndex) {
+    root.getStorage().counters().incrementCounter(Counter.DEQUEUE_REDIRECTS);
     replyEmpty(call, Outcome.newBuilder().setRedirectPartition(targetIndex).build());
   }
 

@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.CoreLimits;
@@ -148,6 +149,9 @@ final class Coordinator {
       highestRecentCount = 0;
     }
     if (newCount != count) {
+      root.getStorage()
+          .counters()
+          .incrementCounter(newCount > count ? Counter.QUEUE_GROWTHS : Counter.QUEUE_SHRINKS);
       partition.sendCommand(
           RootId.CATALOG, Command.newBuilder().setSetPartitionCount(newCount), this::acceptEntries);
     }
@@ -169,22 +173,45 @@ final class Coordinator {
               nextCloseMillis = root.getClockMillis() + closeDelayMillis;
               acceptEntries(reply);
             });
-    Command.Empty empty = Command.Empty.getDefaultInstance();
-    Join.<Integer, Reply>runAll(
-        IntStream.range(QueueRoutes.getNeededSpan(queue), queue.getSpan()).boxed().toList(),
-        (index, onReply, _) ->
-            partition.sendCommand(
-                partition.getRoutes().getRoot(index),
-                Command.newBuilder().setClosePartition(empty),
-                onReply),
-        replies -> {
-          if (replies.stream().anyMatch(Reply::hasFailure)) {
+    // The last partition goes first: while it has messages, closing the others gains nothing.
+    int lastIndex = queue.getSpan() - 1;
+    closePartitions(
+        queue,
+        lastIndex,
+        queue.getSpan(),
+        span -> {
+          if (span > lastIndex) {
             finish.accept(Reply.getDefaultInstance());
-          } else {
-            partition.sender.sendCommand(
-                RootId.CATALOG, Command.newBuilder().setQueue(queue).setReduceSpan(empty), finish);
+            return;
           }
-        },
+          closePartitions(
+              queue,
+              QueueRoutes.getNeededSpan(queue),
+              lastIndex,
+              newSpan ->
+                  partition.sender.sendCommand(
+                      RootId.CATALOG,
+                      Command.newBuilder().setQueue(queue).setReduceSpan(newSpan),
+                      finish));
+        });
+  }
+
+  /** Reports the lowest index from which all partitions before {@code end} are closed. */
+  private void closePartitions(QueueEntry queue, int start, int end, Consumer<Integer> callback) {
+    Command close =
+        Command.newBuilder()
+            .setQueue(queue)
+            .setClosePartition(Command.Empty.getDefaultInstance())
+            .build();
+    Join.<Integer, Integer>runAll(
+        IntStream.range(start, end).boxed().toList(),
+        (index, onSpan, _) ->
+            partition.sender.sendCommand(
+                partition.getRoutes().getRoot(index),
+                close.toBuilder(),
+                reply -> onSpan.accept(reply.hasFailure() ? index + 1 : start)),
+        partition.scope.guardCallback(
+            spans -> callback.accept(spans.stream().reduce(start, Math::max))),
         _ -> {});
   }
 

@@ -1,5 +1,6 @@
 package dev.wayline.core.queue;
 
+import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.NewRun;
@@ -63,6 +64,7 @@ final class Enqueuer {
                     enqueue.getCommonKey())
             : partition.getIndex();
     if (targetIndex != partition.getIndex()) {
+      root.getStorage().counters().incrementCounter(Counter.ENQUEUE_REDIRECTS);
       applyOnce(call, () -> Outcome.newBuilder().setRedirectPartition(targetIndex).build());
     } else if (!root.getDeduplicator().isNew(call)) {
       applyOnce(call, () -> Outcomes.ACCEPTED);
@@ -88,6 +90,9 @@ final class Enqueuer {
 
   /** Gets a catalog entry under which the partition is open, or fails {@code call}. */
   void openPartition(String queue, Call call, Runnable onOpened) {
+    if (partition.state.getClosedVersion() > 0) {
+      root.getStorage().counters().incrementCounter(Counter.PARTITION_REOPENS);
+    }
     openingCount++;
     partition.sender.sendCommand(
         RootId.CATALOG,

@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
@@ -236,6 +237,7 @@ final class PartitionMachine {
       call.sendFailure(FailureCode.UNAVAILABLE, "must wait until the partition has drained");
       return;
     }
+    root.getStorage().counters().incrementCounter(Counter.PARTITION_CLOSES);
     partition.state.setClosedVersion(
         Math.max(partition.state.getClosedVersion(), call.getCommand().getQueue().getVersion()));
     partition.markChanged();

@@ -135,10 +135,14 @@ public final class RootHost {
     StateMemory memory = storage.stateMemory();
     boolean lacksMemory =
         switch (call.getCommand().getOperationCase()) {
-          case ACQUIRE, ACQUIRE_TASK, ENQUEUE, DEQUEUE, STAGE_STATE -> memory.isFull();
+          // A partition admits its deliveries itself, because some of them free memory.
+          case ACQUIRE, ENQUEUE, STAGE_STATE -> memory.isFull();
           case PURGE, RECORD_SPAN -> false;
           default -> (committer == null || call.getCommand().hasRequest()) && memory.isExhausted();
         };
+    if (lacksMemory) {
+      storage.counters().incrementCounter(Counter.MEMORY_REFUSALS);
+    }
     return lacksMemory
         || (committer != null
             ? dataBytes > 0 && committer.isFull(MAX_ROOT_BYTES * headroomFactor)

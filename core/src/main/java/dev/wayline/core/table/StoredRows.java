@@ -9,6 +9,7 @@ import dev.wayline.core.proto.SegmentRef;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,27 +21,32 @@ import org.jspecify.annotations.Nullable;
 public final class StoredRows {
   private StoredRows() {}
 
-  /** Returns a tree's rows in key order. A segment whose object is missing is skipped. */
   public static Collection<Row> listRows(
       StoredTree tree, Function<DataObject, @Nullable ByteString> readObject)
+      throws CorruptObjectException {
+    return listRows(tree, readObject, new HashMap<>());
+  }
+
+  /**
+   * Returns a tree's rows in key order. A segment whose object is missing is skipped.
+   *
+   * @param decodedSegments caches the rows of each segment, by the location of its index
+   */
+  public static Collection<Row> listRows(
+      StoredTree tree,
+      Function<DataObject, @Nullable ByteString> readObject,
+      Map<Payload, List<Row>> decodedSegments)
       throws CorruptObjectException {
     Map<RowKey, Row> rows = new TreeMap<>();
     for (StoredLayer layer : tree.getLayersList()) {
       for (SegmentRef segment : layer.getSegmentsList()) {
         Payload index = segment.getIndex();
-        ByteString body = readObject.apply(index.getObject());
-        if (body == null) {
-          continue;
+        ByteString body =
+            decodedSegments.containsKey(index) ? null : readObject.apply(index.getObject());
+        if (body != null) {
+          decodedSegments.put(index, decodeSegment(segment, body));
         }
-        int end = index.getOffset() + index.getLength();
-        for (Block block :
-            SegmentFetcher.decodeParts(segment, null, new Range(0, end), body.substring(0, end))
-                .blocks()
-                .values()) {
-          IntStream.range(0, block.getRowCount())
-              .mapToObj(block::getRow)
-              .forEach(row -> rows.put(row.getKey(), row));
-        }
+        decodedSegments.getOrDefault(index, List.of()).forEach(row -> rows.put(row.getKey(), row));
       }
     }
     listInlineRows(tree).forEach(row -> rows.put(row.getKey(), row));
@@ -51,5 +57,16 @@ public final class StoredRows {
   /** Returns the rows and tombstones that the root object itself holds. */
   public static List<Row> listInlineRows(StoredTree tree) {
     return tree.getRowsList().stream().map(Row::new).toList();
+  }
+
+  private static List<Row> decodeSegment(SegmentRef segment, ByteString body)
+      throws CorruptObjectException {
+    int end = segment.getIndex().getOffset() + segment.getIndex().getLength();
+    return SegmentFetcher.decodeParts(segment, null, new Range(0, end), body.substring(0, end))
+        .blocks()
+        .values()
+        .stream()
+        .flatMap(block -> IntStream.range(0, block.getRowCount()).mapToObj(block::getRow))
+        .toList();
   }
 }

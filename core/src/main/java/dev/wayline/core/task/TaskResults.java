@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.objectstore.Backoff;
+import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
@@ -62,6 +63,7 @@ final class TaskResults {
     Command.HandOver handOver = TaskRules.createResult(key, command);
     TaskResult result = handOver.getResult();
     if (getPartitionRoot(result).equals(root.getId())) {
+      root.getStorage().counters().incrementCounter(Counter.SAME_ROOT_TASKS);
       localPartitions.accept(handOver);
       return;
     }
