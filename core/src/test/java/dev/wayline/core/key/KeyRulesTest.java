@@ -2,6 +2,7 @@ package dev.wayline.core.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
@@ -17,6 +18,7 @@ class KeyRulesTest {
   private static final TaskId TASK = TaskId.newBuilder().setSequence(5).build();
 
   private Entry entry = Entry.newBuilder().setKey(KeyState.getDefaultInstance()).build();
+  private long numberFloor;
 
   @Test
   void tokensRiseAndOldOnesAreFenced() {
@@ -86,6 +88,90 @@ class KeyRulesTest {
         .isEqualTo(FailureCode.FENCED);
   }
 
+  @Test
+  void timedOutUnorderedWriteCannotLandOverALaterOne() {
+    acquireLease();
+    // The first write waits in a paused server. Its client gives up, and writes a newer value.
+    assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)).getVersion())
+        .isEqualTo(1);
+    // The server resumes.
+    assertThat(writeState(Command.WriteState.newBuilder()).getRefusal())
+        .isEqualTo(FailureCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void unorderedFirstWriteCountsAsSequenceOne() {
+    acquireLease();
+    assertThat(writeState(Command.WriteState.newBuilder()).getVersion()).isEqualTo(1);
+    assertThat(writeState(Command.WriteState.newBuilder().setSequence(1)).getRefusal())
+        .isEqualTo(FailureCode.SUPERSEDED);
+    assertThat(writeState(Command.WriteState.newBuilder().setSequence(2)).getVersion())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void refusedWriteDoesNotRelease() {
+    acquireLease();
+    Entry held = entry;
+    writeState(Command.WriteState.newBuilder().setRelease(true).setExpectedVersion(4));
+    assertThat(entry).isEqualTo(held);
+    writeState(Command.WriteState.newBuilder().setRelease(true));
+    assertThat(entry.getKey().hasLease()).isFalse();
+    assertThat(entry.getDeadlineMs()).isZero();
+  }
+
+  @Test
+  void completionPublishesTheNamedValueAlthoughALateOneWasStagedAfterIt() {
+    acquireLease();
+    stageValue("0a");
+    // An earlier upload, which the client has given up, arrives now.
+    stageValue("0b");
+    assertThat(completeWithStagedValue("0c").getRefusal()).isEqualTo(FailureCode.INVALID_ARGUMENT);
+    assertThat(completeWithStagedValue("0a").getVersion()).isEqualTo(1);
+    assertThat(entry.getKey().getValue().getSha256()).isEqualTo(ByteString.fromHex("0a"));
+    assertThat(completeWithStagedValue("0b").getRefusal()).isEqualTo(FailureCode.FENCED);
+  }
+
+  @Test
+  void blobIsGarbageOnlyOnceItsTokenCannotPublishIt() {
+    // The cleaner has a version from before the grant, and then one from during the upload.
+    assertThat(KeyRules.isBlobGarbage(entry.getKey(), 1, 7)).isFalse();
+    acquireLease();
+    assertThat(KeyRules.isBlobGarbage(entry.getKey(), 1, 7)).isFalse();
+    Command.Builder write =
+        Command.newBuilder()
+            .setWriteState(
+                Command.WriteState.newBuilder().setHolder(FIRST_HOLDER).setRelease(true));
+    write.getNewStateBuilder().getValueBuilder().getBlobBuilder().setToken(1).setNonce(8);
+    applyCommand(write, 0);
+    assertThat(KeyRules.isBlobGarbage(entry.getKey(), 1, 7)).isTrue();
+    assertThat(KeyRules.isBlobGarbage(entry.getKey(), 1, 8)).isFalse();
+  }
+
+  @Test
+  void tokensAndVersionsContinueAboveTheFloorOfARecovery() {
+    numberFloor = 1_000;
+    assertThat(acquireLease().getToken()).isEqualTo(1_001);
+    Command.WriteState.Builder delete =
+        Command.WriteState.newBuilder().setHolder(Holder.newBuilder().setToken(1_001));
+    assertThat(applyCommand(Command.newBuilder().setWriteState(delete), 0).getVersion())
+        .isEqualTo(1_001);
+  }
+
+  private void stageValue(String sha256) {
+    Command.Builder stage = Command.newBuilder().setStageState(FIRST_HOLDER);
+    stage.getNewStateBuilder().getValueBuilder().setSha256(ByteString.fromHex(sha256));
+    applyCommand(stage, 0);
+  }
+
+  private Outcome completeWithStagedValue(String sha256) {
+    return applyCommand(
+        Command.newBuilder()
+            .setComplete(
+                Command.Complete.newBuilder().setHolder(FIRST_HOLDER).setStagedSha256(sha256)),
+        0);
+  }
+
   private Outcome acquireLease() {
     return applyCommand(
         Command.newBuilder().setAcquire(Command.Acquire.newBuilder().setTtlMs(1000)), 0);
@@ -100,7 +186,8 @@ class KeyRulesTest {
   }
 
   private Outcome applyCommand(Command.Builder command, long clockMillis) {
-    KeyRules.Change change = KeyRules.applyCommand(entry, command.build(), clockMillis, 0);
+    KeyRules.Change change =
+        KeyRules.applyCommand(entry, command.build(), clockMillis, numberFloor);
     entry = change.entry();
     return change.outcome();
   }
