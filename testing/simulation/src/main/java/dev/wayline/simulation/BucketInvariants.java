@@ -8,11 +8,14 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.table.Row;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.Persistence;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,6 +29,7 @@ final class BucketInvariants implements Persistence {
   private boolean isDisabled;
   private final Map<String, ByteString> immutableObjects = new HashMap<>();
   private final Map<String, Set<String>> referencesByRoot = new TreeMap<>();
+  private final Map<Payload, List<Row>> decodedSegments = new HashMap<>();
 
   private record NamedBody(String name, Body content) implements Body {
     @Override
@@ -102,7 +106,7 @@ final class BucketInvariants implements Persistence {
 
   private Set<String> listReferences(String name, ByteString body) {
     try {
-      return ObjectInspector.listReferences(name, body, immutableObjects::get);
+      return ObjectInspector.listReferences(name, body, immutableObjects::get, decodedSegments);
     } catch (CorruptObjectException e) {
       throw new VerifyException("Root " + name + " is unreadable", e);
     }

@@ -40,6 +40,7 @@ final class ClientCall {
   private String stagedSha256 = "";
   private boolean isStreamed;
   private long retryMillis = MAX_RETRY_MILLIS;
+  private int firstTimeoutMillis;
   private long startMillis;
   private int backoffMillis = 50;
   private HistoryRecorder.@Nullable Attempt firstAttempt;
@@ -89,6 +90,12 @@ final class ClientCall {
     return this;
   }
 
+  /** Sets the first attempt's {@code timeout_ms}. */
+  ClientCall withTimeoutMillis(int timeoutMillis) {
+    this.firstTimeoutMillis = timeoutMillis;
+    return this;
+  }
+
   ClientCall withRetries(boolean hasRetries) {
     this.retryMillis = hasRetries ? MAX_RETRY_MILLIS : 0;
     return this;
@@ -121,8 +128,9 @@ final class ClientCall {
     startMillis = scheduler.getMillis();
     retryRequest = buildRequest(operation, "request_id", requestId).build();
     sendWithRetry(
-        buildRequest(operation, "first_attempt", random.drawBoolean(0.8))
-            .setTimeoutMs(clients.drawEarlyRetry() ? random.drawLogUniform(10, 3_000) : 0)
+        buildRequest(operation, "first_attempt", clients.drawFirstAttemptFlag())
+            .setTimeoutMs(
+                clients.drawEarlyRetry() ? random.drawLogUniform(10, 3_000) : firstTimeoutMillis)
             .build());
   }
 

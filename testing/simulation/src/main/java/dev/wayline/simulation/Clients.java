@@ -27,6 +27,7 @@ final class Clients {
   private double earlyRetryFraction;
   private double replayFraction;
   private double cancelFraction;
+  private double firstAttemptFlagFraction = 0.8;
 
   Clients(VirtualScheduler scheduler, Cluster cluster) {
     this.scheduler = scheduler;
@@ -54,6 +55,15 @@ final class Clients {
     this.earlyRetryFraction = earlyRetryFraction;
     this.replayFraction = replayFraction;
     this.cancelFraction = cancelFraction;
+  }
+
+  /** Sets {@code first_attempt} on every first attempt, as the client libraries do. */
+  void flagAllFirstAttempts() {
+    firstAttemptFlagFraction = 1;
+  }
+
+  boolean drawFirstAttemptFlag() {
+    return scheduler.getRandom().drawBoolean(firstAttemptFlagFraction);
   }
 
   boolean drawEarlyRetry() {

@@ -2,6 +2,8 @@ package dev.wayline.simulation;
 
 import dev.wayline.core.node.BucketFormat;
 import dev.wayline.core.node.WaylineNode;
+import dev.wayline.core.objectstore.Counters;
+import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Node;
@@ -13,6 +15,7 @@ import dev.wayline.simulator.model.Persistence;
 import dev.wayline.simulator.model.SimulatedStore;
 import dev.wayline.simulator.model.StoreReply;
 import dev.wayline.simulator.model.StoreRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,6 @@ final class Cluster {
   private static final String COPY_ADDRESS = "copy:1";
 
   private final VirtualScheduler scheduler;
-  private final Scenario scenario;
   private final List<String> addresses;
   private final Network network;
   private final BucketInvariants bucket;
@@ -37,8 +39,11 @@ final class Cluster {
   private final SimulatedStore copiedStore;
   private final Map<String, ServerProcess> processesByAddress = new HashMap<>();
   private final Map<String, Long> wallOffsetsByAddress = new HashMap<>();
+  private final List<Counters> serverCounters = new ArrayList<>();
+  private Scenario scenario;
   private BiPredicate<ServerProcess, StoreRequest> storeRequestFilter = (_, _) -> true;
-  private BiFunction<NodeConfig, List<Node.LoopResources>, Node> nodeFactory = WaylineNode::new;
+  private BiFunction<NodeConfig, List<Node.LoopResources>, WaylineNode> nodeFactory =
+      WaylineNode::new;
   private double wrongListingFraction;
 
   Cluster(VirtualScheduler scheduler, Scenario scenario) {
@@ -153,12 +158,24 @@ final class Cluster {
   }
 
   /** Lets a directed test choose the release that later processes run. */
-  void setNodeFactory(BiFunction<NodeConfig, List<Node.LoopResources>, Node> nodeFactory) {
+  void setNodeFactory(BiFunction<NodeConfig, List<Node.LoopResources>, WaylineNode> nodeFactory) {
     this.nodeFactory = nodeFactory;
   }
 
   Node createNode(NodeConfig config, List<Node.LoopResources> resources) {
-    return nodeFactory.apply(config, resources);
+    WaylineNode node = nodeFactory.apply(config, resources);
+    serverCounters.add(node.getCounters());
+    return node;
+  }
+
+  /** Returns the sum of {@code counter} over all processes, including the terminated ones. */
+  long sumCounter(Counter counter) {
+    return serverCounters.stream().mapToLong(counters -> counters.getTotal(counter)).sum();
+  }
+
+  /** Sets the configuration of later processes. */
+  void setScenario(Scenario scenario) {
+    this.scenario = scenario;
   }
 
   Scenario getScenario() {

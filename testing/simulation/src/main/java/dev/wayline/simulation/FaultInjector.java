@@ -17,7 +17,7 @@ final class FaultInjector {
   private static final int MAX_FAULT_MILLIS = 20_000;
   private static final String FREQUENT_DAMAGE_COUNTER = "fault FREQUENT_DAMAGE";
 
-  private enum Fault {
+  enum Fault {
     CRASH,
     HOST_FAILURE,
     RULE_EXCEPTION,

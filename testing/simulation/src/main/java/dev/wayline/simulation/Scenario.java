@@ -23,6 +23,9 @@ record Scenario(
     int chunkBytes,
     CoreLimits limits) {
 
+  /** The workload's resident state always fits in this. */
+  private static final int SUFFICIENT_STATE_BYTES = 512 << 10;
+
   /** Draws sizes so small that flushes, merges, evictions and cleanups happen all the time. */
   static Scenario draw(RandomSource random) {
     TagKind tagKind = random.drawElement(List.of(TagKind.values()));
@@ -39,11 +42,42 @@ record Scenario(
         random.drawLogUniform(64, 8 << 10),
         random.drawLogUniform(2 << 10, 64 << 10),
         new CoreLimits(
-            random.drawLogUniform(512 << 10, 64 << 20),
+            random.drawBoolean(0.1)
+                ? random.drawLogUniform(24 << 10, 128 << 10)
+                : random.drawLogUniform(SUFFICIENT_STATE_BYTES, 64 << 20),
             random.drawLogUniform(64, 4 << 10),
             random.drawLogUniform(512, 64 << 10),
             random.drawLogUniform(2, 200),
             random.drawLogUniform(500, 10_000)));
+  }
+
+  boolean lacksMemory() {
+    return limits.stateBytes() < SUFFICIENT_STATE_BYTES;
+  }
+
+  Scenario withSufficientMemory() {
+    return withStateBytes(Math.max(SUFFICIENT_STATE_BYTES, limits.stateBytes()));
+  }
+
+  Scenario withStateBytes(long stateBytes) {
+    return new Scenario(
+        layout,
+        serverCount,
+        shardCount,
+        storeProfile,
+        tagKind,
+        hasMd5Tags,
+        hasSeedAddresses,
+        cacheBytes,
+        cleanupIntervalMillis,
+        rootFlushBytes,
+        chunkBytes,
+        new CoreLimits(
+            stateBytes,
+            limits.blockBytes(),
+            limits.segmentBytes(),
+            limits.partitionWorkPerSecond(),
+            limits.shrinkDelayMillis()));
   }
 
   List<String> getAddresses() {

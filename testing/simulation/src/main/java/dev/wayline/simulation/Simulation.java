@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.base.Throwables;
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Multiset;
+import dev.wayline.core.objectstore.Counters.Counter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -78,12 +79,20 @@ final class Simulation {
             : random.nextInt(10_000, 60_000));
 
     scheduler.traceEvent("run", "faults and clients stop");
+    for (Counter counter : Counter.values()) {
+      scheduler
+          .getCounters()
+          .add(
+              "server " + counter,
+              counter.name().endsWith("BYTES") ? 0 : (int) cluster.sumCounter(counter));
+    }
     workload.stop();
     faults.runUntilRecovered();
     verify(scheduler.runUntil(clients::isIdle, 600_000), "No progress: calls are still open");
 
     scheduler.traceEvent("run", "the audit starts");
-    if (random.nextBoolean()) {
+    if (random.nextBoolean() || cluster.getScenario().lacksMemory()) {
+      cluster.setScenario(cluster.getScenario().withSufficientMemory());
       cluster.killAllServers();
       cluster.startAllServers();
     }

@@ -3,8 +3,10 @@ package dev.wayline.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.wayline.api.v1.Request;
+import dev.wayline.core.objectstore.Counters.Counter;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -12,6 +14,19 @@ import org.junit.jupiter.api.Test;
 
 final class SimulationTest {
   private static final int SEED_COUNT = 400;
+  private static final List<Counter> MECHANISM_COUNTERS =
+      List.of(
+          Counter.SEGMENT_READS,
+          Counter.MERGES,
+          Counter.EVACUATIONS,
+          Counter.MEMORY_REFUSALS,
+          Counter.QUEUE_GROWTHS,
+          Counter.QUEUE_SHRINKS,
+          Counter.PARTITION_CLOSES,
+          Counter.PARTITION_REOPENS,
+          Counter.ENQUEUE_REDIRECTS,
+          Counter.DEQUEUE_REDIRECTS,
+          Counter.SAME_ROOT_TASKS);
 
   @Test
   void keepsEveryPromiseUnderRandomFaults() {
@@ -42,5 +57,12 @@ final class SimulationTest {
             "request time OUTCOME_UNKNOWN",
             "request time UNAVAILABLE",
             "object deleted");
+    for (FaultInjector.Fault fault : FaultInjector.Fault.values()) {
+      assertThat(results)
+          .as("the servers' counters under %s", fault)
+          .filteredOn(result -> result.counters().contains("fault " + fault))
+          .flatMap(result -> result.counters().elementSet())
+          .containsAll(Lists.transform(MECHANISM_COUNTERS, counter -> "server " + counter));
+    }
   }
 }

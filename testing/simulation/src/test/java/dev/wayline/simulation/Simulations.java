@@ -11,17 +11,21 @@ final class Simulations {
   private Simulations() {}
 
   static Simulation createSimulation(int serverCount) {
+    return createSimulation(Layout.OBJECTS, serverCount);
+  }
+
+  static Simulation createSimulation(Layout layout, int serverCount) {
     return new Simulation(
         new RandomSource(1),
         new Scenario(
-            Layout.OBJECTS,
+            layout,
             serverCount,
-            1,
+            NodeConfig.DEFAULT_SHARD_COUNT,
             Profile.S3_STANDARD,
             TagKind.MD5,
             true,
             true,
-            1 << 20,
+            256 << 20,
             600_000,
             NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
             NodeConfig.DEFAULT_CHUNK_BYTES,

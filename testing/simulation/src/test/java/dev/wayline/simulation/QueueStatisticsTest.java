@@ -1,0 +1,143 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.node.BucketFormat;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.QueueEntry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each statistic of a queue, summed over its partitions. */
+@ParameterizedClass
+@CsvSource({"OBJECTS, 1", "OBJECTS, 4", "PACKED, 1", "PACKED, 4"})
+final class QueueStatisticsTest {
+  private final ScriptedCluster script;
+
+  QueueStatisticsTest(Layout layout, int partitionCount) {
+    script = new ScriptedCluster(layout);
+    script.configureQueue(
+        QueueSettings.newBuilder().setPartitions(partitionCount).setMaxAttempts(2));
+    assertThat(script.getStatistics().getPartitionCount()).isEqualTo(partitionCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "key"})
+  void messageIsInExactlyOneCountThroughoutItsLife(String key) {
+    script
+        .createEnqueue(
+            QUEUE, List.of(script.createMessage(key).toBuilder().setDelayMs(5_000).build()))
+        .awaitSuccess();
+    assertThat(describeCountsAfter(0)).isEqualTo("delayed_count: 1");
+    assertThat(describeCountsAfter(5_000)).isEqualTo("ready_count: 1");
+
+    Delivery delivery = dequeueMessage();
+    assertThat(describeCountsAfter(0)).isEqualTo("in_flight_count: 1");
+    script.createNack(delivery, 5_000).awaitSuccess();
+    assertThat(describeCountsAfter(500)).isEqualTo("delayed_count: 1");
+    script.createNack(dequeueMessage(), 0).awaitSuccess();
+    assertThat(describeCountsAfter(500)).isEqualTo("dead_count: 1");
+    assertThat(script.getStatistics().getOldestAgeMs()).isZero();
+
+    script.clients.createCall(RedriveQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
+    assertThat(describeCountsAfter(0)).isEqualTo("ready_count: 1");
+    script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(2_000));
+    assertThat(describeCountsAfter(2_500)).isEqualTo("ready_count: 1");
+    script.createAck(QUEUE, List.of(dequeueMessage())).awaitSuccess();
+    assertThat(describeCountsAfter(500)).isEmpty();
+  }
+
+  @Test
+  void blockedCountIsThePartOfReadyCountWhoseKeyIsHeld() {
+    script.acquireKeys(List.of("held"));
+    script.enqueueMessages(List.of("held", "held", "held"));
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(2_000))).isEmpty();
+    script.enqueueMessages(List.of("free", ""));
+    assertThat(describeCountsAfter(0)).isEqualTo("ready_count: 5 blocked_count: 3");
+
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    assertThat(describeCountsAfter(10_000)).isEqualTo("ready_count: 5 blocked_count: 3");
+
+    script.createRelease("held", 1).awaitSuccess();
+    assertThat(describeCountsAfter(500)).isEqualTo("ready_count: 5");
+  }
+
+  @Test
+  void consumerCountIsTheNumberOfWaitingCalls() {
+    for (int index = 0; index < 5; index++) {
+      script.clients.createCall(newDequeue(QUEUE)).start(_ -> {});
+    }
+    assertThat(describeCountsAfter(1_000)).isEqualTo("consumer_count: 5");
+    script.enqueueMessage("");
+    assertThat(describeCountsAfter(1_000)).isEqualTo("in_flight_count: 1 consumer_count: 4");
+    assertThat(describeCountsAfter(20_000)).isEqualTo("in_flight_count: 1");
+  }
+
+  @Test
+  void oldestAgeCountsFromTheEndOfTheDelayUntilTheAcknowledgement() {
+    script
+        .createEnqueue(
+            QUEUE, List.of(script.createMessage("").toBuilder().setDelayMs(10_000).build()))
+        .awaitSuccess();
+    assertThat(readAgeSecondsAfter(5_000)).isZero();
+    assertThat(readAgeSecondsAfter(25_000)).isEqualTo(20);
+    Delivery oldest = dequeueMessage();
+    script.enqueueMessage("");
+    assertThat(readAgeSecondsAfter(10_000)).isBetween(30L, 31L);
+    script.createAck(QUEUE, List.of(oldest)).awaitSuccess();
+    assertThat(readAgeSecondsAfter(0)).isEqualTo(10);
+  }
+
+  @Test
+  void outgoingCountIsTheFollowUpsThatTheirQueueHasNotStored() {
+    script.enqueueMessage("key");
+    Delivery task = dequeueMessage();
+    Format format =
+        BucketFormat.buildFormat(
+            0, script.cluster.getScenario().layout(), NodeConfig.DEFAULT_SHARD_COUNT);
+    String destination =
+        QueueRoutes.of(format, QueueEntry.newBuilder().setName("sink").build())
+            .getRoot(0)
+            .toString();
+    script.cluster.setStoreRequestFilter((_, request) -> !request.names().contains(destination));
+    script.createComplete(task, "sink", script.clients.createPayload(100)).awaitSuccess();
+    assertThat(describeCountsAfter(1_000)).isEqualTo("outgoing_count: 1");
+
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    assertThat(describeCountsAfter(10_000)).isEmpty();
+  }
+
+  private Delivery dequeueMessage() {
+    return script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+  }
+
+  private long readAgeSecondsAfter(long delayMillis) {
+    script.scheduler.runForMillis(delayMillis);
+    return script.getStatistics().getOldestAgeMs() / 1000;
+  }
+
+  /** Returns the counts that are not 0. */
+  private String describeCountsAfter(long delayMillis) {
+    script.scheduler.runForMillis(delayMillis);
+    var counts =
+        script.getStatistics().toBuilder()
+            .clearQueue()
+            .clearSettings()
+            .clearPartitionCount()
+            .clearOldestAgeMs();
+    return counts.toString().strip().replace('\n', ' ');
+  }
+}

@@ -1,0 +1,149 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestReporter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Work is at most 3 s late after a change of owner or an exception, whatever its visibility. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class ResumptionTest {
+  private static final long MAX_DELAY_MILLIS = 3_000;
+  private static final String SINK_QUEUE = "sink";
+
+  private final ScriptedCluster script;
+
+  /** When each undelivered task or follow-up was first sent. */
+  private final Map<ByteString, Long> sendMillisByBody = new HashMap<>();
+
+  private final Map<String, Long> maxDelayMillisByQueue = new TreeMap<>();
+
+  ResumptionTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+  }
+
+  /** One of the servers owns the partition, and each owns a third of the keys. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void tasksAndFollowUpsContinueWhenAServerStops(
+      int serverIndex, boolean isGraceful, TestReporter reporter) {
+    script.cluster.getBucket().disableChecks();
+    for (int index = 0; index < 200; index++) {
+      script.startConsumer(newDequeue(QUEUE), this::completeTask);
+    }
+    for (int index = 0; index < 10; index++) {
+      script.startConsumer(
+          newDequeue(SINK_QUEUE).setMaxMessages(100),
+          deliveries -> {
+            recordDelays(SINK_QUEUE, deliveries);
+            return script.createAck(SINK_QUEUE, deliveries);
+          });
+    }
+    ServerProcess server = script.cluster.getProcesses().get(serverIndex);
+    script.scheduler.scheduleMillis(
+        3_000, isGraceful ? () -> server.getNode().handOver(server::kill) : server::kill);
+
+    for (int index = 0; index < 1_200; index++) {
+      NewMessage task = script.createMessage("key" + index);
+      sendMillisByBody.put(task.getBody(), script.scheduler.getMillis());
+      script.createEnqueue(QUEUE, List.of(task)).start(_ -> {});
+      script.scheduler.runForMillis(5);
+    }
+    script.measureMillisUntil(sendMillisByBody::isEmpty);
+
+    reporter.publishEntry("max_delay_ms", maxDelayMillisByQueue.toString());
+    assertThat(maxDelayMillisByQueue.values())
+        .hasSize(2)
+        .allMatch(millis -> millis < MAX_DELAY_MILLIS);
+    script.scheduler.runForMillis(1_000);
+    script.clients.checkFinalHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliveriesExpireOnTimeWhenServersAreAdded(boolean areTasks, TestReporter reporter) {
+    script.enqueueMessages(
+        IntStream.range(0, 20).mapToObj(index -> areTasks ? "key" + index : "").toList());
+    var dequeue = newDequeue(QUEUE).setMaxMessages(20).setVisibilityMs(60_000);
+    assertThat(script.dequeueMessages(dequeue)).hasSize(20);
+    for (int index = 1; index <= 5; index++) {
+      String address = "added" + index + ":1";
+      script.scheduler.scheduleMillis(11_000L * index, () -> script.cluster.startServer(address));
+    }
+    List<Delivery> redeliveries = new ArrayList<>();
+    script.startConsumer(
+        dequeue,
+        deliveries -> {
+          redeliveries.addAll(deliveries);
+          return script.createAck(QUEUE, deliveries);
+        });
+
+    long delayMillis = script.measureMillisUntil(() -> redeliveries.size() == 20) - 60_000;
+
+    reporter.publishEntry("delay_ms", Long.toString(delayMillis));
+    assertThat(delayMillis).isLessThan(MAX_DELAY_MILLIS);
+  }
+
+  @Test
+  void rootRecoversFromAnExceptionInPrepareCommit(TestReporter reporter) {
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(1_000);
+    AtomicBoolean isInjected = new AtomicBoolean();
+    for (ServerProcess server : script.cluster.getProcesses()) {
+      server.setClockReadListener(
+          () -> {
+            if (StackWalker.getInstance()
+                    .walk(
+                        frames ->
+                            frames.anyMatch(frame -> frame.getMethodName().equals("prepareCommit")))
+                && !isInjected.getAndSet(true)) {
+              throw new TaskFaults.InjectedException();
+            }
+          });
+    }
+    NewMessage message = script.createMessage("");
+    script.createEnqueue(QUEUE, List.of(message)).start(_ -> {});
+
+    long delayMillis = script.measureMillisUntil(() -> !bodies.isEmpty());
+
+    reporter.publishEntry("delay_ms", Long.toString(delayMillis));
+    assertThat(isInjected).isTrue();
+    assertThat(delayMillis).isLessThan(MAX_DELAY_MILLIS);
+    script.scheduler.runForMillis(5_000);
+    assertThat(bodies).containsExactly(message.getBody());
+  }
+
+  private ClientCall completeTask(List<Delivery> tasks) {
+    recordDelays(QUEUE, tasks);
+    ByteString followUp = script.clients.createPayload(100);
+    sendMillisByBody.put(followUp, script.scheduler.getMillis());
+    return script.createComplete(tasks.getFirst(), SINK_QUEUE, followUp);
+  }
+
+  private void recordDelays(String queue, List<Delivery> deliveries) {
+    for (Delivery delivery : deliveries) {
+      long sendMillis = requireNonNull(sendMillisByBody.remove(delivery.getBody()));
+      maxDelayMillisByQueue.merge(queue, script.scheduler.getMillis() - sendMillis, Math::max);
+    }
+  }
+}
