@@ -22,6 +22,18 @@ final class History {
   private final long watermarkMicros;
   private final Findings findings;
 
+  /** One request can have the receipts of several deliveries of a message, or leases of a key. */
+  private record EffectId(long requestNumber, long receiptToken) {
+    static EffectId of(Event event) {
+      return new EffectId(
+          event.getRequestNumber(),
+          switch (event.getKind()) {
+            case ACK, RELEASE, RENEW -> event.getToken();
+            default -> 0;
+          });
+    }
+  }
+
   History(
       Object subject,
       List<Event> unsortedEvents,
@@ -39,23 +51,19 @@ final class History {
     }
   }
 
-  /** Leaves one unknown event, with the last deadline, for each request without a final result. */
+  /** Leaves one unknown event, with the last deadline, for each effect without a final result. */
   private void mergeUnknownEvents() {
-    Map<Long, Long> deadlinesByRequest = new HashMap<>();
+    Map<EffectId, Long> deadlinesByEffect = new HashMap<>();
     for (Event event : events) {
       if (Events.isUnknown(event)) {
-        deadlinesByRequest.merge(
-            event.getRequestNumber(), Events.getLatestEffectMicros(event), Math::max);
+        deadlinesByEffect.merge(EffectId.of(event), Events.getLatestEffectMicros(event), Math::max);
       }
     }
-    events.stream()
-        .filter(Events::isFinal)
-        .map(Event::getRequestNumber)
-        .forEach(deadlinesByRequest::remove);
+    events.stream().filter(Events::isFinal).map(EffectId::of).forEach(deadlinesByEffect::remove);
     for (ListIterator<Event> iterator = events.listIterator(); iterator.hasNext(); ) {
       Event event = iterator.next();
       if (Events.isUnknown(event)) {
-        Long deadlineMicros = deadlinesByRequest.remove(event.getRequestNumber());
+        Long deadlineMicros = deadlinesByEffect.remove(EffectId.of(event));
         if (deadlineMicros == null) {
           iterator.remove();
         } else if (deadlineMicros != Events.getLatestEffectMicros(event)) {

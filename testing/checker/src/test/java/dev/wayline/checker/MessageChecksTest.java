@@ -162,6 +162,14 @@ final class MessageChecksTest {
   }
 
   @Test
+  void acceptsUnknownAckWithAnExpiredAndACurrentReceipt() {
+    recordEnqueue("", ENQUEUED);
+    Delivery expired = recordDelivery(1, "attempt: 1");
+    calls.recordCall("ack {}", UNKNOWN, expired, recordDelivery(1, "attempt: 2"));
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
   void acceptsUnknownCompleteWithAllEffects() {
     calls.recordCall(COMPLETE, UNKNOWN, recordTask());
     recordAck(recordDelivery(2, "attempt: 1"));
