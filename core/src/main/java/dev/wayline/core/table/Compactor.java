@@ -26,6 +26,9 @@ public final class Compactor {
   private static final int MAX_EVACUATED_OBJECT_COUNT = 256;
   private static final int MAX_LAYER_COUNT = 200;
 
+  /** A change of owner discards a merge, so a backlog of layers is reduced in short steps. */
+  private static final int MAX_MERGED_LAYER_COUNT = 16;
+
   /** Each object takes memory, so beyond this many small ones they are combined. */
   private static final int MAX_SMALL_OBJECT_COUNT = 4096;
 
@@ -69,7 +72,10 @@ public final class Compactor {
         commitCount >= MIN_COMMITS_PER_FLUSH
             && committedBytes >= MIN_COMMITS_PER_FLUSH * flushBytes
             && rootBytes >= (isLoadedOften ? flushBytes : flushBytes / 8);
-    if (isWorthwhile || rootBytes >= 2 * flushBytes) {
+    // A root that consists of references would be flushed again after each flush's commit.
+    boolean canShrink =
+        table.getInlineBytes() + content.getRecords().countTailBytes() >= rootBytes / 4;
+    if (canShrink && (isWorthwhile || rootBytes >= 2 * flushBytes)) {
       evacuateIfSparse(BUSY_SPACE_FACTOR, 64 * flushBytes);
       startFlush();
     }
@@ -110,7 +116,9 @@ public final class Compactor {
       List<Layer> layers = tree.selectMerge(0, Long.MAX_VALUE);
       // The next flush absorbs smaller ones.
       if (layers.stream().mapToLong(Layer::getByteCount).sum() > segmentBytes / 8) {
-        startMerge(tree, layers);
+        startMerge(
+            tree,
+            layers.subList(Math.max(0, layers.size() - MAX_MERGED_LAYER_COUNT), layers.size()));
       }
     }
   }

@@ -93,6 +93,12 @@ public final class RequestRecords {
     generations.forEach(generation -> version.addRecordLogs(generation.toStored()));
   }
 
+  long countTailBytes() {
+    return generations.stream()
+        .mapToLong(generation -> generation.getBytesAfter(generation.parts.size()).size())
+        .sum();
+  }
+
   boolean hasPartIn(LongPredicate isSelectedNonce) {
     return generations.stream()
         .flatMap(generation -> generation.parts.stream())
