@@ -101,7 +101,7 @@ final class Partition {
 
   /** Returns whether the partition is only being drained. */
   boolean isRetired() {
-    return getIndex() >= getQueue().getPartitionCount();
+    return getQueue().getVersion() > 0 && getIndex() >= getQueue().getPartitionCount();
   }
 
   /** Starts a reply that updates the sender's catalog entry. */
