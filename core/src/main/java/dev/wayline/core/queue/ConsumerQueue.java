@@ -244,7 +244,8 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
         pollWaiter();
         continue;
       }
-      if ((lacksMemory() || !root.getStorage().stateMemory().hasReplySpace()) && backlog.hasReady()) {
+      if ((lacksMemory() || !root.getStorage().stateMemory().hasReplySpace())
+          && backlog.hasReady()) {
         root.getStorage().counters().incrementCounter(Counter.MEMORY_REFUSALS);
         pollWaiter()
             .sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for deliveries");

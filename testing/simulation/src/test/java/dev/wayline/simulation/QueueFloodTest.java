@@ -81,8 +81,9 @@ final class QueueFloodTest {
 
     Map<Counter, Long> after = measureIdleCost();
     reporter.publishEntry(Map.of("before", before.toString(), "after", after.toString()));
+    // Each partition in the span costs four writes in this time, and 61 of them are empty.
     assertThat(after.get(Counter.STORE_WRITES))
-        .isLessThan(requireNonNull(before.get(Counter.STORE_WRITES)) * 11 / 10 + 20);
+        .isLessThan(requireNonNull(before.get(Counter.STORE_WRITES)) + 100);
     script.scheduler.runForMillis(63_000);
     script.clients.checkFinalHistory();
   }
