@@ -79,6 +79,22 @@ We guessed that the unread request body caused the close, and so delayed only af
 That was wrong. With a policy that denied reads, 9 of 64 PUTs failed on a closed connection: MinIO also
 closes after a GET's 403. The delay now follows every error except the 404 of a read.
 
+## A second attempt at the CPU time, which gained nothing
+
+One event loop kept 64 requests of 4 KiB in flight against the simulator's `s3-express` profile, two PUTs for each GET. With TLS
+(RSA 2048), the store closed each connection after 100 requests. The figure is the CPU time of the client's Java threads over 8 s, after 14 s
+of warm-up. A column's variants ran side by side, three times, on a machine whose load average was 50 to 130.
+
+| Each change by itself | Plain, µs a request | TLS |
+|---|---|---|
+| None | 41.0, 41.4, 44.4 | 78.2, 80.6, 80.9 |
+| A fixed 32 KiB receive buffer, so that a response takes one read | 41.1, 41.5, 43.9 | 75.6, 79.3, 81.8 |
+| The signer reuses one `Mac` and one `MessageDigest` | 40.0, 40.5, 43.4 | not run |
+| Netty's client session cache turned **off** | | 82.1, 83.8, 86.2 |
+
+We guessed that session resumption was missing. Netty's BoringSSL provider caches sessions by default, which is worth about 4 µs. The
+buffer is within the noise, and the signer's 1 µs does not pay for its code, so neither was kept. The 38 µs that TLS adds were not profiled.
+
 ## Other decisions
 
 These were reasoned, not measured against alternatives.

@@ -24,6 +24,9 @@ final class CongestionController {
   private static final double CATCH_UP_FACTOR = 1.2;
   private static final long MAX_DEGRADED_MILLIS = 5000;
 
+  /** For a loop that was new or idle before an outage, and so knows no healthy rate. */
+  private static final double MIN_RESTART_RATE = 300;
+
   private long windowStartMillis;
   private int sentCount;
   private int successCount;
@@ -123,7 +126,7 @@ final class CongestionController {
       isInSeries = true;
       restartCurve(acceptedRate, nowMillis);
     } else if (wasDegraded) {
-      restartCurve(CATCH_UP_FACTOR * healthyRate, nowMillis);
+      restartCurve(Math.max(MIN_RESTART_RATE, CATCH_UP_FACTOR * healthyRate), nowMillis);
     } else if (!isInSeries) {
       healthyRate += 0.1 * (acceptedRate - healthyRate);
     }

@@ -89,6 +89,16 @@ final class CongestionControlTest {
   }
 
   @Test
+  void outageAtTheStartLeavesNoLowLimit() {
+    failedFraction = 1;
+    offerWrites(3000, 3);
+    failedFraction = 0;
+    offerWrites(3000, 2);
+
+    assertThat(offerWrites(3000, 1).accepted).isGreaterThan(0.9 * 3000);
+  }
+
+  @Test
   void startedWorkOvertakesNewWork() {
     storeRate = 3500;
     offerWrites(20_000, 5);

@@ -1,0 +1,42 @@
+# Congestion control for the store
+
+## Problem
+
+A new S3 bucket takes about 3,500 writes/s, and `objects` needs 20,000 at the peak. At 1/24 of both, the servers finished 19 cycles/s
+where the limit allows 60, with 70 write attempts a cycle. `StoreGate` only switched between unlimited and 1.2 times the healthy rate.
+
+## The controller
+
+Each loop runs CUBIC on a rate, for reads and for writes. A window of requests in flight would confuse latency with capacity, and S3's limit is a
+rate. The figures below are from `CongestionControlTest`: 12 loops on a virtual clock, against a token bucket.
+
+| Version | Result |
+|---|---|
+| Decrease to the accepted rate when over 4% is throttled | It uses all of a real limit. But if 5% of requests get 503 *at any rate*, 10,000/s collapses to 2,850 |
+| Stop decreasing once halving the rate has not helped | 7,777 in that case |
+| Close a window after 125 ms if 16 requests were throttled | Throttled over 30 s at 6 times the limit: 10.5% to 8.7% |
+| Return to 1.2 times the best known rate after such a verdict | One seed in three cascaded: a loop that guessed wrong pressed on, so the others guessed wrong too (10.5% throttled over 60 s, against 3.3% and 3.6%) |
+| Return to less than that rate (chosen) | 7.8%, 3.6% and 3.3%, with the whole limit used. With half of all requests throttled at random, 2,900 of 10,000/s succeed, where the previous row had 3,500 to 3,700 |
+
+In an outage each loop falls to about 12 requests/s of each kind. Two bugs kept it there afterwards: the outage's last window looked like a rate limit,
+and a server that had just started knew no healthy rate to return to. In one run of `hot-lease.json`, the busiest 5 s had 1.40 times the healthy request rate.
+
+## Spending the writes
+
+The right rate was not enough. Partitions and item objects wrote as often as ever, ahead of the acquisitions, and dequeues took tasks
+whose acquisitions then timed out. While writes are paced, partitions and items now wait 300 ms for more calls, deletions wait, and
+`AcquisitionWindow` keeps tasks in the backlog.
+
+Each row is one run of a shortened `new-bucket.json` (12 to 15 s of the peak) in `objects`, on a machine with a load average of 20 to 130.
+The queue code was rewritten between the rows, so they do not isolate these changes.
+
+| Version | Cycles/s | Throttled | Failed calls | Lost leases |
+|---|---|---|---|---|
+| The controller alone | 390 to 550 in the samples after the peak | not recorded | hundreds a second while draining | not recorded |
+| With batching and the window | 1,038 over 50 s, of which the first 5 offered 800 | 6.4% | 0 | 0 |
+
+## Open
+
+In the second run the write rate oscillated between 1,300 and 10,000/s, with a period of 8 s. The likely cause: completions starve acquisitions, the window
+shrinks, and the unused limit grows until the next wave. Slowing an unused limit's growth, with smaller decreases, gained nothing on the virtual clock and
+still oscillated in a run that lacked CPU, so it was not kept. The hot lease fell to 2.9 grants/s, because a hand-over queues like any other write.
