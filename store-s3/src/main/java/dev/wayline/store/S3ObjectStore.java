@@ -48,11 +48,13 @@ final class S3ObjectStore implements ObjectStore {
 
   private final EventLoop loop;
   private final String storePrefix;
+  private final List<Header> encryptionHeaders;
   private final List<ConnectionPool> pools;
 
-  S3ObjectStore(EventLoop loop, String storePrefix, List<ConnectionPool> pools) {
+  S3ObjectStore(EventLoop loop, StoreConfig config, List<ConnectionPool> pools) {
     this.loop = loop;
-    this.storePrefix = storePrefix;
+    this.storePrefix = config.prefix();
+    this.encryptionHeaders = config.encryption().listHeaders();
     this.pools = pools;
   }
 
@@ -102,17 +104,17 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public void put(
       String name, ByteString body, Precondition precondition, Consumer<PutResult> callback) {
-    Header checksum =
-        createBase64Header("x-amz-checksum-crc32c", Ints.toByteArray(Digests.computeCrc32c(body)));
-    List<Header> headers =
-        switch (precondition) {
-          case Unconditional _ -> List.of(checksum);
-          case IfAbsent _ -> List.of(new Header("if-none-match", "*"), checksum);
-          case IfMatch(String tag) -> {
-            checkArgument(isValidTag(tag), "invalid tag '%s'", tag);
-            yield List.of(new Header("if-match", '"' + tag + '"'), checksum);
-          }
-        };
+    List<Header> headers = new ArrayList<>(encryptionHeaders);
+    headers.add(
+        createBase64Header("x-amz-checksum-crc32c", Ints.toByteArray(Digests.computeCrc32c(body))));
+    switch (precondition) {
+      case Unconditional _ -> {}
+      case IfAbsent _ -> headers.add(new Header("if-none-match", "*"));
+      case IfMatch(String tag) -> {
+        checkArgument(isValidTag(tag), "invalid tag '%s'", tag);
+        headers.add(new Header("if-match", '"' + tag + '"'));
+      }
+    }
     sendRequest(
         name,
         new S3Request("PUT", encodeKey(name), "", headers, body, 0),

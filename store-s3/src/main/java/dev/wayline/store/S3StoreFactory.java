@@ -57,7 +57,7 @@ public final class S3StoreFactory implements AutoCloseable {
   /** Returns a store for {@code loop}, which comes from {@link NettyTransport}. */
   public ObjectStore createStore(EventLoop loop) {
     poolCount.addAndGet(connectors.size());
-    return new S3ObjectStore(loop, config.prefix(), createPools(loop));
+    return new S3ObjectStore(loop, config, createPools(loop));
   }
 
   /**
@@ -66,7 +66,7 @@ public final class S3StoreFactory implements AutoCloseable {
    */
   public List<FutureStore> createEndpointStores(EventLoop loop) {
     return createPools(loop).stream()
-        .map(pool -> new FutureStore(new S3ObjectStore(loop, config.prefix(), List.of(pool)), loop))
+        .map(pool -> new FutureStore(new S3ObjectStore(loop, config, List.of(pool)), loop))
         .toList();
   }
 

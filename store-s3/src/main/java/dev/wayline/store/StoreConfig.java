@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
  * @param prefix empty, or a path that ends with a slash
  * @param endpoints the S3-compatible servers over which names are sharded; empty for Amazon S3
  */
-public record StoreConfig(String bucket, String prefix, List<URI> endpoints, String region) {
+public record StoreConfig(
+    String bucket, String prefix, List<URI> endpoints, String region, Encryption encryption) {
   private static final int MAX_PREFIX_BYTES = 256;
 
   /** Names are sharded by one hexadecimal digit. */
@@ -57,7 +58,12 @@ public record StoreConfig(String bucket, String prefix, List<URI> endpoints, Str
         matcher.group(1),
         path == null || path.isEmpty() ? "" : path + "/",
         endpointUrls.stream().map(StoreConfig::parseEndpoint).toList(),
-        region.strip());
+        region.strip(),
+        Encryption.BUCKET_DEFAULT);
+  }
+
+  StoreConfig withEncryption(Encryption newEncryption) {
+    return new StoreConfig(bucket, prefix, endpoints, region, newEncryption);
   }
 
   public String getUrl() {

@@ -52,6 +52,21 @@ public final class StoreOptions {
               + " --store-endpoint. Env: WAYLINE_STORE_REGION.")
   private @Nullable String region;
 
+  @Option(
+      names = "--store-encryption",
+      paramLabel = "AES256|aws:kms",
+      defaultValue = "${env:WAYLINE_STORE_ENCRYPTION}",
+      description =
+          "The server-side encryption of each write. Default: the bucket's. Env: WAYLINE_STORE_ENCRYPTION.")
+  private @Nullable String encryption;
+
+  @Option(
+      names = "--store-kms-key",
+      paramLabel = "ID",
+      defaultValue = "${env:WAYLINE_STORE_KMS_KEY}",
+      description = "The ID or ARN of the key for aws:kms. Env: WAYLINE_STORE_KMS_KEY.")
+  private @Nullable String kmsKeyId;
+
   /** Validates the options, and throws {@link ParameterException} if one is invalid. */
   public StoreConfig toConfig() {
     return toConfig(System.getenv());
@@ -64,9 +79,10 @@ public final class StoreOptions {
           endpointUrls == null || !endpoints.isEmpty(),
           "--store-endpoint needs a URL of the form http[s]://host[:port]");
       return StoreConfig.parse(
-          requireNonNull(storeUrl),
-          endpoints,
-          region != null ? region : findDefaultRegion(endpoints.isEmpty()));
+              requireNonNull(storeUrl),
+              endpoints,
+              region != null ? region : findDefaultRegion(endpoints.isEmpty()))
+          .withEncryption(new Encryption(encryption, kmsKeyId));
     } catch (IllegalArgumentException e) {
       throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
     }

@@ -57,6 +57,35 @@ final class S3StoreFactoryTest {
   }
 
   @Test
+  void onlyWritesAskForEncryption() throws Exception {
+    try (MockServer server =
+        new MockServer(request -> request.sendResponse(formatResponse(200, "", "ETag: tag")))) {
+      StoreConfig config =
+          StoreConfig.parse("s3://bucket", List.of(server.getUrl()), "us-east-1")
+              .withEncryption(new Encryption("aws:kms", "key-1"));
+      var factory =
+          new S3StoreFactory(
+              config,
+              TestClient.createStaticCredentials(),
+              SslContextBuilder.forClient(),
+              TestClient.LONG_TIMEOUTS);
+      try (TestClient client = new TestClient(factory)) {
+        client.store.put("a", ByteString.EMPTY, new IfAbsent()).get();
+        client.store.get("a", null).get();
+      }
+
+      assertThat(server.requestHeads)
+          .first()
+          .asString()
+          .contains(
+              "x-amz-server-side-encryption: aws:kms\r\n",
+              "x-amz-server-side-encryption-aws-kms-key-id: key-1\r\n",
+              "x-amz-server-side-encryption-bucket-key-enabled: true\r\n");
+      assertThat(server.requestHeads).last().asString().doesNotContain("encryption");
+    }
+  }
+
+  @Test
   void deleteFailsIfAnyEndpointFails() throws Exception {
     List<String> bodies = new CopyOnWriteArrayList<>();
     MockServer.Script acceptDelete =

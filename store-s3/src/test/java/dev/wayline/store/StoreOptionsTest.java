@@ -23,7 +23,9 @@ final class StoreOptionsTest {
   })
   void parsesThePrefix(String url, String expectedPrefix) {
     assertThat(parseOptions("--store", url, "--store-region", "eu-west-1"))
-        .isEqualTo(new StoreConfig("b-1", expectedPrefix, List.of(), "eu-west-1"));
+        .isEqualTo(
+            new StoreConfig(
+                "b-1", expectedPrefix, List.of(), "eu-west-1", Encryption.BUCKET_DEFAULT));
   }
 
   @ParameterizedTest
@@ -57,6 +59,8 @@ final class StoreOptionsTest {
   @ParameterizedTest
   @CsvSource({
     "--store-region=eu-west-1, Missing required option",
+    "--store=s3://data --store-region=a --store-encryption=des, AES256 or aws:kms",
+    "--store=s3://data --store-region=a --store-kms-key=id, --store-encryption aws:kms",
     "--store=data, s3://bucket[/prefix]",
     "--store=s3://key:password@data, s3://bucket[/prefix]",
     "--store=s3://, invalid bucket name",

@@ -20,6 +20,9 @@ public final class Counters {
     STORE_DELETES,
     STORE_SUCCESSES,
     STORE_FAILURES,
+    STORE_THROTTLED_REQUESTS,
+    /** The total latency of the successes. */
+    STORE_LATENCY_MILLISECONDS,
     STORE_READ_BYTES,
     STORE_WRITTEN_BYTES,
     /** Successful writes that are small enough for their latencies to be compared. */

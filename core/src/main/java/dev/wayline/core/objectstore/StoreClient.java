@@ -225,6 +225,9 @@ public final class StoreClient {
 
   void recordFailure(Failed failed) {
     counters.incrementCounter(Counter.STORE_FAILURES);
+    if (failed.cause() == Failed.Cause.THROTTLED) {
+      counters.incrementCounter(Counter.STORE_THROTTLED_REQUESTS);
+    }
     if (loop.getMonotonicMillis() >= nextLogMillis) {
       nextLogMillis = loop.getMonotonicMillis() + LOG_INTERVAL_MILLIS;
       logger.warn("A store request failed: {}", failed.reason());

@@ -127,10 +127,11 @@ public final class StoreRequest<R> implements Cancellable {
       hasUnknownAttempt |= failure.mayBeApplied();
       client.recordFailure(failure);
     } else {
+      long latencyMillis = client.loop.getMonotonicMillis() - startMillis;
       if (operation.latency != null) {
-        operation.latency.recordLatency(
-            client.loop.getMonotonicMillis() - startMillis, operation.byteCount);
+        operation.latency.recordLatency(latencyMillis, operation.byteCount);
       }
+      client.counters.addToCounter(Counter.STORE_LATENCY_MILLISECONDS, latencyMillis);
       client.counters.incrementCounter(Counter.STORE_SUCCESSES);
     }
     if (barrier == null) {
