@@ -6,7 +6,7 @@ recovery time and wasted writes.
 ## Disagreeing views
 
 A "not the owner" reply with retries needs a rule for when to give up and force the call. Forwarding once more is simpler:
-under rendezvous hashing each hop goes to a server with a higher score, so it ends. Three hops are allowed.
+views converge within a round trip, a second hop waits 20 ms for that, and three hops are allowed.
 
 ## A broken link
 
@@ -25,7 +25,8 @@ peer is reachable. Both detectors count timer ticks and not time, so a server th
 
 A server that returns after a stall takes all its roots back at once. I tried to make it start again from an eighth, as a new server does, and
 froze one of three for 2 s in every 4 s at 3,200 cycles/s. The wait was 391 / 4,526 ms with the change and 415 / 3,789 without (one run each).
-A cycle touches several roots, and the server's own clients stall whatever it owns. The change was dropped.
+A cycle touches several roots, and the server's own clients stall whatever it owns. The change was dropped, and works only together with moving
+the clients; see [slow-servers.md](slow-servers.md).
 
 ## A takeover that the owner does not see
 

@@ -166,7 +166,7 @@ public final class Membership {
 
   private void detectStall() {
     if (phase == Phase.SERVING && latencyMonitor.isStalled()) {
-      shares.dropShare();
+      shares.recordStall(listSharingPeers());
     }
   }
 
@@ -176,15 +176,17 @@ public final class Membership {
         LatencyMonitor.computeMedian(
             peers.stream().filter(Peer::isReachable).mapToLong(peer -> peer.roundTripMillis)));
     if (phase == Phase.SERVING) {
-      shares.countTick(
-          latencyMonitor.getHealth(),
-          peers.stream()
-              .filter(peer -> peer.isOwning() && peer.heartbeat.getShare() > 0)
-              .map(peer -> peer.heartbeat)
-              .toList());
+      shares.countTick(latencyMonitor.getHealth(), listSharingPeers());
     }
     listener.onHealthSample(
         latencyMonitor.getHealth().getStoreLatencyUs(), shares.getShedFraction());
+  }
+
+  private List<Heartbeat> listSharingPeers() {
+    return peers.stream()
+        .filter(peer -> peer.isOwning() && peer.heartbeat.getShare() > 0)
+        .map(peer -> peer.heartbeat)
+        .toList();
   }
 
   /** In an outage that peers share, moving roots gains nothing and loses caches and waiters. */

@@ -66,8 +66,15 @@ final class ShareController {
     }
   }
 
+  /** In a general overload, each server that gave up after a stall would stall the next one. */
+  void recordStall(List<Heartbeat> peers) {
+    if (!peers.isEmpty() && computeMedian(peers, Health::getLoopLagMs) <= MAX_PEER_LAG_MILLIS) {
+      dropShare();
+    }
+  }
+
   /** Gives up every root, or delays taking them back. */
-  void dropShare() {
+  private void dropShare() {
     if (share > 0) {
       share = 0;
       backoffTickCount =

@@ -71,6 +71,18 @@ final class MembershipTest {
   }
 
   @Test
+  void stallDuringGeneralSlownessCostsNoShare() {
+    startCluster(3);
+    List<ServerProcess> processes = simulation.cluster.getProcesses();
+    injectFault(Fault.SLOW, processes, 5_000);
+
+    processes.getFirst().pauseForMillis(1_000);
+    injectFault(Fault.SLOW, processes, 3_000);
+
+    assertThat(heartbeats.values()).extracting(Heartbeat::getShare).containsOnly(FULL_SHARE);
+  }
+
+  @Test
   void slowServerTakesEverythingWhenNoOtherIsLeft() {
     startCluster(2);
     ServerProcess first = simulation.cluster.getProcess(FIRST_ADDRESS);
