@@ -8,7 +8,6 @@ import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.StoredLayer;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -55,22 +54,13 @@ final class Flush {
         trees,
         (flush, onRead, _) -> {
           flush.absorbedLayers =
-              flush.tree.selectMerge(estimateRowBytes(flush.tree), limits.segmentBytes() / 8);
+              flush.tree.selectMerge(
+                  flush.tree.estimateFlushedBytes(getMaxKeptBytes()), limits.segmentBytes() / 8);
           flush.absorbedLayers.forEach(layer -> layer.isLocked = true);
           readAbsorbed(flush, RowKey.MIN, () -> onRead.accept(flush));
         },
         _ -> writeObject(onDone),
         _ -> {});
-  }
-
-  private long estimateRowBytes(Tree tree) {
-    long byteCount = 0;
-    for (Iterator<Row> rows = tree.iterateInline(RowKey.MIN);
-        rows.hasNext() && byteCount < MAX_INLINE_BYTES; ) {
-      Row row = rows.next();
-      byteCount += row.getSize() - getMovedData(row).size();
-    }
-    return byteCount;
   }
 
   private void readAbsorbed(TreeFlush flush, RowKey start, Runnable onRead) {
@@ -167,6 +157,10 @@ final class Flush {
   /** A payload that is not much larger than a reference stays in its row. */
   private ByteString getMovedData(Row row) {
     ByteString data = row.getEntry().getPayload().getData();
-    return data.size() > limits.blockBytes() / 256 ? data : ByteString.EMPTY;
+    return data.size() > getMaxKeptBytes() ? data : ByteString.EMPTY;
+  }
+
+  private int getMaxKeptBytes() {
+    return limits.blockBytes() / 256;
   }
 }

@@ -25,18 +25,25 @@ public final class Row {
   private static final ByteString ENCODED_TOMBSTONE = TOMBSTONE.toByteString();
 
   private final RowKey key;
+  private final int size;
+  private final boolean isTombstone;
   private @Nullable Entry entry;
   private @Nullable ByteString encoded;
 
   Row(RowKey key, Entry entry) {
     this.key = key;
     this.entry = entry;
+    size = getEntryOffset() + entry.getSerializedSize();
+    isTombstone = entry.hasTombstone();
   }
 
   Row(ByteString encoded) {
     int keyLength = Ints.fromBytes((byte) 0, (byte) 0, encoded.byteAt(0), encoded.byteAt(1));
     this.key = RowKey.copyOf(encoded.substring(Short.BYTES, Short.BYTES + keyLength));
     this.encoded = encoded;
+    size = encoded.size();
+    isTombstone =
+        size == getEntryOffset() + ENCODED_TOMBSTONE.size() && encoded.endsWith(ENCODED_TOMBSTONE);
   }
 
   static Row createTombstone(RowKey key) {
@@ -67,14 +74,11 @@ public final class Row {
   }
 
   boolean isTombstone() {
-    return entry != null
-        ? entry.hasTombstone()
-        : getSize() == getEntryOffset() + ENCODED_TOMBSTONE.size()
-            && getEncoded().endsWith(ENCODED_TOMBSTONE);
+    return isTombstone;
   }
 
   int getSize() {
-    return encoded != null ? encoded.size() : getEntryOffset() + getEntry().getSerializedSize();
+    return size;
   }
 
   ByteString getEncoded() {

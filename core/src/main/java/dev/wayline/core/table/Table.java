@@ -44,8 +44,8 @@ public final class Table {
   private long changeCount;
 
   Table(RootVersion version, SpaceMap space, SegmentFetcher fetcher, MemoryAccount memory) {
-    this.resident = new Tree(version.getResident());
-    this.paged = new Tree(version.getPaged());
+    this.resident = new Tree(version.getResident(), false);
+    this.paged = new Tree(version.getPaged(), true);
     this.space = space;
     this.fetcher = fetcher;
     this.memory = memory;

@@ -4,8 +4,11 @@ import com.google.common.collect.Iterators;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +21,7 @@ final class Tree {
   /** Oldest first. */
   final List<Layer> layers = new ArrayList<>();
 
-  private final NavigableMap<RowKey, Slot> inlineSlots = new TreeMap<>();
+  private final Map<RowKey, Slot> inlineSlots;
   private long inlineBytes;
 
   private static final class Slot {
@@ -33,7 +36,9 @@ final class Tree {
     }
   }
 
-  Tree(StoredTree stored) {
+  /** Creates a tree. Unless {@code isScanned}, its inline rows are sorted only on demand. */
+  Tree(StoredTree stored, boolean isScanned) {
+    inlineSlots = isScanned ? new TreeMap<>() : new LinkedHashMap<>(4);
     stored.getLayersList().forEach(layer -> layers.add(new Layer(layer)));
     stored.getRowsList().forEach(encoded -> putRow(new Row(encoded), !layers.isEmpty()));
   }
@@ -65,8 +70,32 @@ final class Tree {
   }
 
   Iterator<Row> iterateInline(RowKey start) {
-    return Iterators.transform(
-        inlineSlots.tailMap(start, true).values().iterator(), slot -> slot.row);
+    return Iterators.transform(listSorted(start).iterator(), slot -> slot.row);
+  }
+
+  /** Returns the size that the inline rows have in a layer, without their larger payloads. */
+  long estimateFlushedBytes(int maxKeptPayloadBytes) {
+    long byteCount = inlineBytes;
+    for (Slot slot : inlineSlots.values()) {
+      int payloadBytes =
+          slot.row.getSize() > maxKeptPayloadBytes
+              ? slot.row.getEntry().getPayload().getData().size()
+              : 0;
+      byteCount -= payloadBytes > maxKeptPayloadBytes ? payloadBytes : 0;
+    }
+    return byteCount;
+  }
+
+  private Collection<Slot> listSorted(RowKey start) {
+    if (inlineSlots instanceof NavigableMap<RowKey, Slot> sorted) {
+      return sorted.tailMap(start, true).values();
+    }
+    List<Slot> slots = new ArrayList<>(inlineSlots.values());
+    if (!start.equals(RowKey.MIN)) {
+      slots.removeIf(slot -> slot.row.getKey().isBefore(start));
+    }
+    slots.sort((first, second) -> first.row.getKey().compareTo(second.row.getKey()));
+    return slots;
   }
 
   long getInlineBytes() {
@@ -77,7 +106,7 @@ final class Tree {
   List<Row> beginFlush(long maxBytes) {
     List<Row> rows = new ArrayList<>();
     long byteCount = 0;
-    for (Slot slot : inlineSlots.values()) {
+    for (Slot slot : listSorted(RowKey.MIN)) {
       if (byteCount >= maxBytes) {
         break;
       }
