@@ -106,7 +106,11 @@ final class Backlog {
     Selection selection = new Selection(maxCount);
     while (selection.hasSpace() && !returnedSequences.isEmpty()) {
       Entry message = partition.findDelivery(returnedSequences.remove());
-      if (message != null) {
+      if (message != null && MessageRules.isBatch(message)) {
+        partition
+            .splitDelivery(message)
+            .forEach(part -> returnedSequences.add(part.getMessage().getSequence()));
+      } else if (message != null) {
         selection.addMessage(new TakenMessage(message, null));
       }
     }
@@ -220,6 +224,7 @@ final class Backlog {
   private static final class Selection {
     final List<TakenMessage> messages = new ArrayList<>();
     private final int maxCount;
+    private int messageCount;
     private int taskCount;
     private int byteCount;
 
@@ -228,7 +233,7 @@ final class Backlog {
     }
 
     int countSpace() {
-      return Math.min(maxCount - messages.size(), MAX_TASKS_PER_REPLY - taskCount);
+      return Math.min(maxCount - messageCount, MAX_TASKS_PER_REPLY - taskCount);
     }
 
     boolean hasSpace() {
@@ -237,6 +242,7 @@ final class Backlog {
 
     void addMessage(TakenMessage message) {
       messages.add(message);
+      messageCount += MessageRules.countMessages(message.entry());
       taskCount += message.getKey().isEmpty() ? 0 : 1;
       byteCount += Payloads.getSize(message.entry().getPayload());
     }

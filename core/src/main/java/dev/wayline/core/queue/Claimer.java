@@ -240,10 +240,12 @@ final class Claimer {
               candidate.grant.localKey() == null ? deadlineMillis : 0);
       partition.replaceDelivery(message.entry(), claimed);
       reply.addDelivery(claimed, message.body(), candidate.grant);
-      outcome
-          .addDeliveries(message.getSequence() - previousSequence)
-          .addDeliveries(claimed.getMessage().getAttempt());
-      previousSequence = message.getSequence();
+      for (int index = 0; index < MessageRules.countMessages(claimed); index++) {
+        outcome
+            .addDeliveries(message.getSequence() + index - previousSequence)
+            .addDeliveries(claimed.getMessage().getAttempt());
+        previousSequence = message.getSequence() + index;
+      }
     }
     return outcome.build();
   }

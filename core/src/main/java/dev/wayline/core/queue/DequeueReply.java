@@ -1,5 +1,7 @@
 package dev.wayline.core.queue;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
@@ -32,32 +34,29 @@ final class DequeueReply {
     this.call = call;
   }
 
-  /** Adds a message that is in flight, and for a task its key's reply. */
+  /** Adds a message or a batch that is in flight, and for a task its key's reply. */
   void addDelivery(Entry entry, @Nullable ByteString body, KeyReply grant) {
     QueuedMessage message = entry.getMessage();
-    Receipt receipt =
-        Receipt.newBuilder()
-            .setPartition(partition.getIndex())
-            .setInShard(partition.getRoutes().isInShard(partition.getIndex()))
-            .setSequence(message.getSequence())
-            .setAttempt(message.getAttempt())
-            .setKey(message.getKey())
-            .setToken(message.getToken())
-            .build();
-    Delivery.Builder delivery =
-        Delivery.newBuilder()
-            .setMessageId(Receipts.formatMessageId(partition.getIndex(), message.getSequence()))
-            .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt))
-            .setAttempt(message.getAttempt());
-    deliveries.add(delivery);
     addReplyBytes(Payloads.getSize(entry.getPayload()));
+    int validMillis =
+        MessageRules.isTask(entry)
+            ? 0
+            : call.getMillisUntil(
+                partition.root.putNewRevision(
+                    partition.getDeliveryKey(message.getSequence()), entry));
+    if (MessageRules.isBatch(entry)) {
+      Runs.Reader reader = new Runs.Reader(requireNonNull(body), 0);
+      for (int index = 0; index < MessageRules.countMessages(entry); index++) {
+        addMessage(message, message.getSequence() + index)
+            .setValidForMs(validMillis)
+            .setBody(reader.readMessage().body());
+      }
+      return;
+    }
+    Delivery.Builder delivery =
+        addMessage(message, message.getSequence()).setValidForMs(validMillis);
     if (MessageRules.isTask(entry)) {
       addGrant(delivery.setKey(message.getKey()).setToken(message.getToken()), grant);
-    } else {
-      delivery.setValidForMs(
-          call.getMillisUntil(
-              partition.root.putNewRevision(
-                  partition.getDeliveryKey(message.getSequence()), entry)));
     }
     if (body != null) {
       delivery.setBody(body);
@@ -75,6 +74,25 @@ final class DequeueReply {
 
   void sendAfterCommit() {
     partition.root.confirmReply(call, this::finishStep);
+  }
+
+  private Delivery.Builder addMessage(QueuedMessage message, long sequence) {
+    Receipt receipt =
+        Receipt.newBuilder()
+            .setPartition(partition.getIndex())
+            .setInShard(partition.getRoutes().isInShard(partition.getIndex()))
+            .setSequence(sequence)
+            .setAttempt(message.getAttempt())
+            .setKey(message.getKey())
+            .setToken(message.getToken())
+            .build();
+    Delivery.Builder delivery =
+        Delivery.newBuilder()
+            .setMessageId(Receipts.formatMessageId(partition.getIndex(), sequence))
+            .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt))
+            .setAttempt(message.getAttempt());
+    deliveries.add(delivery);
+    return delivery;
   }
 
   private void addGrant(Delivery.Builder delivery, KeyReply grant) {

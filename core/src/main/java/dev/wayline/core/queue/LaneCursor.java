@@ -1,11 +1,14 @@
 package dev.wayline.core.queue;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Run;
 import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
@@ -157,17 +160,49 @@ final class LaneCursor {
     openData = data;
   }
 
+  /** Makes one delivery of a run's first messages, whose encoded form is {@code data}. */
+  private static TakenMessage createBatch(
+      Entry run, List<Runs.DecodedMessage> messages, ByteString data) {
+    QueuedMessage.Builder batch =
+        QueuedMessage.newBuilder()
+            .setSequence(run.getRun().getNextSequence())
+            .setReadyWallMs(MessageRules.getReadyWallMillis(run));
+    messages.forEach(
+        message ->
+            batch
+                .addBodyLengths(message.body().size())
+                .addBodyCrc32C(Digests.computeCrc32c(message.body())));
+    Payload whole = run.getPayload();
+    Payload payload =
+        whole.hasObject()
+            ? Payloads.createReference(
+                whole.getObject(), whole.getOffset() + run.getRun().getOffset(), data)
+            : Runs.createInline(data);
+    return new TakenMessage(Entry.newBuilder().setPayload(payload).setMessage(batch).build(), data);
+  }
+
   private List<TakenMessage> splitRun(Entry entry, ByteString data, int count) {
     Run run = entry.getRun();
     Payload payload = entry.getPayload();
     Runs.Reader reader = new Runs.Reader(data, run.getOffset());
-    List<TakenMessage> messages = new ArrayList<>(count);
+    List<Runs.DecodedMessage> decoded = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
+      decoded.add(reader.readMessage());
+    }
+    List<TakenMessage> messages = new ArrayList<>(1);
+    if (count > 1 && Iterables.all(decoded, message -> message.key().isEmpty())) {
       messages.add(
-          reader
-              .readMessage()
-              .toTaken(
-                  payload, run.getNextSequence() + index, MessageRules.getReadyWallMillis(entry)));
+          createBatch(entry, decoded, data.substring(run.getOffset(), reader.getOffset())));
+    } else {
+      for (int index = 0; index < count; index++) {
+        messages.add(
+            decoded
+                .get(index)
+                .toTaken(
+                    payload,
+                    run.getNextSequence() + index,
+                    MessageRules.getReadyWallMillis(entry)));
+      }
     }
     if (count == run.getRemainingCount()) {
       releaseData();

@@ -1,9 +1,13 @@
 package dev.wayline.core.queue;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.QueuedMessage.Status;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The life of a message, as pure functions of its entry. Some also apply to a run. */
 final class MessageRules {
@@ -17,8 +21,14 @@ final class MessageRules {
     return message.getMessage().getStatus() == Status.IN_FLIGHT;
   }
 
+  static boolean isBatch(Entry entry) {
+    return entry.getMessage().getBodyLengthsCount() > 0;
+  }
+
   static int countMessages(Entry entry) {
-    return entry.hasRun() ? entry.getRun().getRemainingCount() : 1;
+    return entry.hasRun()
+        ? entry.getRun().getRemainingCount()
+        : Math.max(1, entry.getMessage().getBodyLengthsCount());
   }
 
   /** Returns a number that stays the same while a run is consumed. */
@@ -64,6 +74,41 @@ final class MessageRules {
                     .setStatus(Status.QUEUED)
                     .setUncountedAttempts(message.getAttempt()))
             .build();
+  }
+
+  /** Returns an entry for each message of a batch. It needs no read of the payload. */
+  static List<Entry> splitBatch(Entry batch) {
+    QueuedMessage shared = batch.getMessage();
+    Payload payload = batch.getPayload();
+    List<Entry> messages = new ArrayList<>();
+    int offset = 0;
+    for (int index = 0; index < shared.getBodyLengthsCount(); index++) {
+      int length = shared.getBodyLengths(index);
+      offset += Runs.computePlainHeaderBytes(length);
+      Payload body =
+          payload.hasObject() && length > 0
+              ? payload.toBuilder()
+                  .setOffset(payload.getOffset() + offset)
+                  .setLength(length)
+                  .setCrc32C(shared.getBodyCrc32C(index))
+                  .build()
+              : Runs.createInline(
+                  length == 0
+                      ? ByteString.EMPTY
+                      : payload.getData().substring(offset, offset + length));
+      messages.add(
+          batch.toBuilder()
+              .setPayload(body)
+              .setMessage(
+                  QueuedMessage.newBuilder()
+                      .setStatus(shared.getStatus())
+                      .setAttempt(shared.getAttempt())
+                      .setReadyWallMs(shared.getReadyWallMs())
+                      .setSequence(shared.getSequence() + index))
+              .build());
+      offset += length;
+    }
+    return messages;
   }
 
   static Entry claimMessage(Entry entry, long token, long deadlineMillis) {

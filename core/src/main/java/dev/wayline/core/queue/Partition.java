@@ -1,5 +1,7 @@
 package dev.wayline.core.queue;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -22,6 +24,8 @@ import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.Table;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,7 @@ final class Partition {
   private final RowKey deliveryPrefix;
   private QueueRoutes routes;
   private PartitionRef reference;
+  private final NavigableSet<Long> batchSequences = new TreeSet<>();
   private int deliveryCount;
   private int inFlightCount;
 
@@ -147,7 +152,27 @@ final class Partition {
     return table.getResident(getDeliveryKey(sequence));
   }
 
+  /** Gives each message of a batch a row of its own, and returns their entries. */
+  List<Entry> splitDelivery(Entry delivery) {
+    if (!MessageRules.isBatch(delivery)) {
+      return List.of(delivery);
+    }
+    List<Entry> messages = MessageRules.splitBatch(delivery);
+    replaceDelivery(delivery, null);
+    messages.forEach(message -> replaceDelivery(null, message));
+    return messages;
+  }
+
+  /** Finds a single message, for which it may split a batch. */
   @Nullable Entry findInFlight(long sequence, long attempt) {
+    Long batchSequence = batchSequences.floor(sequence);
+    if (batchSequence != null) {
+      Entry batch = requireNonNull(findDelivery(batchSequence));
+      if (MessageRules.isInFlight(batch)
+          && sequence < batchSequence + MessageRules.countMessages(batch)) {
+        splitDelivery(batch);
+      }
+    }
     Entry message = findDelivery(sequence);
     return message != null
             && MessageRules.isInFlight(message)
@@ -175,8 +200,14 @@ final class Partition {
 
   void countDelivery(@Nullable Entry message, int increment) {
     if (message != null) {
-      deliveryCount += increment;
-      inFlightCount += MessageRules.isInFlight(message) ? increment : 0;
+      int count = increment * MessageRules.countMessages(message);
+      deliveryCount += count;
+      inFlightCount += MessageRules.isInFlight(message) ? count : 0;
+      if (count > 1) {
+        batchSequences.add(message.getMessage().getSequence());
+      } else if (count < -1) {
+        batchSequences.remove(message.getMessage().getSequence());
+      }
     }
   }
 

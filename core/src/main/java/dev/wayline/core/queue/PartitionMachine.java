@@ -261,7 +261,7 @@ final class PartitionMachine {
       if (!MessageRules.isTask(message) || !MessageRules.isInFlight(message)) {
         partition.replaceDelivery(message, null);
         backlog.blocked.unlockKey(message);
-        count++;
+        count += MessageRules.countMessages(message);
       }
     }
     cleaner.startIfNeeded();

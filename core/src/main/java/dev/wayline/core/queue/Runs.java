@@ -75,6 +75,19 @@ public final class Runs {
     return messages;
   }
 
+  /** Returns the size of a plain message's empty key and of its body's length. */
+  static int computePlainHeaderBytes(int bodyBytes) {
+    return 1 + CodedOutputStream.computeUInt32SizeNoTag(bodyBytes);
+  }
+
+  /** A small payload stays in its row, where a slice would keep the whole run in memory. */
+  static Payload createInline(ByteString slice) {
+    return Payloads.createInline(
+        slice.size() > MAX_COPIED_BYTES
+            ? slice
+            : UnsafeByteOperations.unsafeWrap(slice.toByteArray()));
+  }
+
   /** Returns runs of at most {@code maxCount} messages each. */
   static List<NewRun> splitRun(NewRun run, int maxCount) {
     if (run.getMessageCount() <= maxCount) {
@@ -128,12 +141,7 @@ public final class Runs {
       if (run.hasObject() && body.size() > MAX_COPIED_BYTES / 4) {
         payload = Payloads.createReference(run.getObject(), run.getOffset() + bodyOffset, body);
       } else {
-        // A small body stays in its row, where a slice would keep the whole run in memory.
-        payload =
-            Payloads.createInline(
-                body.size() > MAX_COPIED_BYTES
-                    ? body
-                    : UnsafeByteOperations.unsafeWrap(body.toByteArray()));
+        payload = createInline(body);
       }
       QueuedMessage.Builder message =
           QueuedMessage.newBuilder()

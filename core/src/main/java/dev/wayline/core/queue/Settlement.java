@@ -92,7 +92,7 @@ final class Settlement {
       extendDeadline(message, CHECK_INTERVAL_MILLIS);
       probeTask(message, () -> {});
     } else {
-      endDelivery(message, 0);
+      partition.splitDelivery(message).forEach(part -> endDelivery(part, 0));
       root.requestCommit();
     }
   }
@@ -163,6 +163,12 @@ final class Settlement {
                 () -> {
                   Outcome.Builder result = Outcome.newBuilder();
                   for (int index = 0; index < request.getReceiptsCount(); index++) {
+                    int batchCount =
+                        call.getCommand().hasAck() ? removeWholeBatch(request, index) : 0;
+                    if (batchCount > 0) {
+                      index += batchCount - 1;
+                      continue;
+                    }
                     Entry message = findPlainDelivery(request.getReceipts(index));
                     if (message == null) {
                       result.addFencedReceiptIndexes(index);
@@ -175,6 +181,30 @@ final class Settlement {
     if (outcome != null) {
       root.confirmReply(call, describeResults(call, request, outcome));
     }
+  }
+
+  /**
+   * Removes a batch whose receipts follow in order from {@code start}, and returns its size or 0.
+   */
+  private int removeWholeBatch(Command.Settle ack, int start) {
+    long firstSequence = ack.getReceipts(start).getSequence();
+    Entry batch = partition.findDelivery(firstSequence);
+    if (batch == null
+        || !MessageRules.isBatch(batch)
+        || !MessageRules.isInFlight(batch)
+        || start + MessageRules.countMessages(batch) > ack.getReceiptsCount()) {
+      return 0;
+    }
+    int count = MessageRules.countMessages(batch);
+    for (int index = 0; index < count; index++) {
+      Receipt receipt = ack.getReceipts(start + index);
+      if (receipt.getSequence() != firstSequence + index
+          || receipt.getAttempt() != batch.getMessage().getAttempt()) {
+        return 0;
+      }
+    }
+    partition.replaceDelivery(batch, null);
+    return count;
   }
 
   private Reply describeResults(Call call, Command.Settle request, Outcome outcome) {

@@ -5,7 +5,7 @@ import dev.wayline.core.proto.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message that has left the backlog for a delivery.
+ * A message, or a batch of them, that has left the backlog for a delivery.
  *
  * @param body the payload's bytes, if they are at hand
  */
