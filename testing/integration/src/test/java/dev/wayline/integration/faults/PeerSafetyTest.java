@@ -1,18 +1,18 @@
 package dev.wayline.integration.faults;
 
 import static dev.wayline.integration.support.Requests.createAcquire;
-import static dev.wayline.integration.support.Requests.createEnqueue;
 import static dev.wayline.integration.support.Requests.createGetClusterStatus;
-import static dev.wayline.integration.support.Requests.createGetQueue;
+import static dev.wayline.integration.support.Requests.createGetLease;
+import static dev.wayline.integration.support.Requests.createRelease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.api.v1.PurgeQueueRequest;
-import dev.wayline.api.v1.Request;
 import dev.wayline.cluster.LocalCluster;
 import dev.wayline.core.port.Layout;
 import dev.wayline.integration.support.Waits;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,24 +21,30 @@ class PeerSafetyTest extends ClusterFixture {
   private static final int ROOT_COUNT = 20;
 
   @Test
-  void forwardThatWaitedForAPausedServerIsNotApplied() {
+  void forwardThatWaitedForAPausedServerIsNotApplied() throws InterruptedException {
     startCluster(createOptions(Layout.OBJECTS).setServerCount(2));
     TestClient healthy = client.selectServer(1);
     healthy.waitForOwningServers(2);
-    Waits.runConcurrently(ROOT_COUNT, index -> healthy.runRequest(createEnqueue("q" + index, "a")));
-    Waits.runConcurrently(ROOT_COUNT, index -> healthy.runRequest(createPurge("q" + index, 0)));
+    Waits.runConcurrently(
+        ROOT_COUNT,
+        index ->
+            healthy.runRequest(
+                createRelease("key-" + index, healthy.acquireToken("key-" + index))));
 
     cluster.pauseServer(0);
-    // The timeout ends before the failover, so no other copy of the purge leaves a request record.
-    Waits.runConcurrently(ROOT_COUNT, index -> healthy.sendAttempt(createPurge("q" + index, 500)));
-    Waits.runConcurrently(ROOT_COUNT, index -> healthy.runRequest(createEnqueue("q" + index, "b")));
+    // A call that times out before the failover leaves no request record on the new owner.
+    Waits.runConcurrently(
+        ROOT_COUNT,
+        index ->
+            healthy.sendAttempt(
+                createAcquire("key-" + index).toBuilder().setTimeoutMs(300 + 40 * index).build()));
+    List<Long> expectedTokens = readTokens(healthy);
     cluster.resumeServer(0);
     healthy.waitForOwningServers(2);
+    // A wrongly applied forward would have had its whole timeout by then.
+    Thread.sleep(2_000);
 
-    for (int index = 0; index < ROOT_COUNT; index++) {
-      assertThat(client.runRequest(createGetQueue("q" + index)).getGetQueue().getReadyCount())
-          .isEqualTo(1);
-    }
+    assertThat(readTokens(client)).isEqualTo(expectedTokens);
   }
 
   @Test
@@ -64,10 +70,10 @@ class PeerSafetyTest extends ClusterFixture {
     }
   }
 
-  private static Request createPurge(String queue, int timeoutMillis) {
-    return Request.newBuilder()
-        .setPurgeQueue(PurgeQueueRequest.newBuilder().setQueue(queue))
-        .setTimeoutMs(timeoutMillis)
-        .build();
+  private static List<Long> readTokens(TestClient reader) {
+    return IntStream.range(0, ROOT_COUNT)
+        .mapToObj(
+            index -> reader.runRequest(createGetLease("key-" + index)).getGetLease().getToken())
+        .toList();
   }
 }
