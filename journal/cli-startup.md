@@ -52,6 +52,29 @@ What remains is mostly the JVM's own start and picocli. A native image would rem
 toolchain and a build for each platform; it was not tried. A loop over messages should use `wayline work`, which
 starts one JVM in all.
 
+## A second round, with a goal of 200 ms
+
+The goal was missed. The class loading log showed what the first round had overlooked: picocli is compiled for Java 5, and the cache leaves out such
+classes, so they were parsed and verified at every start. Opening over a hundred jars took 50 ms or more. `MergedJar` now writes one jar, with picocli's classes
+rebuilt for Java 8. `queue enqueue --json` against a server, without the launcher, medians of 9 interleaved runs at a load average of 12:
+
+| Variant | Wall ms (range) | CPU ms | Kept |
+|---|---|---|---|
+| Before | 680 (593-797) | 1298 | |
+| One jar of everything | 583 (532-731) | 1115 | Yes |
+| One jar of the client's libraries | 568 (506-683) | 1037 | No: the list would need maintenance |
+| That, without archive relocation | 566 (483-781) | 1064 | No |
+| That, with an initial heap of 256 MB | 535 (494-699) | 1058 | 128 MB |
+| That, without Netty's flight recorder events | 554 (491-693) | 1078 | Yes |
+| That, interpreted only | 884 (662-1054) | 901 | No |
+
+`LibraryWarmup` also brings back the initialization on other threads. The command waits for them, so it never initializes their classes concurrently.
+
+With everything and the launcher, 11 interleaved runs at a load average of 51 took 560 ms (479-963) and 1323 ms of CPU, against 772 ms (702-882) and 1313 ms.
+
+The launcher takes 30 ms and the JVM 80 to 140 ms before `main`. Of the main thread's remaining time, two thirds was picocli's reflection, a quarter the JDK's
+generation of annotation proxies alone. 200 ms needs a native image or a resident process; neither was tried.
+
 ## Who records the cache
 
 A cache fits one JVM build and one set of jars, so the archive cannot ship it. `-XX:+AutoCreateSharedArchive` needs

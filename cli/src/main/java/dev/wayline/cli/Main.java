@@ -19,6 +19,7 @@ import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -59,6 +60,12 @@ public final class Main {
     // Loading a command takes time, so the others are loaded only for help and completion.
     String name = arguments.length > 0 ? arguments[0] : "";
     boolean isKnown = COMMAND_NAMES.contains(name);
+    LibraryWarmup warmup = new LibraryWarmup();
+    if (isKnown && isClientCommand(name)) {
+      // Netty would otherwise initialize the servers' logging library.
+      InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
+      warmup.start();
+    }
     CommandLine root =
         createCommandLine(
             isKnown ? List.of(name) : COMMAND_NAMES, arguments.length > 1 ? arguments[1] : "");
@@ -67,12 +74,15 @@ public final class Main {
     if (selected == null || !(selected.getCommand() instanceof ClientCommand command)) {
       return root.execute(arguments);
     }
-    // Netty would otherwise initialize the servers' logging library.
-    InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
     for (CommandLine operation : selected.getSubcommands().values()) {
       // Lists an operation's own options before the inherited ones.
       operation.getCommandSpec().usageMessage().sortOptions(false).abbreviateSynopsis(true);
     }
+    root.setExecutionStrategy(
+        parsed -> {
+          warmup.awaitEnd();
+          return new CommandLine.RunLast().execute(parsed);
+        });
     try {
       return root.execute(arguments);
     } finally {
@@ -86,7 +96,12 @@ public final class Main {
   }
 
   private static CommandLine createCommandLine(List<String> names, String operation) {
-    CommandLine root = new CommandLine(new Main());
+    // Reading this class's annotations takes time, and a client command needs none of them.
+    CommandLine root =
+        new CommandLine(
+            names.size() == 1 && isClientCommand(names.getFirst())
+                ? CommandSpec.create().name("wayline")
+                : new Main());
     root.getCommandSpec().version("wayline " + Main.class.getPackage().getImplementationVersion());
     for (String name : names) {
       root.addSubcommand(name, createCommand(getCommandClass(name), operation));
@@ -114,6 +129,10 @@ public final class Main {
           .forEach(command::addSubcommand);
     }
     return command;
+  }
+
+  private static boolean isClientCommand(String name) {
+    return ClientCommand.class.isAssignableFrom(getCommandClass(name));
   }
 
   private static Class<?> getCommandClass(String name) {
