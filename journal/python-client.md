@@ -88,3 +88,32 @@ minutes for each row on a busy machine, so a round is now a fixed time.
 | Python's dequeue of 1,000 against Java's | JSON: curl alone has two thirds of the gap | `binascii` without `base64`'s wrappers, slots and one clock read for the batch. Client CPU went from 3.0, 5.2, 3.0 ms to 4.8, 2.4, 2.6 ms, which is within the noise; `json.loads` is 1.0 to 2.3 ms of it. |
 | Java's 50 MB transfers, at 2.2 to 3 times curl's in both runs | Over half of the gap is the client's SHA-256 | Kept; [the review](review.md) has the numbers |
 | The CLI, at about 1 s or more for any call | Starting a process and a JVM | Use `wayline work` or a library in loops |
+
+## A handler that holds the GIL
+
+`sum(range(3_000_000_000))` starves the renewal thread, so the task ran on two workers and never completed.
+
+| Option | Why not |
+|---|---|
+| A native thread | The package would no longer be pure Python |
+| Run the handler in a child process | Handlers would lose their globals and connections |
+| Fork a renewing process | Unsafe with threads, and it pins a copy of a large heap |
+| Start a second interpreter that renews only when the worker is overdue | Chosen |
+
+Each worker loop writes its present task to shared memory, which costs no system call. The backup process looks every 100 ms, and renews at half of the
+TTL, where the worker renews at two thirds. It does not renew for a stopped worker, and exits with it. The worker reads the backup's expiry before
+it declares a loss. An `ssl.SSLContext` cannot be passed to a process, so a client with one has no backup.
+
+## A worker's cost for a task
+
+`workloads/interfaces/worker_rate.py --threads 64 --tasks 2000`, Python 3.10, three `packed` servers on the instant store, three alternating rounds. The load
+average was 140 to 190 on 32 cores, so the rates are lower bounds and only the ratios of the CPU times mean much.
+
+| Worker | Tasks/s | CPU a task, µs |
+|---|---|---|
+| 0.1.0 | 190, 247, 239 | 3,673, 3,769, 3,750 |
+| The renewal thread starts only for a task that lasts 0.25 s | 249, 309, 323 | 2,857, 2,526, 2,626 |
+| Also, the completion takes the next task | 463, 480, 501 | 1,629, 1,619, 1,430 |
+
+`task.complete()` inside a handler takes no next task. The handler may then set `stop`, or acquire the key that the next task would hold. A handler
+returns a `Completion` to get the saving.

@@ -90,6 +90,7 @@ def test_renewal_ends_with_a_released_or_abandoned_handle(fake, fake_client, is_
     fake.set_replies("acquire", create_grant(900_000))
     other_threads = list_renewer_threads()
     lease = fake_client.lease("key", ttl=900)
+    wait_until(lambda: list_renewer_threads() - other_threads)
     (thread,) = list_renewer_threads() - other_threads
     if is_released:
         lease.release()
@@ -106,6 +107,7 @@ def test_interrupted_acquisition_leaves_no_renewal(fake, fake_client, monkeypatc
         start_renewer(renewer)
         raise KeyboardInterrupt
 
+    monkeypatch.setattr(wayline._renewer, "_THREAD_START_DELAY", 900)  # Too long to be used.
     monkeypatch.setattr(wayline._renewer.Renewer, "start", start_and_interrupt)
     fake.set_replies("acquire", create_grant(900_000))
     with pytest.raises(KeyboardInterrupt) as interruption:

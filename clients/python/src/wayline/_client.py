@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from . import _state
+from ._backup import Backup
 from ._caller import Caller, Request
 from ._clock import read_clock
 from ._errors import LeaseHeldError, LeaseLostError
@@ -64,6 +65,8 @@ class Client:
         self._caller = Caller(
             [Endpoint(address, context, bearer_token) for address in addresses], timeout
         )
+        settings = {"addresses": addresses, "tls": bool(context), "bearer_token": bearer_token}
+        self._backup = Backup(None if isinstance(tls, ssl.SSLContext) else settings)
         self._owner = owner
         self._partition_counts: dict[str, int] = {}
 
@@ -114,7 +117,7 @@ class Client:
 
     def get_queue(self, name: str) -> Queue:
         """Returns a handle for the queue `name`, without a request."""
-        return Queue(self._caller, name, self._get_owner, self._partition_counts)
+        return Queue(self._caller, name, self._get_owner, self._partition_counts, self._backup)
 
     def list_queues(self, prefix: str = "") -> dict[str, QueueSettings]:
         """Returns the settings of each queue whose name starts with `prefix`."""

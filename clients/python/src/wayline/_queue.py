@@ -1,10 +1,12 @@
 """Messages, tasks and the administration of one queue."""
 
+import contextlib
 import math
 import threading
 import urllib.parse
 from collections.abc import Callable, Iterable
 
+from ._backup import Backup
 from ._caller import Caller, Request
 from ._consumer import Consumer
 from ._errors import (
@@ -28,6 +30,7 @@ from ._protocol import (
     encode_duration,
     encode_ttl,
 )
+from ._renewer import logger
 from ._request_ids import parse_partition_count
 from ._task import Task
 from ._worker import Worker
@@ -44,6 +47,7 @@ class Queue:
         name: str,
         get_owner: Callable[[], str],
         partition_counts: dict[str, int],
+        backup: Backup,
     ) -> None:
         if not name:
             raise ValueError("the queue name must not be empty")
@@ -52,6 +56,7 @@ class Queue:
         self._get_owner = get_owner
         self._path = f"/v1/queues/{urllib.parse.quote(name, safe='')}"
         self._partition_counts = partition_counts
+        self._backup = backup
         self._consumer = Consumer(caller, self._path, get_owner)
 
     def enqueue(
@@ -140,7 +145,13 @@ class Queue:
         coroutine, the task returns to the queue and this method raises `TypeError`.
         """
         consumer = Consumer(self._caller, self._path, self._get_owner)
-        Worker(self.name, consumer, handler, visibility, stop or threading.Event()).run()
+        with contextlib.ExitStack() as stack:
+            try:
+                slot = stack.enter_context(self._backup.reserve_slot())
+            except OSError as error:
+                logger.warning("tasks are not extended while a handler holds the GIL: %s", error)
+                slot = None
+            Worker(self.name, consumer, handler, visibility, stop or threading.Event(), slot).run()
 
     def get_status(self) -> QueueStatus:
         return parse_queue_status(self._caller.call_json(Request("GET", self._path)))

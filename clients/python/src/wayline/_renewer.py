@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterator
 from dataclasses import replace
 
+from ._backup import Slot
 from ._caller import FIRST_ATTEMPT_TIMEOUT, Caller, Request, jitter
 from ._clock import read_clock
 from ._errors import LeaseLostError, OutcomeUnknownError, WaylineError
@@ -17,6 +18,37 @@ logger = logging.getLogger("wayline")
 _MIN_ATTEMPT_TIMEOUT = 0.25
 # A lock's timeout does not count a suspension, so a waiting thread reads the clock this often.
 _MAX_WAIT_DURATION = 1.0
+_THREAD_START_DELAY = 0.25
+
+
+class _ThreadStarter:
+    """Starts renewal threads after a delay, which spares a short task the cost of one."""
+
+    def __init__(self) -> None:
+        self._reset_state()
+        os.register_at_fork(after_in_child=self._reset_state)
+
+    def add_renewer(self, renewer: "Renewer") -> None:
+        with self._lock:
+            if not self._renewers:
+                timer = threading.Timer(_THREAD_START_DELAY, self._start_threads)
+                timer.daemon = True
+                timer.start()
+            self._renewers.append(renewer)
+
+    def _reset_state(self) -> None:
+        self._lock = threading.Lock()
+        self._renewers: list[Renewer] = []
+
+    def _start_threads(self) -> None:
+        with self._lock:
+            renewers, self._renewers = self._renewers, []
+        for renewer in renewers:
+            if renewer.get_remaining():
+                renewer.start_thread()
+
+
+_thread_starter = _ThreadStarter()
 
 
 class Renewer:
@@ -41,6 +73,7 @@ class Renewer:
         self._is_stopped = False
         self._loss_reason: str | None = None
         self._unknown_ending: str | None = None
+        self._backup: Slot | None = None
         self.expires_at = expires_at
 
     def start(self) -> None:
@@ -51,6 +84,19 @@ class Renewer:
             except WaylineError as error:
                 self.stop(f"its grant arrived late and its renewal failed with {error}")
         self.check_valid()
+        if self.expires_at - read_clock() > self._ttl * 2 / 3 + 2 * _THREAD_START_DELAY:
+            _thread_starter.add_renewer(self)
+        else:
+            self.start_thread()
+
+    def set_backup(self, slot: Slot | None) -> None:
+        """Lets the backup process renew in place of this one, until `stop`."""
+        with self._condition:
+            if slot and not self._is_stopped:
+                self._backup = slot
+                slot.publish_renewal(self._request, self._ttl, self.expires_at)
+
+    def start_thread(self) -> None:
         threading.Thread(target=self._repeat_renewals, name="wayline-renewer", daemon=True).start()
 
     def stop(self, loss_reason: str | None = None) -> None:
@@ -61,6 +107,8 @@ class Renewer:
             if not self._is_stopped:
                 self._is_stopped, self._loss_reason = True, loss_reason
                 self._condition.notify_all()
+                if self._backup:
+                    self._backup.clear_renewal()
 
     def is_inherited(self) -> bool:
         """Returns whether this is a forked child's copy, whose locks may be held forever."""
@@ -70,7 +118,11 @@ class Renewer:
         if self.is_inherited():
             return 0
         with self._condition:
-            remaining = self.expires_at - read_clock()
+            # Read once: this thread can lose the GIL to a handler between any two lines.
+            now = read_clock()
+            if self._backup and self.expires_at - now < self._ttl / 2:
+                self.expires_at = max(self.expires_at, self._backup.read_expiry(self._request))
+            remaining = self.expires_at - now
             if remaining <= 0:
                 self.stop("no renewal was confirmed before it expired")
             return 0 if self._is_stopped else remaining
@@ -135,7 +187,9 @@ class Renewer:
         renew_at = self.expires_at - self._ttl * 2 / 3
         while not self.wait_until_stopped(renew_at):
             try:
-                self.expires_at = max(self.expires_at, self._send_renewal(self.expires_at))
+                expires_at = self._send_renewal(self.expires_at)
+                self.expires_at = max(self.expires_at, expires_at)
+                self.set_backup(self._backup)
             except LeaseLostError as error:
                 # A renewal that follows this client's own release or completion is not a loss.
                 with self._ending_lock:

@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from multiprocessing.pool import AsyncResult
 from multiprocessing.process import BaseProcess
 
+from ._backup import Slot
 from ._caller import jitter
 from ._consumer import Consumer
 from ._errors import DataCorruptedError, OutcomeUnknownError, UnavailableError
@@ -43,6 +44,7 @@ class Worker:
     handler: Callable[[Task], object]
     visibility: float
     stop: threading.Event
+    backup_slot: Slot | None
 
     def run(self) -> None:
         if (
@@ -84,6 +86,7 @@ class Worker:
     def _process_task(self, task: Task) -> Task | None:
         """Returns the next task, if it came with the completion of `task`."""
         with task:
+            task._renewer.set_backup(self.backup_slot)
             try:
                 result = self.handler(task)
                 if _is_deferred_work(result):
