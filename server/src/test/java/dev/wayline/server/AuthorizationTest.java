@@ -54,7 +54,7 @@ class AuthorizationTest {
   private static final String TOKEN_SUFFIX = "-0123456789abcdef";
   private static final ImmutableList<String> RIGHTS = ImmutableList.of("read", "write", "admin");
   private static final ImmutableSet<String> FILTERED_OPERATIONS =
-      ImmutableSet.of("list_queues", "get_cluster_status", "get_cluster_time");
+      ImmutableSet.of("list_queues", "get_cluster_status", "get_cluster_time", "get_routing_table");
   private static final ImmutableSet<String> ADMIN_OPERATIONS =
       ImmutableSet.of("revoke", "configure_queue", "purge_queue", "redrive_queue", "delete_queue");
   private static final SecurityConfig SECURITY = createSecurity();

@@ -39,6 +39,7 @@ public final class ClientOptions {
   final AttemptObserver observer;
   final BootClock clock;
   final @Nullable BiFunction<String, EventLoop, ManagedChannel> channelFactory;
+  final boolean connectsToAllEndpoints;
 
   private ClientOptions(Builder builder) {
     endpoints = builder.endpoints;
@@ -51,6 +52,7 @@ public final class ClientOptions {
     observer = builder.observer;
     clock = builder.clock;
     channelFactory = builder.channelFactory;
+    connectsToAllEndpoints = builder.connectsToAllEndpoints;
   }
 
   /** Starts from comma-separated {@code host:port} endpoints. */
@@ -94,6 +96,7 @@ public final class ClientOptions {
     private @Nullable BiFunction<String, EventLoop, ManagedChannel> channelFactory;
     private AttemptObserver observer = new AttemptObserver() {};
     private BootClock clock = BootClock.SYSTEM;
+    private boolean connectsToAllEndpoints;
 
     private Builder(List<String> endpoints) {
       if (endpoints.isEmpty()) {
@@ -110,6 +113,15 @@ public final class ClientOptions {
             "preferred endpoint " + endpoint + " is not one of " + endpoints);
       }
       preferredEndpoint = endpoint;
+      return this;
+    }
+
+    /**
+     * Keeps a connection to every endpoint, and calls owners directly. Default: only while the
+     * client is busy.
+     */
+    public Builder connectToAllEndpoints() {
+      connectsToAllEndpoints = true;
       return this;
     }
 

@@ -50,6 +50,10 @@ final class Connection {
   private static final int MAX_SILENT_TICKS = 6;
   private static final int HANDSHAKE_TIMEOUT_TICKS = 60;
 
+  /** Per connection, because an endpoint may be a load balancer. 0 until the server reports it. */
+  long serverId;
+
+  boolean hasRequestedTable;
   private final Dispatcher dispatcher;
   private final Endpoint endpoint;
   private final EventLoop loop;

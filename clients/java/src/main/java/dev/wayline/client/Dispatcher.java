@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
@@ -15,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ final class Dispatcher {
   private static final String CLOSED_MESSAGE = "the client is closed";
 
   /** A client with one worker has at most a call and a renewal open. */
-  private static final int MIN_OPEN_CALLS_FOR_STANDBY = 3;
+  static final int MIN_OPEN_CALLS_FOR_STANDBY = 3;
 
   private static final int MEAN_MAINTENANCE_TICKS = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -35,6 +37,7 @@ final class Dispatcher {
   final RetryBudget budget = new RetryBudget(System.nanoTime());
   final PartitionCounts partitionCounts = new PartitionCounts();
   final RequestIdSource requestIds;
+  final OwnerRouter router;
 
   /** The preferred endpoint, then the others in an order that spreads the clients' failovers. */
   private final List<Endpoint> endpoints;
@@ -62,6 +65,7 @@ final class Dispatcher {
       Collections.swap(addresses, 0, addresses.indexOf(options.preferredEndpoint));
     }
     endpoints = addresses.stream().map(address -> new Endpoint(this, address)).toList();
+    router = new OwnerRouter(this, endpoints);
     byte[] randomBytes = new byte[12];
     RANDOM.nextBytes(randomBytes);
     idPrefix = Base64.getUrlEncoder().encodeToString(randomBytes);
@@ -80,6 +84,13 @@ final class Dispatcher {
     return call;
   }
 
+  /** Makes a single attempt of a call that the client makes by itself. */
+  void sendOnce(Connection connection, Request request, Consumer<Reply> callback) {
+    RetryingCall call = RetryingCall.createInternal(this, request, callback);
+    connection.sendAttempt(call, ++lastCallId);
+    call.cancel();
+  }
+
   void dispatchCall(RetryingCall call) {
     if (closed || call.isExpiredRetry()) {
       call.abandonCall(CLOSED_MESSAGE);
@@ -88,8 +99,12 @@ final class Dispatcher {
     long nowNanos = System.nanoTime();
     Connection connection = selectConnection(call, nowNanos);
     if (connection != null && (!call.needsRequestId() || requestIds.prepareSample())) {
+      call.assignRequestId();
+      if (call.isRoutable()) {
+        connection = router.selectConnection(call.getRequest(), connection, nowNanos);
+      }
       connection.sendAttempt(call, ++lastCallId);
-      peakOpenCallCount = Math.max(peakOpenCallCount, connection.getOpenCallCount());
+      peakOpenCallCount = Math.max(peakOpenCallCount, countOpenCalls());
     } else if (call.isExpired(nowNanos)) {
       call.abandonCall(
           connection != null
@@ -152,6 +167,14 @@ final class Dispatcher {
     connections.remove(connection);
   }
 
+  int countOpenCalls() {
+    int count = 0;
+    for (Connection connection : connections) {
+      count += connection.getOpenCallCount();
+    }
+    return count;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -170,9 +193,10 @@ final class Dispatcher {
     for (int index = 1; index < endpoints.size(); index++) {
       endpoints.get(index).disconnectIfIdle(nowNanos);
     }
+    router.runTick(peakOpenCallCount, nowNanos);
     if (--ticksUntilMaintenance == 0) {
       maintainConnections(nowNanos);
-      peakOpenCallCount = connections.stream().mapToInt(Connection::getOpenCallCount).sum();
+      peakOpenCallCount = countOpenCalls();
       ticksUntilMaintenance = drawMaintenanceTicks();
     }
     dispatchWaiting();

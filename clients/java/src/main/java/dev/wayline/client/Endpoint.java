@@ -44,6 +44,10 @@ final class Endpoint {
     return connection != null && connection.isReady() ? connection : null;
   }
 
+  @Nullable Connection getHealthyConnection(long nowNanos) {
+    return connection != null && connection.isReady() && isHealthy(nowNanos) ? connection : null;
+  }
+
   /** Returns whether calls should use this endpoint, or wait for its handshake. */
   boolean isHealthy(long nowNanos) {
     return !hasFailed() && !isShed && !isEjected(nowNanos) && nowNanos - returnAtNanos >= 0;
@@ -92,6 +96,10 @@ final class Endpoint {
   }
 
   void recordResponse(Response response) {
+    // A server that is cut off from the store still answers these.
+    if (response.hasGetRoutingTable() || response.hasGetClusterTime()) {
+      return;
+    }
     FailureCode code = response.getFailure().getCode();
     if (code != FailureCode.UNAVAILABLE && code != FailureCode.OUTCOME_UNKNOWN) {
       consecutiveFailureCount = 0;

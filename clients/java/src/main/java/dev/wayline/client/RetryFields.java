@@ -72,6 +72,7 @@ record RetryFields(String requestId, boolean firstAttempt, int waitMillis) {
           LIST_QUEUES,
           GET_CLUSTER_STATUS,
           GET_CLUSTER_TIME,
+          GET_ROUTING_TABLE,
           OPERATION_NOT_SET ->
           null;
     };

@@ -37,7 +37,6 @@ final class RetryingCall implements Call {
 
   final @Nullable Transfer transfer;
   private final Dispatcher dispatcher;
-  private final Request request;
   private final @Nullable RetryFields fields;
   private final int waitMillis;
   private final Consumer<Reply> callback;
@@ -48,7 +47,7 @@ final class RetryingCall implements Call {
   private AttemptObserver observer;
   private String requestId;
   private boolean isFirstTransmission;
-  private int partitionCount;
+  private Request request;
   private long sentBootNanos;
   private @Nullable Attempt attempt;
   private long attemptDeadlineNanos;
@@ -83,7 +82,7 @@ final class RetryingCall implements Call {
       maybeApplied = !fields.requestId().isEmpty() && !fields.firstAttempt();
     }
     if (request.hasEnqueue() && !requestId.isEmpty()) {
-      partitionCount = PartitionCounts.parseCount(request.getEnqueue());
+      setPartitionCount(PartitionCounts.parseCount(request.getEnqueue()));
     }
     startBootNanos = dispatcher.options.clock.readNanos();
     sentBootNanos = startBootNanos;
@@ -116,26 +115,43 @@ final class RetryingCall implements Call {
     return fields != null && requestId.isEmpty();
   }
 
-  private void generateRequestId() {
+  void assignRequestId() {
+    if (!needsRequestId()) {
+      return;
+    }
     requestId = dispatcher.requestIds.generateId();
     isFirstTransmission = true;
     if (request.hasEnqueue()) {
-      partitionCount = dispatcher.partitionCounts.selectCount(request.getEnqueue());
+      int partitionCount = dispatcher.partitionCounts.selectCount(request.getEnqueue());
       requestId = PartitionCounts.appendCount(requestId, partitionCount);
+      setPartitionCount(partitionCount);
     }
+  }
+
+  private void setPartitionCount(int partitionCount) {
+    request =
+        request.toBuilder()
+            .setEnqueue(request.getEnqueue().toBuilder().setPartitionCount(partitionCount))
+            .build();
+  }
+
+  Request getRequest() {
+    return request;
+  }
+
+  /** A retry is left to the servers' routing, and a transfer's data never passes the owner. */
+  boolean isRoutable() {
+    return attemptCount == 0 && transfer == null;
   }
 
   /** Returns the request to transmit on {@code connection}. */
   Request beginAttempt(Connection connection, long callId) {
     long nowNanos = System.nanoTime();
     sentBootNanos = dispatcher.options.clock.readNanos();
-    if (needsRequestId()) {
-      generateRequestId();
-    }
     Request.Builder builder = request.toBuilder().setCallId(callId);
     int remainingWaitMillis = waitMillis;
     if (attemptCount == 0) {
-      dispatcher.budget.recordFirstAttempt(connection.getOpenCallCount() + 1, nowNanos);
+      dispatcher.budget.recordFirstAttempt(dispatcher.countOpenCalls() + 1, nowNanos);
     } else if (waitMillis > 0) {
       int elapsedMillis = (int) NANOSECONDS.toMillis(nowNanos - startNanos);
       remainingWaitMillis = Math.max(1, waitMillis - elapsedMillis);
@@ -145,9 +161,6 @@ final class RetryingCall implements Call {
       int sentWaitMillis = attemptCount == 0 ? fields.waitMillis() : remainingWaitMillis;
       new RetryFields(requestId, isFirstTransmission, sentWaitMillis).writeTo(builder);
       isFirstTransmission = false;
-    }
-    if (partitionCount != 0) {
-      builder.setEnqueue(builder.getEnqueue().toBuilder().setPartitionCount(partitionCount));
     }
     long timeoutMillis = remainingWaitMillis + (long) Limits.ATTEMPT_TIMEOUT_MILLIS;
     if (request.getTimeoutMs() > 0) {
@@ -307,6 +320,7 @@ final class RetryingCall implements Call {
   }
 
   private void deliverReply(Response response) {
+    dispatcher.router.recordResponse(request, response);
     if (response.hasEnqueue()) {
       dispatcher.partitionCounts.recordCount(
           request.getEnqueue().getQueue(), response.getEnqueue().getPartitionCount());

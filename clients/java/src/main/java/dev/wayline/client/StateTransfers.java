@@ -100,7 +100,7 @@ final class StateTransfers {
     return UnsafeByteOperations.unsafeWrap(buffer, 0, input.readNBytes(buffer, 0, CHUNK_BYTES));
   }
 
-  private static MessageDigest createDigest() {
+  static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

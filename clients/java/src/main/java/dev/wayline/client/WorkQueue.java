@@ -92,7 +92,7 @@ public final class WorkQueue {
       WaylineClient.Granted<ReceivedMessage> granted =
           client.requestGrants(
               Request.newBuilder().setDequeue(request).build(),
-              reply -> receiveDeliveries(reply, reply.response().getDequeue(), visibilityMillis));
+              reply -> receiveDeliveries(reply, visibilityMillis));
       Response response = granted.reply().response();
       boolean hasHint = response.getDequeue().hasHintPartition();
       boolean mayContinue =
@@ -130,8 +130,7 @@ public final class WorkQueue {
     try {
       WaylineClient.Granted<ReceivedMessage> granted =
           client.requestGrants(
-              request.build(),
-              reply -> receiveDeliveries(reply, getNext(reply.response()), visibilityMillis));
+              request.build(), reply -> receiveDeliveries(reply, visibilityMillis));
       return message
           .recordEnd(granted.reply().toOutcome())
           .flatMap(ReceivedMessage::toCompletionOutcome)
@@ -218,12 +217,8 @@ public final class WorkQueue {
     return results;
   }
 
-  private static DequeueResponse getNext(Response response) {
-    return response.hasAck() ? response.getAck().getNext() : response.getComplete().getNext();
-  }
-
-  private List<ReceivedMessage> receiveDeliveries(
-      Reply reply, DequeueResponse response, int visibilityMillis) {
+  private List<ReceivedMessage> receiveDeliveries(Reply reply, int visibilityMillis) {
+    DequeueResponse response = Responses.getDequeued(reply.response());
     if (response.hasHintPartition()) {
       partition = response.getHintPartition();
     }

@@ -11,6 +11,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestBatch;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ResponseBatch;
+import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.api.v1.State;
 import dev.wayline.api.v1.WaylineGrpc;
 import io.grpc.InsecureServerCredentials;
@@ -93,6 +94,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
             .start();
     this.port = server.getPort();
     setHandler(Request.OperationCase.GET_CLUSTER_TIME, request -> createTime(CLUSTER_TIME_MILLIS));
+    setOwner(this);
   }
 
   static Response.Builder createFailure(FailureCode code) {
@@ -103,6 +105,19 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     Response.Builder response = Response.newBuilder();
     response.getGetClusterTimeBuilder().setTimeMs(timeMillis);
     return response;
+  }
+
+  /** Reports that {@code owner} has the only shard. */
+  void setOwner(FakeServer owner) {
+    RoutingTable table =
+        RoutingTable.newBuilder()
+            .setServerId(port)
+            .addOwnerIds(owner.port)
+            .addSlotOwners(0)
+            .build();
+    setHandler(
+        Request.OperationCase.GET_ROUTING_TABLE,
+        request -> Response.newBuilder().setGetRoutingTable(table));
   }
 
   int getPort() {
@@ -191,7 +206,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     Uninterruptibles.sleepUninterruptibly(delayPerBatch);
     cancelledCallIds.addAll(batch.getCancelledCallIdsList());
     for (Request request : batch.getRequestsList()) {
-      if (!request.hasGetClusterTime()) {
+      if (!request.hasGetClusterTime() && !request.hasGetRoutingTable()) {
         requests.add(request);
       }
       OpenCall call = new OpenCall(request, stream);

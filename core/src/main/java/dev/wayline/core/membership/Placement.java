@@ -2,6 +2,8 @@ package dev.wayline.core.membership;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import dev.wayline.api.v1.RoutingTable;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.SlotTable;
@@ -80,6 +82,16 @@ public final class Placement {
         .addAllAddresses(Lists.transform(owners, View.Owner::address))
         .addAllAddressIndexes(Ints.asList(ownerIndexes))
         .addAllLoopIndexes(Ints.asList(loopIndexes))
+        .build();
+  }
+
+  /** Returns the table with which the clients of the server at {@code address} find owners. */
+  public RoutingTable toRoutingTable(String address, boolean isPacked) {
+    return RoutingTable.newBuilder()
+        .setServerId(Digests.hashText(address).high())
+        .addAllOwnerIds(Lists.transform(owners, owner -> Digests.hashText(owner.address()).high()))
+        .addAllSlotOwners(Ints.asList(ownerIndexes))
+        .setPacked(isPacked)
         .build();
   }
 

@@ -56,6 +56,9 @@ final class LoopService implements Service {
   public Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback) {
     if (handlers == null || (isRefusing && !request.hasGetClusterStatus())) {
       callback.accept(refusal);
+    } else if (request.hasGetRoutingTable()) {
+      callback.accept(
+          Response.newBuilder().setGetRoutingTable(handlers.router.buildRoutingTable()).build());
     } else if (request.hasGetClusterStatus()) {
       handlers.status.getClusterStatus(
           request.getGetClusterStatus().getLocalOnly(),

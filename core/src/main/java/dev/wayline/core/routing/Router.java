@@ -2,6 +2,7 @@ package dev.wayline.core.routing;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.Counters.Counter;
@@ -78,6 +79,10 @@ public final class Router implements CommandSender {
 
   public View getView() {
     return view;
+  }
+
+  public RoutingTable buildRoutingTable() {
+    return view.placement().toRoutingTable(address, format.getShardCount() > 0);
   }
 
   public void setView(View newView) {

@@ -11,9 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 
-/** Open connections, spread evenly over the servers. */
+/**
+ * Open connections, spread evenly over the servers. Where several workers share each, a client has
+ * one to every server and calls owners, as a busy client does by default.
+ */
 public final class ConnectionPool implements AutoCloseable {
   private static final int CONNECT_CONCURRENCY = 64;
+  private static final int MIN_WORKERS_PER_ROUTED_CONNECTION = 3;
 
   /** A client opens a socket for each of its HTTP calls, so more clients only add idle sockets. */
   private static final int HTTP_CLIENTS_PER_SERVER = 8;
@@ -27,13 +31,21 @@ public final class ConnectionPool implements AutoCloseable {
     ClientOptions.Builder options =
         generator.credentials.createClientOptions(endpoints).setEventLoops(generator.eventLoops);
     int clientCount = connectionCount;
+    int routingClientCount = 0;
     if (protocol == Protocol.HTTP) {
       clientCount = HTTP_CLIENTS_PER_SERVER * endpoints.size();
       SslContext tls = generator.credentials.createTlsContext().orElse(null);
       String token = generator.credentials.readBearerToken().orElse(null);
       options.setChannelFactory((address, loop) -> new HttpChannel(address, loop, tls, token));
+    } else if (generator.group.countOwned(generator.workload.workers())
+        >= (long) MIN_WORKERS_PER_ROUTED_CONNECTION * connectionCount) {
+      routingClientCount = connectionCount / endpoints.size();
+      clientCount = routingClientCount + connectionCount % endpoints.size();
     }
     for (int index = 0; index < clientCount; index++) {
+      if (index == clientCount - routingClientCount) {
+        options.connectToAllEndpoints();
+      }
       String endpoint =
           endpoints.get((generator.group.getIndex() * clientCount + index) % endpoints.size());
       clients.add(new ExchangeClient(options.setPreferredEndpoint(endpoint).build()));

@@ -1,0 +1,64 @@
+package dev.wayline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.ExtendRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.client.ClientOptions;
+import dev.wayline.client.WaylineClient;
+import dev.wayline.client.WorkQueue;
+import dev.wayline.cluster.LocalCluster;
+import dev.wayline.core.port.Layout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The Java client finds the same owners as real servers. */
+class OwnerRoutingTest {
+  private static final int KEY_COUNT = 20;
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @ParameterizedTest
+  @EnumSource
+  void callsOnKeysAndReceiptsAreNotForwarded(Layout layout) throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.newBuilder().setServerCount(3).setLayout(layout).start();
+        WaylineClient client =
+            new WaylineClient(
+                ClientOptions.newBuilder(cluster.getEndpoints()).connectToAllEndpoints().build())) {
+      WorkQueue queue = client.getQueue("jobs");
+      List<Delivery> tasks = new ArrayList<>();
+      for (int index = 0; index < KEY_COUNT; index++) {
+        queue.enqueueTask("key-" + index, ByteString.EMPTY).getOrThrow();
+        tasks.add(
+            queue.dequeue(1, Duration.ofHours(1), TIMEOUT).getOrThrow().getFirst().getDelivery());
+      }
+
+      // The connections and the table take some ticks to arrive.
+      long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+      long forwardCount;
+      do {
+        forwardCount = -countForwards(client);
+        for (Delivery task : tasks) {
+          client.getLease(task.getKey()).getOrThrow();
+          ExtendRequest.Builder extension =
+              ExtendRequest.newBuilder().setQueue("jobs").addReceipts(task.getReceipt());
+          client.call(Request.newBuilder().setExtend(extension).build()).getOrThrow();
+        }
+        forwardCount += countForwards(client);
+      } while (forwardCount > 0 && System.nanoTime() - deadlineNanos < 0);
+
+      assertThat(forwardCount).isZero();
+    }
+  }
+
+  private static long countForwards(WaylineClient client) throws InterruptedException {
+    return client.getClusterStatus().getOrThrow().getServersList().stream()
+        .mapToLong(server -> server.getCountersOrThrow("forwards"))
+        .sum();
+  }
+}
