@@ -80,10 +80,10 @@ final class HeartbeatExchange {
     return peer != null && peer.isAbandoned();
   }
 
-  void countTick() {
+  void countTick(boolean isOverloaded) {
     List<String> seedAddresses = storage.config().seedAddresses();
     peers.values().removeIf(peer -> peer.mayBeForgotten() && !seedAddresses.contains(peer.address));
-    peers.values().forEach(Peer::countTick);
+    peers.values().forEach(peer -> peer.countTick(isOverloaded));
   }
 
   /** With {@code hasNews}, it does not wait for the response to a peer's previous heartbeat. */

@@ -141,7 +141,7 @@ public final class Membership {
     tickCount++;
     int previousShare = shares.getShare();
     storeMonitor.updateStatus(hasPeerWith(StoreStatus.SILENT));
-    heartbeats.countTick();
+    heartbeats.countTick(shares.isOverloaded(latencyMonitor.getHealth()));
     advancePhase();
     updateShare();
     updateView();
@@ -166,7 +166,7 @@ public final class Membership {
 
   private void detectStall() {
     if (phase == Phase.SERVING && latencyMonitor.isStalled()) {
-      shares.recordStall(listSharingPeers());
+      shares.recordStall(listOwningPeers());
     }
   }
 
@@ -176,17 +176,14 @@ public final class Membership {
         LatencyMonitor.computeMedian(
             peers.stream().filter(Peer::isReachable).mapToLong(peer -> peer.roundTripMillis)));
     if (phase == Phase.SERVING) {
-      shares.countTick(latencyMonitor.getHealth(), listSharingPeers());
+      shares.countTick(latencyMonitor.getHealth(), listOwningPeers());
     }
     listener.onHealthSample(
         latencyMonitor.getHealth().getStoreLatencyUs(), shares.getShedFraction());
   }
 
-  private List<Heartbeat> listSharingPeers() {
-    return peers.stream()
-        .filter(peer -> peer.isOwning() && peer.heartbeat.getShare() > 0)
-        .map(peer -> peer.heartbeat)
-        .toList();
+  private List<Heartbeat> listOwningPeers() {
+    return peers.stream().filter(Peer::isOwning).map(peer -> peer.heartbeat).toList();
   }
 
   /** In an outage that peers share, moving roots gains nothing and loses caches and waiters. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Peer {
   private static final int UNREACHABLE_TICK_COUNT = 4;
+  private static final int OVERLOADED_UNREACHABLE_TICK_COUNT = 8;
   private static final int RESEND_TICK_COUNT = 14;
   private static final int ABANDONED_TICK_COUNT = 600;
 
@@ -85,8 +86,11 @@ final class Peer {
         || silentTickCount % RESEND_TICK_COUNT == 0;
   }
 
-  void countTick() {
-    isReachable &= ++silentTickCount < UNREACHABLE_TICK_COUNT;
+  /** An overloaded server allows a longer silence, because a false failover would add load. */
+  void countTick(boolean isOverloaded) {
+    isReachable &=
+        ++silentTickCount
+            < (isOverloaded ? OVERLOADED_UNREACHABLE_TICK_COUNT : UNREACHABLE_TICK_COUNT);
     unreachableTickCount = isReachable ? 0 : unreachableTickCount + 1;
   }
 

@@ -20,6 +20,7 @@ final class ShareController {
   private static final int SLOW_TICK_COUNT = 4;
   private static final int MIN_BACKOFF_TICK_COUNT = 25;
   private static final int MAX_BACKOFF_TICK_COUNT = 1500;
+  private static final int REPEATED_STALL_TICK_COUNT = 10;
   private static final int RECOVERED_TICK_COUNT = 300;
 
   /** A server is slow at first, and only load makes it faster. */
@@ -40,6 +41,7 @@ final class ShareController {
   private long healthyTickCount;
   private int backoffTickCount;
   private long backoffEndTick;
+  private long lastStallTick = -RECOVERED_TICK_COUNT;
 
   int getShare() {
     return share;
@@ -50,10 +52,19 @@ final class ShareController {
     return backoffTickCount == 0 ? 0 : 1 - (float) share / FULL_SHARE;
   }
 
-  /** {@code peers} has the heartbeats of the other owners that have a share. */
-  void countTick(Health health, List<Heartbeat> peers) {
+  /** Returns whether this server is so short of CPU time that its peers probably are too. */
+  boolean isOverloaded(Health health) {
+    return health.getLoopLagMs() > MAX_PEER_LAG_MILLIS
+        || tickCount - lastStallTick < RECOVERED_TICK_COUNT;
+  }
+
+  /** {@code owners} has the heartbeats of the other owners. */
+  void countTick(Health health, List<Heartbeat> owners) {
     tickCount++;
-    if (peers.stream().noneMatch(peer -> peer.getUptimeMs() >= WARM_PEER_UPTIME_MILLIS)) {
+    List<Heartbeat> peers = selectSharing(owners);
+    // If most servers look slow, the cause is general.
+    if (2 * peers.size() <= owners.size()
+        || peers.stream().noneMatch(peer -> peer.getUptimeMs() >= WARM_PEER_UPTIME_MILLIS)) {
       share = FULL_SHARE;
     } else if (isSlow(health, peers)) {
       healthyTickCount = 0;
@@ -66,11 +77,22 @@ final class ShareController {
     }
   }
 
-  /** In a general overload, each server that gave up after a stall would stall the next one. */
-  void recordStall(List<Heartbeat> peers) {
-    if (!peers.isEmpty() && computeMedian(peers, Health::getLoopLagMs) <= MAX_PEER_LAG_MILLIS) {
+  /**
+   * Drops the share if the stall is not a single one. It may be reported again in the same tick.
+   */
+  void recordStall(List<Heartbeat> owners) {
+    long elapsedTickCount = tickCount - lastStallTick;
+    lastStallTick = tickCount;
+    // In a general overload, each server that gave up would stall the next one.
+    if (elapsedTickCount > 0
+        && elapsedTickCount <= REPEATED_STALL_TICK_COUNT
+        && computeMedian(selectSharing(owners), Health::getLoopLagMs) <= MAX_PEER_LAG_MILLIS) {
       dropShare();
     }
+  }
+
+  private static List<Heartbeat> selectSharing(List<Heartbeat> owners) {
+    return owners.stream().filter(owner -> owner.getShare() > 0).toList();
   }
 
   /** Gives up every root, or delays taking them back. */

@@ -76,10 +76,24 @@ final class MembershipTest {
     List<ServerProcess> processes = simulation.cluster.getProcesses();
     injectFault(Fault.SLOW, processes, 5_000);
 
-    processes.getFirst().pauseForMillis(1_000);
-    injectFault(Fault.SLOW, processes, 3_000);
+    for (int round = 0; round < 3; round++) {
+      processes.getFirst().pauseForMillis(1_000);
+      injectFault(Fault.SLOW, processes, 2_000);
+    }
 
     assertThat(heartbeats.values()).extracting(Heartbeat::getShare).containsOnly(FULL_SHARE);
+  }
+
+  @Test
+  void mostServersNeverGiveUpTogether() {
+    startCluster(3);
+
+    injectFault(Fault.FLAPPING, simulation.cluster.getProcesses().subList(0, 2), 10_000);
+    simulation.scheduler.runForMillis(1_000);
+
+    assertThat(heartbeats.values())
+        .filteredOn(heartbeat -> heartbeat.getShare() == 0)
+        .hasSizeLessThan(2);
   }
 
   @Test
