@@ -3,6 +3,7 @@ package dev.wayline.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.wayline.bench.BenchCommand;
+import dev.wayline.bench.capacity.CapacityCommand;
 import dev.wayline.cluster.DevCommand;
 import dev.wayline.server.InitCommand;
 import dev.wayline.server.RecoverCommand;
@@ -43,6 +44,7 @@ public final class Main {
           "doctor",
           "inspect",
           "bench",
+          "bench-capacity",
           "store-simulator");
 
   private Main() {}
@@ -149,6 +151,7 @@ public final class Main {
       case "doctor" -> DoctorCommand.class;
       case "inspect" -> InspectCommand.class;
       case "bench" -> BenchCommand.class;
+      case "bench-capacity" -> CapacityCommand.class;
       case "store-simulator" -> SimulatorCommand.class;
       default -> throw new IllegalArgumentException("unknown command " + name);
     };

@@ -1,5 +1,7 @@
 package dev.wayline.core.node;
 
+import java.util.NavigableMap;
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -45,7 +47,7 @@ final class Format1Upgrade {
 
   private final Root root;
   private final CommandSender sender;
-  private final Map<EntryId, Entry> entries =
+  private final NavigableMap<EntryId, Entry> entries =
       new TreeMap<>(
           Comparator.comparingInt(EntryId::kind)
               .thenComparingLong(EntryId::high)
@@ -61,15 +63,19 @@ final class Format1Upgrade {
   }
 
   void start(RootVersion version, Runnable onDone, Consumer<Failure> onFailure) {
-    Join.<Payload, V1Segment>runAll(
+    Join.<Payload, ByteString>runAll(
         version.getV1SegmentsList(),
         this::readSegment,
         root.getScope()
             .guardCallback(
                 segments -> {
-                  segments.forEach(segment -> segment.getEntriesList().forEach(this::mergeEntry));
+                  segments.forEach(this::mergeSegment);
                   version.getV1EntriesList().forEach(this::mergeEntry);
-                  entries.forEach(this::convertEntry);
+                  // A root that filled the old server's heap does not fit twice.
+while (!entries.isEmpty()) {
+Map.Entry<EntryId, Entry> first = requireNonNull(entries.pollFirstEntry());
+convertEntry(first.getKey(), first.getValue());
+}
                   if (importer != null) {
                     importer.finish();
                   }
@@ -83,11 +89,9 @@ final class Format1Upgrade {
   }
 
   private void readSegment(
-      Payload location, Consumer<V1Segment> onSegment, Consumer<Failure> onFailure) {
-    Consumer<ByteString> parse =
-        data -> onSegment.accept(Envelope.parseCopy(data, V1Segment.parser()));
+      Payload location, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
     if (location.getLength() <= READ_BYTES) {
-      root.readPayload(location, parse, onFailure);
+      root.readPayload(location, onData, onFailure);
       return;
     }
     String name = ObjectNames.getDataName(root.getId(), location.getObject());
@@ -120,12 +124,16 @@ final class Format1Upgrade {
             onFailure.accept(
                 root.getStorage().store().reportCorruption(name, "its checksum does not match"));
           } else {
-            parse.accept(ByteString.copyFrom(Arrays.asList(parts)));
+            onData.accept(ByteString.copyFrom(Arrays.asList(parts)));
           }
         });
   }
 
-  private void mergeEntry(Entry entry) {
+  private void mergeSegment(ByteString data) {
+Envelope.parseCopy(data, V1Segment.parser()).getEntriesList().forEach(this::mergeEntry);
+}
+
+private void mergeEntry(Entry entry) {
     entries.put(new EntryId(entry.getV1Kind(), entry.getV1High(), entry.getV1Low()), entry);
   }
 

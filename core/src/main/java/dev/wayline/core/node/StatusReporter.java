@@ -90,13 +90,15 @@ final class StatusReporter {
             .setUptimeMs(storage.loop().getMonotonicMillis() - startMillis)
             .putAllCounters(storage.counters().toMap());
     Map<String, GetQueueResponse> queues = new TreeMap<>();
+    Map<String, Long> memoryBytes = new TreeMap<>();
     for (ServerStatus loop : loops) {
       status.setCachedRootCount(status.getCachedRootCount() + loop.getCachedRootCount());
+      loop.getMemoryBytesMap().forEach((use, byteCount) -> memoryBytes.merge(use, byteCount, Long::sum));
       status.addAllContendedLeases(loop.getContendedLeasesList());
       loop.getQueuesList()
           .forEach(counts -> queues.merge(counts.getQueue(), counts, QueueCounts::mergeCounts));
     }
-    return status.addAllQueues(queues.values()).build();
+    return status.putAllMemoryBytes(memoryBytes).addAllQueues(queues.values()).build();
   }
 
   private void queryPeer(String address, int timeoutMillis, Consumer<ServerStatus> callback) {

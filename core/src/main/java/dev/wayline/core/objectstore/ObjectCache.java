@@ -37,6 +37,10 @@ final class ObjectCache {
     this.capacityBytes = capacityBytes;
   }
 
+  long getMemoryBytes() {
+ return usedBytes + (long) freePages.size() * PAGE_BYTES;
+}
+
   boolean hasFreeSpace() {
     return usedBytes < capacityBytes - capacityBytes / 8;
   }

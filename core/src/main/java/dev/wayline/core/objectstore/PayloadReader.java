@@ -84,6 +84,10 @@ public final class PayloadReader {
     }
   }
 
+  public long getCacheMemoryBytes() {
+ return cache.getMemoryBytes();
+}
+
   public void removeFromCache(DataObject object) {
     cache.removeObject(object.getNonce());
   }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import dev.wayline.core.table.RootContent;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -126,6 +127,10 @@ final class Committer implements Root.Writer {
       uncommittedBytes = 0;
     }
   }
+
+  @Nullable RootContent getContent() {
+ return root == null ? null : root.getContent();
+}
 
   boolean hasOpenCalls() {
     return !openCalls.isEmpty();

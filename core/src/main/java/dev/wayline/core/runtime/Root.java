@@ -210,6 +210,10 @@ public final class Root {
     machine = context.machines().createMachine(this);
   }
 
+  RootContent getContent() {
+ return content;
+}
+
   StateMachine getMachine() {
     return machine;
   }

@@ -17,6 +17,9 @@ import dev.wayline.core.table.BlockCache;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import dev.wayline.core.table.RootContent;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +104,16 @@ public final class RootHost {
   public ServerStatus getStatus() {
     ServerStatus.Builder status = ServerStatus.newBuilder().setCachedRootCount(committers.size());
     committers.values().forEach(committer -> committer.addStatus(status));
-    return status.build();
+    long recordBytes = sumContents(content -> content.getRecords().getMemoryBytes());
+    return status
+        .putMemoryBytes("cache", context.blockCache().getUsedBytes() + storage.reader().getCacheMemoryBytes())
+        .putMemoryBytes("request_records", recordBytes)
+        .putMemoryBytes("roots", sumContents(content -> content.getMemory().getBytes()) - recordBytes)
+        .build();
+  }
+
+  private long sumContents(ToLongFunction<RootContent> measure) {
+    return committers.values().stream().map(Committer::getContent).filter(Objects::nonNull).mapToLong(measure).sum();
   }
 
   private void evictUnderPressure() {

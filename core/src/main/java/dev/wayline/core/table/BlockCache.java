@@ -78,6 +78,10 @@ public final class BlockCache {
     blocks = new Region<>(capacityBytes - capacityBytes / 3, block -> block.getSize() + 160);
   }
 
+  public long getUsedBytes() {
+ return indexes.usedBytes + blocks.usedBytes;
+}
+
   void removeSegment(SegmentRef segment) {
     BlockIndex index = indexes.get(Address.ofIndex(segment));
     for (int block = 0; index != null && block < index.getBlockCount(); block++) {

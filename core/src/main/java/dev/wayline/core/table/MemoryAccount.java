@@ -26,6 +26,10 @@ public final class MemoryAccount {
     }
   }
 
+  public long getBytes() {
+ return reportedBytes + unreportedBytes;
+}
+
   void close() {
     total.addBytes(-reportedBytes);
     reportedBytes = 0;

@@ -63,6 +63,10 @@ public final class RequestRecords {
     changeNewest(generation -> generation.addRecord(request, outcome, clockMillis));
   }
 
+  public long getMemoryBytes() {
+ return generations.stream().mapToLong(RecordGeneration::getMemoryBytes).sum();
+}
+
   public boolean hasExpired(long clockMillis) {
     return !generations.isEmpty()
         && clockMillis - generations.getFirst().getLastClockMillis() > RETENTION_MILLIS;

@@ -1,5 +1,7 @@
 package dev.wayline.integration.faults;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
@@ -41,16 +43,21 @@ final class BucketArchive {
     }
   }
 
-  static void restoreBucket(Path archive, StoreAccess store)
-      throws IOException, InterruptedException {
-    URI prefix = store.endpoints().getFirst().resolve(store.url().replace("s3://", "/") + "/");
-    try (var input = new ZipInputStream(Files.newInputStream(archive));
-        HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+  static void restoreBucket(Path archive, StoreAccess store) throws IOException, InterruptedException {
+    Map<String, byte[]> bodiesByName = new HashMap<>();
+    try (var input = new ZipInputStream(Files.newInputStream(archive))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-        HttpRequest request =
-            HttpRequest.newBuilder(prefix.resolve(entry.getName()))
-                .PUT(BodyPublishers.ofByteArray(input.readAllBytes()))
-                .build();
+        bodiesByName.put(entry.getName(), input.readAllBytes());
+      }
+    }
+    putObjects(bodiesByName, store);
+  }
+
+  static void putObjects(Map<String, byte[]> bodiesByName, StoreAccess store) throws IOException, InterruptedException {
+    URI prefix = store.endpoints().getFirst().resolve(store.url().replace("s3://", "/") + "/");
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (Map.Entry<String, byte[]> object : bodiesByName.entrySet()) {
+        HttpRequest request = HttpRequest.newBuilder(prefix.resolve(object.getKey())).PUT(BodyPublishers.ofByteArray(object.getValue())).build();
         assertThat(http.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
       }
     }

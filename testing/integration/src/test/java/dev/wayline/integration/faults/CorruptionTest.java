@@ -1,5 +1,16 @@
 package dev.wayline.integration.faults;
 
+import dev.wayline.api.v1.AcquireResponse;
+import dev.wayline.api.v1.Delivery;
+import java.util.HashMap;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.State;
+import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createRenew;
 import static dev.wayline.integration.support.Requests.createAcquire;
 import static dev.wayline.integration.support.Requests.createGetLease;
 import static dev.wayline.integration.support.Requests.createGetState;
@@ -73,20 +84,52 @@ class CorruptionTest extends ClusterFixture {
     assertValueIsServedAfterRepair(name, value);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void corruptedCheckpointCanBeAcquiredAndReplaced(Layout layout) {
+    startCluster(createOptions(layout).setServerCount(1));
+    ByteString value = createRandomBytes(30_000, 1);
+    client.runRequest(createPutState(KEY, client.acquireToken(KEY), value));
+    // These commits move the value from the root to a segment.
+    Waits.pollUntil(() -> client.runRequest(createRenew(KEY, 1)),
+        _ -> findStoredCopies(value).keySet().stream().allMatch(name -> ObjectNames.parseRootName(name) == null));
+    client.runRequest(createRelease(KEY, 1));
+    client.runRequest(createEnqueue("tasks", NewMessage.newBuilder().setKey(KEY)));
+    corruptStoredCopy(value);
+
+    client.assertRefused(createGetState(KEY), FailureCode.DATA_CORRUPTED);
+    Delivery task = client.receiveMessage("tasks", Requests.LONG_TTL_MILLIS);
+    client.runRequest(createAck("tasks", task));
+    AcquireResponse grant = client.runRequest(createAcquire(KEY)).getAcquire();
+    for (State state : List.of(task.getState(), grant.getState())) {
+      assertThat(state.getError().getCode()).isEqualTo(FailureCode.DATA_CORRUPTED);
+      assertThat(state.hasData()).isFalse();
+    }
+
+    client.runRequest(createPutState(KEY, grant.getToken(), "replacement"));
+    cluster.restartServer(0);
+    assertThat(client.readState(KEY).getData().toStringUtf8()).isEqualTo("replacement");
+  }
+
+  /** Returns the offset of {@code bytes} in each object that contains them. */
+  private Map<String, Integer> findStoredCopies(ByteString bytes) {
+    Map<String, Integer> offsetsByName = new HashMap<>();
+    for (ObjectSummary object : cluster.getStore().listObjects("")) {
+      if (object.size() >= bytes.size()) {
+        offsetsByName.put(object.name(), Bytes.indexOf(cluster.getStore().readObject(object.name()), bytes.toByteArray()));
+      }
+    }
+    return Maps.filterValues(offsetsByName, offset -> offset >= 0);
+  }
+
   /** Corrupts the one object that contains {@code bytes}, while no server caches it. */
   private String corruptStoredCopy(ByteString bytes) {
     cluster.killServers();
-    List<String> names = new ArrayList<>();
-    for (ObjectSummary object : cluster.getStore().listObjects("")) {
-      int offset = Bytes.indexOf(cluster.getStore().readObject(object.name()), bytes.toByteArray());
-      if (offset >= 0) {
-        cluster.getStore().corruptObject(object.name(), offset);
-        names.add(object.name());
-      }
-    }
-    cluster.startServers();
-    return Iterables.getOnlyElement(names);
-  }
+Map.Entry<String, Integer> copy = Iterables.getOnlyElement(findStoredCopies(bytes).entrySet());
+cluster.getStore().corruptObject(copy.getKey(), copy.getValue());
+cluster.startServers();
+return copy.getKey();
+}
 
   private static ByteString downloadUntilFailure(ServerConnection server) {
     List<ByteString> parts = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.wayline.integration.faults;
 
+import dev.wayline.core.objectstore.ObjectNames;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
 import static dev.wayline.integration.support.Requests.createAck;
@@ -95,7 +96,7 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
     writeHeldKey();
     client.runRequest(createPutState("large", client.acquireToken("large"), LARGE_VALUE));
     client.runRequest(createPutState("deleted", client.acquireToken("deleted"), "value"));
-    var delete = DeleteStateRequest.newBuilder().setKey("deleted").setToken(1);
+    var delete = DeleteStateRequest.newBuilder().setKey("deleted").setToken(1).setSequence(2);
     client.runRequest(Request.newBuilder().setDeleteState(delete).build());
     for (int index = 0; index < KEY_COUNT; index++) {
       String key = "größe/" + index;
@@ -122,7 +123,9 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
 
     assertState("large", LARGE_VALUE);
     client.assertRefused(createGetState("deleted"), FailureCode.NOT_FOUND);
-    assertThat(client.runRequest(createPutState("deleted", 1, "new")).getPutState().getVersion())
+    Request.Builder put = createPutState("deleted", 1, "new").toBuilder();
+put.getPutStateBuilder().setSequence(3);
+assertThat(client.runRequest(put.build()).getPutState().getVersion())
         .isEqualTo(3);
     for (int index = 0; index < KEY_COUNT; index++) {
       String key = "größe/" + index;
@@ -199,20 +202,24 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
   }
 
   private void writeTasks() {
-    for (String name : TASK_NAMES) {
-      client.runRequest(createEnqueue(name, NewMessage.newBuilder().setKey(name)));
-    }
+    // In `packed`, partition 0 shares the shard of the key with its queue's name, which stores no result.
+var configure = ConfigureQueueRequest.newBuilder().setQueue("completed").setSettings(SETTINGS);
+client.runRequest(Request.newBuilder().setConfigureQueue(configure).build());
+for (String name : TASK_NAMES) {
+Request.Builder enqueue = createEnqueue(name, NewMessage.newBuilder().setKey(name)).toBuilder();
+enqueue.getEnqueueBuilder().setPartition(name.equals("completed") ? 1 : 0);
+client.runRequest(enqueue.build()); }
     stageCheckpoint(receiveTask("running"));
 
     completeTask(receiveTask("relayed"));
     Waits.pollUntil(() -> getQueue("after-relayed"), queue -> queue.getReadyCount() == 1);
 
-    dropWrites("after-handed-over");
+    Delivery task = receiveTask("completed");
+dropWrites("after-handed-over", 0);
     completeTask(receiveTask("handed-over"));
     Waits.pollUntil(() -> getQueue("handed-over"), queue -> queue.getOutgoingCount() == 1);
 
-    Delivery task = receiveTask("completed");
-    dropWrites("completed");
+    dropWrites("completed", 1);
     completeTask(task);
   }
 
@@ -255,8 +262,8 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
     client.runRequest(request.build());
   }
 
-  private void dropWrites(String queue) {
-    String pattern = "/queue/" + Digests.hashText(queue).toHex();
+  private void dropWrites(String queue, int partitionIndex) {
+String pattern = ObjectNames.getRootName(new BucketReader(cluster.getStore()).getPartitionRoot(queue, partitionIndex));
     cluster.getStore().addWriteRule(WriteRule.of(WriteRule.Action.DROP_REQUEST, pattern));
   }
 

@@ -1,5 +1,6 @@
 package dev.wayline.integration.faults;
 
+import dev.wayline.core.objectstore.Envelope;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,11 +24,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredBucketTest extends ClusterFixture {
   private static final Path RELEASE_DIRECTORY = Path.of("src/test/buckets");
   private static final Path OUTPUT_DIRECTORY =
-      Boolean.getBoolean("wayline.saveBuckets") ? RELEASE_DIRECTORY : Path.of("target/buckets");
+      Boolean.getBoolean("wayline.saveBuckets") ? RELEASE_DIRECTORY.resolve("format-" + Envelope.FORMAT_VERSION) : Path.of("target/buckets");
 
   static List<Path> listArchives() throws IOException {
-    try (Stream<Path> archives = Files.list(RELEASE_DIRECTORY)) {
-      return archives.sorted().toList();
+    try (Stream<Path> archives = Files.walk(RELEASE_DIRECTORY)) { return archives.filter(Files::isRegularFile).sorted().toList();
     }
   }
 
@@ -40,7 +40,8 @@ class StoredBucketTest extends ClusterFixture {
   @ParameterizedTest
   @EnumSource
   void opensNewBucket(Layout layout) throws Exception {
-    startCluster(createOptions(layout).setServerCount(1).addServerFlags("--shards=3"));
+    // The fewest shards with which the sample can stop each task at its step.
+startCluster(createOptions(layout).setServerCount(1).addServerFlags("--shards=7"));
     new SampleBucket(cluster, client).writeContent();
     cluster.killServers();
     assertEveryStructureIsStored(layout);
@@ -69,14 +70,13 @@ class StoredBucketTest extends ClusterFixture {
     Set<String> lines =
         cluster.getStore().listObjects("").stream()
             .filter(object -> !object.name().startsWith(RoutingCheck.NAME_PREFIX))
-            .map(object -> ByteString.copyFrom(cluster.getStore().readObject(object.name())))
-            .flatMap(body -> ObjectInspector.describeObject(body).lines())
+            .flatMap(object -> new BucketReader(cluster.getStore()).describeWithRows(object.name()).lines())
             .map(String::strip)
             .filter(line -> line.matches(".* (\\{|[A-Z_]+)"))
             .collect(toSet());
     assertThat(lines)
         .contains("kind: FORMAT", "kind: ROOT", "kind: SEGMENT", "kind: CHUNK")
-        .contains("segments {", "record_logs {", "parts {")
+        .contains("resident {", "paged {", "segments {", "usage {", "record_logs {", "parts {")
         .contains("lease {", "blob {", "staged_values {", "task_result {")
         .contains("run {", "outgoing {", "status: IN_FLIGHT", "status: DEAD");
     assertThat(lines.contains("kind: ITEM")).isEqualTo(layout == Layout.OBJECTS);

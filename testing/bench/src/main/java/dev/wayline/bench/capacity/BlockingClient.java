@@ -1,0 +1,120 @@
+package dev.wayline.bench.capacity;
+
+import dev.wayline.api.v1.AcquireRequest;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.wayline.client.AttemptObserver;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.wayline.client.ClientOptions;
+import java.util.concurrent.CompletableFuture;
+import dev.wayline.client.ExchangeClient;
+import dev.wayline.api.v1.FailureCode;
+import java.util.function.IntConsumer;
+import java.util.List;
+import dev.wayline.cluster.LocalCluster;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.Optional;
+import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import dev.wayline.client.Call;
+import dev.wayline.client.Reply;
+import dev.wayline.client.Attempt;
+/** Blocking calls through all servers, for virtual threads. */
+final class BlockingClient implements AutoCloseable {
+  private static final long REFUSAL_TIMEOUT_MILLIS = 1000;
+
+  private final List<ExchangeClient> clients;
+  private final LongAdder overloadedCount = new LongAdder();
+
+  BlockingClient(LocalCluster cluster) {
+    AttemptObserver observer =
+        new AttemptObserver() {
+          @Override
+          public void onReceived(Attempt attempt, Response response) {
+            if (isOverloaded(response)) {
+              overloadedCount.increment();
+            }
+          }
+        };
+    clients = cluster.getEndpoints().stream()
+            .map(endpoint -> ClientOptions.newBuilder(cluster.getEndpoints()).setPreferredEndpoint(endpoint).setCallTimeout(ClientOptions.MAX_CALL_TIMEOUT).setAttemptObserver(observer).build())
+            .map(ExchangeClient::new)
+            .toList();
+  }
+
+  /** Runs {@code task} for each index from {@code start} to before {@code end}, until one throws. */
+  static void runConcurrently(int start, int end, int threadCount, IntConsumer task) {
+    AtomicInteger nextIndex = new AtomicInteger(start);
+    Runnable worker =
+        () -> {
+          try {
+            for (int index = nextIndex.getAndIncrement(); index < end; index = nextIndex.getAndIncrement()) {
+              task.accept(index);
+            }
+          } finally {
+            nextIndex.set(end);
+          }
+        };
+    Stream.generate(() -> CompletableFuture.runAsync(worker, Thread::startVirtualThread))
+        .limit(threadCount)
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  static Request.Builder newAcquire(String key, int ttlMillis) {
+    return Request.newBuilder().setAcquire(AcquireRequest.newBuilder().setKey(key).setTtlMs(ttlMillis));
+  }
+
+  long getOverloadedCount() {
+    return overloadedCount.sum();
+  }
+
+  /** Throws unless the request is applied. */
+  @CanIgnoreReturnValue
+  Response runRequest(Request.Builder request) {
+    return selectClient().send(request.build()).join().toOutcome().getOrThrow();
+  }
+
+  /** As {@link #runRequest}, but returns nothing if the request is refused with OVERLOADED. */
+  Optional<Response> runUnlessOverloaded(Request.Builder request) {
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    long previousCount = getOverloadedCount();
+    Call call = selectClient().send(request.build(), future::complete);
+    while (future.copy().completeOnTimeout(null, REFUSAL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join() == null) {
+      if (getOverloadedCount() > previousCount) {
+        call.cancel();
+      }
+    }
+    Reply reply = future.join();
+    return isOverloaded(reply.response()) ? Optional.empty() : Optional.of(reply.toOutcome().getOrThrow());
+  }
+
+  long acquireLease(String key, int ttlMillis) {
+    return runRequest(newAcquire(key, ttlMillis)).getAcquire().getToken();
+  }
+
+  void renewLease(String key, long token) {
+    runRequest(Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(key).setToken(token)));
+  }
+
+  void releaseLease(String key, long token) {
+    runRequest(Request.newBuilder().setRelease(ReleaseRequest.newBuilder().setKey(key).setToken(token)));
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(ExchangeClient::close);
+  }
+
+  private ExchangeClient selectClient() {
+    return clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
+  }
+
+  private static boolean isOverloaded(Response response) {
+    return response.getFailure().getCode() == FailureCode.OVERLOADED;
+  }
+}

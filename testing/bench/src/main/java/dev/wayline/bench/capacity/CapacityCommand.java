@@ -1,0 +1,89 @@
+package dev.wayline.bench.capacity;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import java.time.Duration;
+import java.io.IOException;
+import dev.wayline.core.port.Layout;
+import dev.wayline.cluster.LocalCluster;
+import java.util.Locale;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import java.nio.file.Path;
+import dev.wayline.simulator.model.Profile;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Command;
+/** {@code wayline bench-capacity}: checks that a server's memory does not follow the stored data. */
+@Command(
+    name = "bench-capacity",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    showDefaultValues = true,
+    description = "Gives a local cluster more data than its memory holds, restarts it, checks the data, and prints figures whose last line is JSON. Exits with 1 after a wrong answer or a crash.")
+public final class CapacityCommand implements Callable<Integer> {
+  enum DataKind { DELAYED, DEAD, BLOCKED, KEYS, QUEUES, LEASES, DELIVERIES;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Option(names = "--data", description = "Stored data: delayed (messages with distinct delays), dead (letters), blocked (tasks of one held key), keys, or queues (deleted). Resident data, which is added until it is refused: leases or deliveries.")
+  DataKind dataKind = DataKind.DELAYED;
+
+  @Option(names = "--count", paramLabel = "N", description = "The number of items. Resident data must be refused before it.")
+  int itemCount = 10_000_000;
+
+  @Option(names = "--layout", description = "objects or packed.")
+  Layout layout = Layout.OBJECTS;
+
+  @Option(names = "--server-heap-mib", paramLabel = "N", description = "For each of three servers.")
+  int serverHeapMebibytes = 1024;
+
+  @Option(names = "--profile", description = "The simulator's latency profile.")
+  String profile = "s3-standard";
+
+  @Option(names = "--window-seconds", paramLabel = "N", description = "The length of each latency measurement, and of the idle time before each memory measurement.")
+  int windowSeconds = 12;
+
+  @Option(names = "--output", paramLabel = "DIRECTORY", description = "For the logs and the heap histograms.")
+  Path outputDirectory = Path.of(".wayline", "capacity");
+
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Override
+  public Integer call() throws IOException {
+    if (itemCount < 100 || windowSeconds < 1) {
+      throw new ParameterException(spec.commandLine(), "--count is %d and --window-seconds is %d; they must be at least 100 and 1".formatted(itemCount, windowSeconds));
+    }
+    CapacityReport report = new CapacityReport(spec.commandLine().getOut());
+    try (LocalCluster cluster =
+            LocalCluster.newBuilder()
+                .setLayout(layout)
+                .setProfile(Profile.parse(profile))
+                .setServerHeapMebibytes(serverHeapMebibytes)
+                .addServerJvmFlags("-XX:ActiveProcessorCount=2", LiveMemory.JVM_FLAG)
+                .addStoreJvmFlags("-XX:ActiveProcessorCount=4")
+                .setLogDirectory(outputDirectory)
+                .start();
+        BlockingClient client = new BlockingClient(cluster)) {
+      Duration window = Duration.ofSeconds(windowSeconds);
+      StoredDataRun stored = new StoredDataRun(cluster, client, report, window, itemCount);
+      OverloadRun overload = new OverloadRun(cluster, client, report, window, itemCount);
+      switch (dataKind) {
+        case DELAYED -> stored.runPhases(new DelayedMessages(client, cluster, itemCount));
+        case DEAD -> stored.runPhases(new DeadLetters(client, itemCount));
+        case BLOCKED -> stored.runPhases(new TasksOfHeldKey(client, itemCount));
+        case KEYS -> stored.runPhases(new IdleKeys(client, itemCount, layout));
+        case QUEUES -> stored.runPhases(new DeletedQueues(client, itemCount));
+        case LEASES -> overload.exceedLeaseMemory();
+        case DELIVERIES -> overload.exceedDeliveryMemory();
+      }
+      report.addFigure("overloaded_attempts", client.getOverloadedCount());
+    }
+    report.printJson();
+    return CommandLine.ExitCode.OK;
+  }
+}
