@@ -1,8 +1,7 @@
 package dev.wayline.core.node;
 
-import java.util.NavigableMap;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -30,6 +29,7 @@ import dev.wayline.core.task.TaskKeys;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -72,10 +72,10 @@ final class Format1Upgrade {
                   segments.forEach(this::mergeSegment);
                   version.getV1EntriesList().forEach(this::mergeEntry);
                   // A root that filled the old server's heap does not fit twice.
-while (!entries.isEmpty()) {
-Map.Entry<EntryId, Entry> first = requireNonNull(entries.pollFirstEntry());
-convertEntry(first.getKey(), first.getValue());
-}
+                  while (!entries.isEmpty()) {
+                    Map.Entry<EntryId, Entry> first = requireNonNull(entries.pollFirstEntry());
+                    convertEntry(first.getKey(), first.getValue());
+                  }
                   if (importer != null) {
                     importer.finish();
                   }
@@ -130,10 +130,10 @@ convertEntry(first.getKey(), first.getValue());
   }
 
   private void mergeSegment(ByteString data) {
-Envelope.parseCopy(data, V1Segment.parser()).getEntriesList().forEach(this::mergeEntry);
-}
+    Envelope.parseCopy(data, V1Segment.parser()).getEntriesList().forEach(this::mergeEntry);
+  }
 
-private void mergeEntry(Entry entry) {
+  private void mergeEntry(Entry entry) {
     entries.put(new EntryId(entry.getV1Kind(), entry.getV1High(), entry.getV1Low()), entry);
   }
 

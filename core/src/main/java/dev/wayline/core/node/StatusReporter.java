@@ -93,7 +93,8 @@ final class StatusReporter {
     Map<String, Long> memoryBytes = new TreeMap<>();
     for (ServerStatus loop : loops) {
       status.setCachedRootCount(status.getCachedRootCount() + loop.getCachedRootCount());
-      loop.getMemoryBytesMap().forEach((use, byteCount) -> memoryBytes.merge(use, byteCount, Long::sum));
+      loop.getMemoryBytesMap()
+          .forEach((use, byteCount) -> memoryBytes.merge(use, byteCount, Long::sum));
       status.addAllContendedLeases(loop.getContendedLeasesList());
       loop.getQueuesList()
           .forEach(counts -> queues.merge(counts.getQueue(), counts, QueueCounts::mergeCounts));

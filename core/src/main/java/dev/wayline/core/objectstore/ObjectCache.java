@@ -38,8 +38,8 @@ final class ObjectCache {
   }
 
   long getMemoryBytes() {
- return usedBytes + (long) freePages.size() * PAGE_BYTES;
-}
+    return usedBytes + (long) freePages.size() * PAGE_BYTES;
+  }
 
   boolean hasFreeSpace() {
     return usedBytes < capacityBytes - capacityBytes / 8;

@@ -85,8 +85,8 @@ public final class PayloadReader {
   }
 
   public long getCacheMemoryBytes() {
- return cache.getMemoryBytes();
-}
+    return cache.getMemoryBytes();
+  }
 
   public void removeFromCache(DataObject object) {
     cache.removeObject(object.getNonce());

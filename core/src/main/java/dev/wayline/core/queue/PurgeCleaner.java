@@ -1,14 +1,19 @@
 package dev.wayline.core.queue;
 
+import dev.wayline.core.objectstore.Join;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.table.RowKey;
 
 /** Removes the rows that purges have made unreachable, a bounded number in each commit. */
 final class PurgeCleaner {
   private static final long RETRY_MILLIS = 5000;
+  private static final int MIN_PAGE_BYTES = 16 << 10;
 
   private final Partition partition;
   private boolean isRunning;
+
+  /** Doubles with each page, because all partitions of a queue remove their first page at once. */
+  private int pageBytes;
 
   PurgeCleaner(Partition partition) {
     this.partition = partition;
@@ -21,12 +26,20 @@ final class PurgeCleaner {
   void startIfNeeded() {
     if (!isRunning && !partition.state.getPurgedFrom().isEmpty()) {
       isRunning = true;
+      pageBytes = MIN_PAGE_BYTES;
       partition.root.afterCommit(this::removePage);
     }
   }
 
+  private void scheduleNextPage(int removedCount) {
+    pageBytes = Math.min(2 * pageBytes, MIN_PAGE_BYTES + partition.getLimits().segmentBytes() / 32);
+    Runnable resume = Join.afterTwoCalls(this::removePage);
+    partition.root.afterCommit(resume);
+    partition.scope.scheduleTask(
+        partition.root.getCleanupLimiter().allocateDelayMillis(removedCount), resume);
+  }
+
   private void removePage() {
-    int pageBytes = Math.max(16 << 10, partition.getLimits().segmentBytes() / 16);
     partition.table.readPaged(
         reader ->
             reader.scanRows(
@@ -40,8 +53,10 @@ final class PurgeCleaner {
               page.next() == null ? ByteString.EMPTY : page.next().toByteString());
           partition.markChanged();
           partition.root.requestCommit();
-          isRunning = false;
-          startIfNeeded();
+          isRunning = page.next() != null;
+          if (isRunning) {
+            scheduleNextPage(page.rows().size());
+          }
         },
         _ -> partition.scope.scheduleTask(RETRY_MILLIS, this::removePage));
   }

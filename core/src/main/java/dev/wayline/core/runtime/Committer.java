@@ -21,11 +21,11 @@ import dev.wayline.core.runtime.RootWriter.Lost;
 import dev.wayline.core.runtime.RootWriter.Predicted;
 import dev.wayline.core.runtime.RootWriter.Refused;
 import dev.wayline.core.table.RequestRecords;
+import dev.wayline.core.table.RootContent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.wayline.core.table.RootContent;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -129,8 +129,8 @@ final class Committer implements Root.Writer {
   }
 
   @Nullable RootContent getContent() {
- return root == null ? null : root.getContent();
-}
+    return root == null ? null : root.getContent();
+  }
 
   boolean hasOpenCalls() {
     return !openCalls.isEmpty();

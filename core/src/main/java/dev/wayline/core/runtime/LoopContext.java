@@ -10,4 +10,5 @@ record LoopContext(
     Format format,
     StateMachine.Factory machines,
     KnownVersions knownVersions,
-    BlockCache blockCache) {}
+    BlockCache blockCache,
+    CleanupRateLimiter cleanupLimiter) {}

@@ -112,6 +112,10 @@ public final class Root {
     return content.getMemory();
   }
 
+  public CleanupRateLimiter getCleanupLimiter() {
+    return context.cleanupLimiter();
+  }
+
   public Deduplicator getDeduplicator() {
     return deduplicator;
   }
@@ -211,8 +215,8 @@ public final class Root {
   }
 
   RootContent getContent() {
- return content;
-}
+    return content;
+  }
 
   StateMachine getMachine() {
     return machine;

@@ -14,14 +14,14 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.table.BlockCache;
+import dev.wayline.core.table.RootContent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
-import dev.wayline.core.table.RootContent;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The committers of one loop, and the admission control in front of them. */
@@ -52,7 +52,8 @@ public final class RootHost {
             format,
             machines,
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
-            new BlockCache(cacheBytes / 2));
+            new BlockCache(cacheBytes / 2),
+            new CleanupRateLimiter(storage.loop()));
   }
 
   public void submitCall(Call call) {
@@ -106,14 +107,20 @@ public final class RootHost {
     committers.values().forEach(committer -> committer.addStatus(status));
     long recordBytes = sumContents(content -> content.getRecords().getMemoryBytes());
     return status
-        .putMemoryBytes("cache", context.blockCache().getUsedBytes() + storage.reader().getCacheMemoryBytes())
+        .putMemoryBytes(
+            "cache", context.blockCache().getUsedBytes() + storage.reader().getCacheMemoryBytes())
         .putMemoryBytes("request_records", recordBytes)
-        .putMemoryBytes("roots", sumContents(content -> content.getMemory().getBytes()) - recordBytes)
+        .putMemoryBytes(
+            "roots", sumContents(content -> content.getMemory().getBytes()) - recordBytes)
         .build();
   }
 
   private long sumContents(ToLongFunction<RootContent> measure) {
-    return committers.values().stream().map(Committer::getContent).filter(Objects::nonNull).mapToLong(measure).sum();
+    return committers.values().stream()
+        .map(Committer::getContent)
+        .filter(Objects::nonNull)
+        .mapToLong(measure)
+        .sum();
   }
 
   private void evictUnderPressure() {

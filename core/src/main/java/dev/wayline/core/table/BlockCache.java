@@ -79,8 +79,8 @@ public final class BlockCache {
   }
 
   public long getUsedBytes() {
- return indexes.usedBytes + blocks.usedBytes;
-}
+    return indexes.usedBytes + blocks.usedBytes;
+  }
 
   void removeSegment(SegmentRef segment) {
     BlockIndex index = indexes.get(Address.ofIndex(segment));

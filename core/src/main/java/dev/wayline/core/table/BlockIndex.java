@@ -1,5 +1,7 @@
 package dev.wayline.core.table;
 
+import java.util.stream.IntStream;
+import com.google.common.primitives.Ints;
 import dev.wayline.core.proto.SegmentIndex;
 import dev.wayline.core.proto.SegmentRef;
 import java.util.Arrays;
@@ -12,12 +14,14 @@ final class BlockIndex {
 
   private static final int FILTER_BITS_PER_PROBE = 5;
 
-  private final SegmentIndex stored;
+  private final long[] filter;
+  private final int[] checksums;
   private final RowKey[] lastKeys;
   private final int[] offsets;
 
   BlockIndex(SegmentRef segment, SegmentIndex stored) {
-    this.stored = stored;
+    filter = IntStream.range(0, stored.getFilterCount()).mapToLong(stored::getFilter).toArray();
+    checksums = Ints.toArray(stored.getCrc32CList());
     lastKeys = stored.getLastKeysList().stream().map(RowKey::copyOf).toArray(RowKey[]::new);
     offsets = new int[lastKeys.length + 1];
     offsets[0] = segment.getIndex().getOffset() - segment.getBlockBytes();
@@ -37,7 +41,7 @@ final class BlockIndex {
 
   boolean mayContain(long fingerprint) {
     long mask = computeMask(fingerprint);
-    return (stored.getFilter(selectWord(fingerprint, stored.getFilterCount())) & mask) == mask;
+    return (filter[selectWord(fingerprint, filter.length)] & mask) == mask;
   }
 
   /** Returns the first block that has a key at or above {@code key}, or else the block count. */
@@ -56,11 +60,11 @@ final class BlockIndex {
   }
 
   int getChecksum(int block) {
-    return stored.getCrc32C(block);
+    return checksums[block];
   }
 
   int estimateMemoryBytes() {
-    return 400 + stored.getSerializedSize() + 128 * lastKeys.length;
+    return 200 + Long.BYTES * filter.length + (40 + lastKeys[0].bytes.length) * lastKeys.length;
   }
 
   private static int selectWord(long fingerprint, int wordCount) {

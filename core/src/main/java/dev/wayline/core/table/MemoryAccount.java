@@ -27,8 +27,8 @@ public final class MemoryAccount {
   }
 
   public long getBytes() {
- return reportedBytes + unreportedBytes;
-}
+    return reportedBytes + unreportedBytes;
+  }
 
   void close() {
     total.addBytes(-reportedBytes);

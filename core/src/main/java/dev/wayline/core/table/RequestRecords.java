@@ -64,8 +64,8 @@ public final class RequestRecords {
   }
 
   public long getMemoryBytes() {
- return generations.stream().mapToLong(RecordGeneration::getMemoryBytes).sum();
-}
+    return generations.stream().mapToLong(RecordGeneration::getMemoryBytes).sum();
+  }
 
   public boolean hasExpired(long clockMillis) {
     return !generations.isEmpty()

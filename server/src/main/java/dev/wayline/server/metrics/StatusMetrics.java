@@ -42,8 +42,15 @@ final class StatusMetrics {
     snapshots.add(
         createGauge(
             "cached_roots", "Root objects in memory.", (double) status.getCachedRootCount()));
-    GaugeSnapshot.Builder memory = GaugeSnapshot.builder().name("wayline_heap_estimate_bytes").help("Estimated heap of the caches, the request records and the roots' other state.");
-    status.getMemoryBytesMap().forEach((use, byteCount) -> memory.dataPoint(createPoint(Labels.of("use", use), byteCount.doubleValue())));
+    GaugeSnapshot.Builder memory =
+        GaugeSnapshot.builder()
+            .name("wayline_heap_estimate_bytes")
+            .help("Estimated heap of the caches, the request records and the roots' other state.");
+    status
+        .getMemoryBytesMap()
+        .forEach(
+            (use, byteCount) ->
+                memory.dataPoint(createPoint(Labels.of("use", use), byteCount.doubleValue())));
     snapshots.add(memory.build());
 
     GaugeSnapshot.Builder depths =

@@ -1,19 +1,21 @@
 package dev.wayline.integration;
 
-import dev.wayline.bench.capacity.CapacityCommand;
-import org.junit.jupiter.api.io.CleanupMode;
-import picocli.CommandLine;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+import dev.wayline.bench.capacity.CapacityCommand;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
 /** Runs {@code wayline bench-capacity}, which checks every answer, on small heaps. */
 @Tag("slow")
 class CapacityTest {
@@ -21,16 +23,25 @@ class CapacityTest {
   Path outputDirectory;
 
   @ParameterizedTest
-  @CsvSource({"delayed, objects, 600000", "dead, packed, 400000", "blocked, objects, 400000", "keys, packed, 30000", "queues, packed, 1000"})
+  @CsvSource({
+    "delayed, objects, 600000",
+    "dead, packed, 400000",
+    "blocked, objects, 400000",
+    "keys, packed, 30000",
+    "queues, packed, 1000"
+  })
   void liveMemoryDoesNotFollowStoredData(String data, String layout, int count) throws IOException {
     JsonNode report = runCommand(data, layout, count);
 
-    assertThat(report.get("full_live_bytes").asDouble()).as(report::toString).isBetween(0.0, 1.5 * report.get("tenth_live_bytes").asDouble());
+    assertThat(report.get("full_live_bytes").asDouble())
+        .as(report::toString)
+        .isBetween(0.0, 1.5 * report.get("tenth_live_bytes").asDouble());
   }
 
   @ParameterizedTest
   @CsvSource({"leases, objects, 100000", "deliveries, packed, 400000"})
-  void residentDataIsRefusedAndNoGrantIsLost(String data, String layout, int count) throws IOException {
+  void residentDataIsRefusedAndNoGrantIsLost(String data, String layout, int count)
+      throws IOException {
     JsonNode report = runCommand(data, layout, count);
 
     assertThat(report.get("granted_count").asInt()).as(report::toString).isGreaterThan(count / 10);
@@ -41,7 +52,15 @@ class CapacityTest {
     CommandLine command = new CommandLine(new CapacityCommand()).setOut(new PrintWriter(text));
     command.setErr(command.getOut());
 
-    int exitStatus = command.execute("--data=" + data, "--layout=" + layout, "--count=" + count, "--server-heap-mib=256", "--profile=s3-express", "--window-seconds=1", "--output=" + outputDirectory);
+    int exitStatus =
+        command.execute(
+            "--data=" + data,
+            "--layout=" + layout,
+            "--count=" + count,
+            "--server-heap-mib=256",
+            "--profile=s3-express",
+            "--window-seconds=1",
+            "--output=" + outputDirectory);
 
     assertThat(exitStatus).as(text::toString).isZero();
     return new ObjectMapper().readTree(text.toString().lines().toList().getLast());

@@ -1,13 +1,15 @@
 package dev.wayline.bench.capacity;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.HdrHistogram.Histogram;
-import java.util.List;
-import org.HdrHistogram.Recorder;
-import com.google.common.base.Stopwatch;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
 /** Threads that each repeat a cycle of calls until this is closed. Closing rethrows a failure. */
 final class BackgroundLoad implements AutoCloseable {
   private final Recorder latencies = new Recorder(3);
@@ -37,7 +39,9 @@ final class BackgroundLoad implements AutoCloseable {
     sleepUninterruptibly(minDuration.minus(stopwatch.elapsed()));
     Histogram histogram = latencies.getIntervalHistogram();
     // If no call has ended, each has taken at least this long.
-    return histogram.getTotalCount() == 0 ? stopwatch.elapsed().toMillis() : histogram.getValueAtPercentile(99);
+    return histogram.getTotalCount() == 0
+        ? stopwatch.elapsed().toMillis()
+        : histogram.getValueAtPercentile(99);
   }
 
   @Override

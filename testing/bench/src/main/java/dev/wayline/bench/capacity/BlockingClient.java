@@ -1,28 +1,29 @@
 package dev.wayline.bench.capacity;
 
-import dev.wayline.api.v1.AcquireRequest;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.wayline.client.AttemptObserver;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.wayline.client.ClientOptions;
-import java.util.concurrent.CompletableFuture;
-import dev.wayline.client.ExchangeClient;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.FailureCode;
-import java.util.function.IntConsumer;
-import java.util.List;
-import dev.wayline.cluster.LocalCluster;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Optional;
 import dev.wayline.api.v1.ReleaseRequest;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
-import java.util.stream.Stream;
+import dev.wayline.client.Attempt;
+import dev.wayline.client.AttemptObserver;
+import dev.wayline.client.Call;
+import dev.wayline.client.ClientOptions;
+import dev.wayline.client.ExchangeClient;
+import dev.wayline.client.Reply;
+import dev.wayline.cluster.LocalCluster;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import dev.wayline.client.Call;
-import dev.wayline.client.Reply;
-import dev.wayline.client.Attempt;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+
 /** Blocking calls through all servers, for virtual threads. */
 final class BlockingClient implements AutoCloseable {
   private static final long REFUSAL_TIMEOUT_MILLIS = 1000;
@@ -40,19 +41,30 @@ final class BlockingClient implements AutoCloseable {
             }
           }
         };
-    clients = cluster.getEndpoints().stream()
-            .map(endpoint -> ClientOptions.newBuilder(cluster.getEndpoints()).setPreferredEndpoint(endpoint).setCallTimeout(ClientOptions.MAX_CALL_TIMEOUT).setAttemptObserver(observer).build())
+    clients =
+        cluster.getEndpoints().stream()
+            .map(
+                endpoint ->
+                    ClientOptions.newBuilder(cluster.getEndpoints())
+                        .setPreferredEndpoint(endpoint)
+                        .setCallTimeout(ClientOptions.MAX_CALL_TIMEOUT)
+                        .setAttemptObserver(observer)
+                        .build())
             .map(ExchangeClient::new)
             .toList();
   }
 
-  /** Runs {@code task} for each index from {@code start} to before {@code end}, until one throws. */
+  /**
+   * Runs {@code task} for each index from {@code start} to before {@code end}, until one throws.
+   */
   static void runConcurrently(int start, int end, int threadCount, IntConsumer task) {
     AtomicInteger nextIndex = new AtomicInteger(start);
     Runnable worker =
         () -> {
           try {
-            for (int index = nextIndex.getAndIncrement(); index < end; index = nextIndex.getAndIncrement()) {
+            for (int index = nextIndex.getAndIncrement();
+                index < end;
+                index = nextIndex.getAndIncrement()) {
               task.accept(index);
             }
           } finally {
@@ -66,7 +78,8 @@ final class BlockingClient implements AutoCloseable {
   }
 
   static Request.Builder newAcquire(String key, int ttlMillis) {
-    return Request.newBuilder().setAcquire(AcquireRequest.newBuilder().setKey(key).setTtlMs(ttlMillis));
+    return Request.newBuilder()
+        .setAcquire(AcquireRequest.newBuilder().setKey(key).setTtlMs(ttlMillis));
   }
 
   long getOverloadedCount() {
@@ -84,13 +97,19 @@ final class BlockingClient implements AutoCloseable {
     CompletableFuture<Reply> future = new CompletableFuture<>();
     long previousCount = getOverloadedCount();
     Call call = selectClient().send(request.build(), future::complete);
-    while (future.copy().completeOnTimeout(null, REFUSAL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join() == null) {
+    while (future
+            .copy()
+            .completeOnTimeout(null, REFUSAL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .join()
+        == null) {
       if (getOverloadedCount() > previousCount) {
         call.cancel();
       }
     }
     Reply reply = future.join();
-    return isOverloaded(reply.response()) ? Optional.empty() : Optional.of(reply.toOutcome().getOrThrow());
+    return isOverloaded(reply.response())
+        ? Optional.empty()
+        : Optional.of(reply.toOutcome().getOrThrow());
   }
 
   long acquireLease(String key, int ttlMillis) {
@@ -98,11 +117,13 @@ final class BlockingClient implements AutoCloseable {
   }
 
   void renewLease(String key, long token) {
-    runRequest(Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(key).setToken(token)));
+    runRequest(
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(key).setToken(token)));
   }
 
   void releaseLease(String key, long token) {
-    runRequest(Request.newBuilder().setRelease(ReleaseRequest.newBuilder().setKey(key).setToken(token)));
+    runRequest(
+        Request.newBuilder().setRelease(ReleaseRequest.newBuilder().setKey(key).setToken(token)));
   }
 
   @Override

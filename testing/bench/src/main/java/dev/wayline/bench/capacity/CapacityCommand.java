@@ -1,28 +1,39 @@
 package dev.wayline.bench.capacity;
 
+import dev.wayline.cluster.LocalCluster;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Profile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
-import java.time.Duration;
-import java.io.IOException;
-import dev.wayline.core.port.Layout;
-import dev.wayline.cluster.LocalCluster;
-import java.util.Locale;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
-import java.nio.file.Path;
-import dev.wayline.simulator.model.Profile;
 import picocli.CommandLine.Spec;
-import picocli.CommandLine.Command;
-/** {@code wayline bench-capacity}: checks that a server's memory does not follow the stored data. */
+
+/**
+ * {@code wayline bench-capacity}: checks that a server's memory does not follow the stored data.
+ */
 @Command(
     name = "bench-capacity",
     mixinStandardHelpOptions = true,
     sortOptions = false,
     showDefaultValues = true,
-    description = "Gives a local cluster more data than its memory holds, restarts it, checks the data, and prints figures whose last line is JSON. Exits with 1 after a wrong answer or a crash.")
+    description =
+        "Gives a local cluster more data than its memory holds, restarts it, checks the data, and prints figures whose last line is JSON. Exits with 1 after a wrong answer or a crash.")
 public final class CapacityCommand implements Callable<Integer> {
-  enum DataKind { DELAYED, DEAD, BLOCKED, KEYS, QUEUES, LEASES, DELIVERIES;
+  enum DataKind {
+    DELAYED,
+    DEAD,
+    BLOCKED,
+    KEYS,
+    QUEUES,
+    LEASES,
+    DELIVERIES;
 
     @Override
     public String toString() {
@@ -30,10 +41,16 @@ public final class CapacityCommand implements Callable<Integer> {
     }
   }
 
-  @Option(names = "--data", description = "Stored data: delayed (messages with distinct delays), dead (letters), blocked (tasks of one held key), keys, or queues (deleted). Resident data, which is added until it is refused: leases or deliveries.")
+  @Option(
+      names = "--data",
+      description =
+          "Stored data: delayed (messages with distinct delays), dead (letters), blocked (tasks of one held key), keys, or queues (deleted). Resident data, which is added until it is refused: leases or deliveries.")
   DataKind dataKind = DataKind.DELAYED;
 
-  @Option(names = "--count", paramLabel = "N", description = "The number of items. Resident data must be refused before it.")
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description = "The number of items. Resident data must be refused before it.")
   int itemCount = 10_000_000;
 
   @Option(names = "--layout", description = "objects or packed.")
@@ -45,10 +62,17 @@ public final class CapacityCommand implements Callable<Integer> {
   @Option(names = "--profile", description = "The simulator's latency profile.")
   String profile = "s3-standard";
 
-  @Option(names = "--window-seconds", paramLabel = "N", description = "The length of each latency measurement, and of the idle time before each memory measurement.")
+  @Option(
+      names = "--window-seconds",
+      paramLabel = "N",
+      description =
+          "The length of each latency measurement, and of the idle time before each memory measurement.")
   int windowSeconds = 12;
 
-  @Option(names = "--output", paramLabel = "DIRECTORY", description = "For the logs and the heap histograms.")
+  @Option(
+      names = "--output",
+      paramLabel = "DIRECTORY",
+      description = "For the logs and the heap histograms.")
   Path outputDirectory = Path.of(".wayline", "capacity");
 
   @Spec CommandSpec spec = CommandSpec.create();
@@ -56,7 +80,10 @@ public final class CapacityCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (itemCount < 100 || windowSeconds < 1) {
-      throw new ParameterException(spec.commandLine(), "--count is %d and --window-seconds is %d; they must be at least 100 and 1".formatted(itemCount, windowSeconds));
+      throw new ParameterException(
+          spec.commandLine(),
+          "--count is %d and --window-seconds is %d; they must be at least 100 and 1"
+              .formatted(itemCount, windowSeconds));
     }
     CapacityReport report = new CapacityReport(spec.commandLine().getOut());
     try (LocalCluster cluster =

@@ -1,10 +1,11 @@
 package dev.wayline.bench.capacity;
 
-import java.util.Locale;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.PrintWriter;
-import com.google.common.base.Stopwatch;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Stopwatch;
+import java.io.PrintWriter;
+import java.util.Locale;
+
 /** Prints each figure when it is known, and all of them as JSON at the end. */
 final class CapacityReport {
   private final PrintWriter output;

@@ -1,22 +1,19 @@
 package dev.wayline.bench.capacity;
 
-import dev.wayline.api.v1.AckRequest;
-import java.util.function.BiConsumer;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.util.concurrent.ConcurrentHashMap;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
-import java.util.function.Consumer;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
-import java.time.Duration;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
-import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
-import dev.wayline.api.Limits;
-import java.util.List;
-import com.google.common.collect.Lists;
 import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PurgeQueueRequest;
@@ -25,11 +22,16 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
-import com.google.common.base.Stopwatch;
-import com.google.common.base.Strings;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
-import static com.google.common.base.Preconditions.checkState;
+
 /** A queue of numbered 20-byte messages. It throws when an answer is wrong. */
 final class CheckedQueue {
   static final int BATCH_SIZE = 1000;
@@ -47,14 +49,21 @@ final class CheckedQueue {
 
   void setMaxAttempts(int maxAttempts) {
     var settings = QueueSettings.newBuilder().setMaxAttempts(maxAttempts);
-    client.runRequest(Request.newBuilder().setConfigureQueue(ConfigureQueueRequest.newBuilder().setQueue(name).setSettings(settings)));
+    client.runRequest(
+        Request.newBuilder()
+            .setConfigureQueue(
+                ConfigureQueueRequest.newBuilder().setQueue(name).setSettings(settings)));
   }
 
   /** Enqueues batches concurrently, and calls {@code afterBatch} with the size of each. */
-  void enqueueRange(int start, int end, IntFunction<NewMessage.Builder> createMessage, IntConsumer afterBatch) {
-    runBatches(start, end, (batchStart, batchEnd) -> {
+  void enqueueRange(
+      int start, int end, IntFunction<NewMessage.Builder> createMessage, IntConsumer afterBatch) {
+    runBatches(
+        start,
+        end,
+        (batchStart, batchEnd) -> {
           var enqueue = EnqueueRequest.newBuilder().setQueue(name);
-for (int index = batchStart; index < batchEnd; index++) {
+          for (int index = batchStart; index < batchEnd; index++) {
             String body = Strings.padStart(Integer.toString(index), 20, '0');
             enqueue.addMessages(createMessage.apply(index).setBody(ByteString.copyFromUtf8(body)));
           }
@@ -64,30 +73,50 @@ for (int index = batchStart; index < batchEnd; index++) {
   }
 
   Request.Builder newDequeue(int maxCount, int waitMillis) {
-    return Request.newBuilder().setDequeue(DequeueRequest.newBuilder().setQueue(name).setMaxMessages(maxCount).setVisibilityMs(Limits.MAX_TTL_MILLIS).setWaitMs(waitMillis));
+    return Request.newBuilder()
+        .setDequeue(
+            DequeueRequest.newBuilder()
+                .setQueue(name)
+                .setMaxMessages(maxCount)
+                .setVisibilityMs(Limits.MAX_TTL_MILLIS)
+                .setWaitMs(waitMillis));
   }
 
   /** Passes batches to {@code settle} until they have {@code count} messages in all. */
   void receiveMessages(int count, Consumer<List<Delivery>> settle) {
     Stopwatch sinceDelivery = Stopwatch.createStarted();
     for (int remainingCount = count; remainingCount > 0; ) {
-      List<Delivery> messages = client.runRequest(newDequeue(Math.min(remainingCount, BATCH_SIZE), WAIT_MILLIS)).getDequeue().getMessagesList();
+      List<Delivery> messages =
+          client
+              .runRequest(newDequeue(Math.min(remainingCount, BATCH_SIZE), WAIT_MILLIS))
+              .getDequeue()
+              .getMessagesList();
       if (!messages.isEmpty()) {
         settle.accept(messages);
         remainingCount -= messages.size();
         sinceDelivery.reset().start();
       }
-      checkState(sinceDelivery.elapsed().compareTo(RECEIVE_TIMEOUT) < 0, "%s messages of queue %s were not delivered", remainingCount, name);
+      checkState(
+          sinceDelivery.elapsed().compareTo(RECEIVE_TIMEOUT) < 0,
+          "%s messages of queue %s were not delivered",
+          remainingCount,
+          name);
     }
   }
 
   void ackMessages(List<Delivery> messages) {
-    var ack = AckRequest.newBuilder().setQueue(name).addAllReceipts(Lists.transform(messages, Delivery::getReceipt));
+    var ack =
+        AckRequest.newBuilder()
+            .setQueue(name)
+            .addAllReceipts(Lists.transform(messages, Delivery::getReceipt));
     checkResults(client.runRequest(Request.newBuilder().setAck(ack)).getAck());
   }
 
   void nackMessages(List<Delivery> messages) {
-    var nack = NackRequest.newBuilder().setQueue(name).addAllReceipts(Lists.transform(messages, Delivery::getReceipt));
+    var nack =
+        NackRequest.newBuilder()
+            .setQueue(name)
+            .addAllReceipts(Lists.transform(messages, Delivery::getReceipt));
     checkResults(client.runRequest(Request.newBuilder().setNack(nack)).getNack());
   }
 
@@ -96,7 +125,8 @@ for (int index = batchStart; index < batchEnd; index++) {
     Set<Integer> receivedIndexes = ConcurrentHashMap.newKeySet();
     Consumer<List<Delivery>> settle =
         messages -> {
-          messages.forEach(message -> receivedIndexes.add(Integer.parseInt(message.getBody().toStringUtf8())));
+          messages.forEach(
+              message -> receivedIndexes.add(Integer.parseInt(message.getBody().toStringUtf8())));
           ackMessages(messages);
         };
     runBatches(0, count, (batchStart, batchEnd) -> receiveMessages(batchEnd - batchStart, settle));
@@ -105,28 +135,49 @@ for (int index = batchStart; index < batchEnd; index++) {
 
   void verifyCount(ToLongFunction<GetQueueResponse> field, int expectedCount) {
     var request = Request.newBuilder().setGetQueue(GetQueueRequest.newBuilder().setQueue(name));
-    checkCount("stored messages", field.applyAsLong(client.runRequest(request).getGetQueue()), expectedCount);
+    checkCount(
+        "stored messages",
+        field.applyAsLong(client.runRequest(request).getGetQueue()),
+        expectedCount);
   }
 
   void redriveMessages(int expectedCount) {
-    var request = Request.newBuilder().setRedriveQueue(RedriveQueueRequest.newBuilder().setQueue(name));
-    checkCount("redriven messages", client.runRequest(request).getRedriveQueue().getMessageCount(), expectedCount);
+    var request =
+        Request.newBuilder().setRedriveQueue(RedriveQueueRequest.newBuilder().setQueue(name));
+    checkCount(
+        "redriven messages",
+        client.runRequest(request).getRedriveQueue().getMessageCount(),
+        expectedCount);
   }
 
   void purgeMessages(int expectedCount) {
     var request = Request.newBuilder().setPurgeQueue(PurgeQueueRequest.newBuilder().setQueue(name));
-    checkCount("purged messages", client.runRequest(request).getPurgeQueue().getMessageCount(), expectedCount);
+    checkCount(
+        "purged messages",
+        client.runRequest(request).getPurgeQueue().getMessageCount(),
+        expectedCount);
     verifyCount(queue -> queue.getReadyCount() + queue.getDelayedCount() + queue.getDeadCount(), 0);
   }
 
   private static void runBatches(int start, int end, BiConsumer<Integer, Integer> runRange) {
     int batchCount = Math.ceilDiv(end - start, BATCH_SIZE);
-    BlockingClient.runConcurrently(0, batchCount, Math.min(batchCount, THREAD_COUNT),
-        batch -> runRange.accept(start + batch * BATCH_SIZE, Math.min(end, start + (batch + 1) * BATCH_SIZE)));
+    BlockingClient.runConcurrently(
+        0,
+        batchCount,
+        Math.min(batchCount, THREAD_COUNT),
+        batch ->
+            runRange.accept(
+                start + batch * BATCH_SIZE, Math.min(end, start + (batch + 1) * BATCH_SIZE)));
   }
 
   private void checkCount(String subject, long count, long expectedCount) {
-    checkState(count == expectedCount, "queue %s had %s %s; expected %s", name, count, subject, expectedCount);
+    checkState(
+        count == expectedCount,
+        "queue %s had %s %s; expected %s",
+        name,
+        count,
+        subject,
+        expectedCount);
   }
 
   private void checkResults(ReceiptsResponse response) {

@@ -1,8 +1,9 @@
 package dev.wayline.bench.capacity;
 
-import java.util.function.BiConsumer;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
+import java.util.function.BiConsumer;
+
 /** Messages that have failed their only attempt. */
 final class DeadLetters implements StoredData {
   private final CheckedQueue queue;
@@ -16,7 +17,11 @@ final class DeadLetters implements StoredData {
 
   @Override
   public void writeRange(int start, int end) {
-    queue.enqueueRange(start, end, _ -> NewMessage.newBuilder(), batchSize -> queue.receiveMessages(batchSize, queue::nackMessages));
+    queue.enqueueRange(
+        start,
+        end,
+        _ -> NewMessage.newBuilder(),
+        batchSize -> queue.receiveMessages(batchSize, queue::nackMessages));
   }
 
   @Override

@@ -1,10 +1,11 @@
 package dev.wayline.bench.capacity;
 
-import java.util.function.BiConsumer;
-import java.time.Duration;
 import dev.wayline.api.v1.GetQueueResponse;
-import dev.wayline.cluster.LocalCluster;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.cluster.LocalCluster;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+
 /** Messages with distinct delays, which arrive in no order of their due times. */
 final class DelayedMessages implements StoredData {
   private static final int MIN_DELAY_MILLIS = 86_400_000;
@@ -24,7 +25,13 @@ final class DelayedMessages implements StoredData {
 
   @Override
   public void writeRange(int start, int end) {
-    queue.enqueueRange(start, end, index -> NewMessage.newBuilder().setDelayMs(MIN_DELAY_MILLIS + (int) (index * PERMUTATION_FACTOR % count)), _ -> {});
+    queue.enqueueRange(
+        start,
+        end,
+        index ->
+            NewMessage.newBuilder()
+                .setDelayMs(MIN_DELAY_MILLIS + (int) (index * PERMUTATION_FACTOR % count)),
+        _ -> {});
   }
 
   @Override

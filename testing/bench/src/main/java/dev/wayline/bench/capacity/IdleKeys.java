@@ -1,15 +1,17 @@
 package dev.wayline.bench.capacity;
 
-import java.util.function.BiConsumer;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import dev.wayline.api.v1.GetStateRequest;
-import dev.wayline.core.port.Layout;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.State;
-import static com.google.common.base.Preconditions.checkState;
+import dev.wayline.core.port.Layout;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
 /** Keys that were acquired once, and whose state is their name. */
 record IdleKeys(BlockingClient client, int count, Layout layout) implements StoredData {
   private static final int FIRST_READ_COUNT = 16;
@@ -17,12 +19,16 @@ record IdleKeys(BlockingClient client, int count, Layout layout) implements Stor
 
   @Override
   public void writeRange(int start, int end) {
-    BlockingClient.runConcurrently(start, end, layout == Layout.PACKED ? 12_000 : 1500,
+    BlockingClient.runConcurrently(
+        start,
+        end,
+        layout == Layout.PACKED ? 12_000 : 1500,
         index -> {
           String key = getKey(index);
           long token = client.acquireLease(key, Limits.MAX_TTL_MILLIS);
           var put = PutStateRequest.newBuilder().setKey(key).setToken(token).setRelease(true);
-          client.runRequest(Request.newBuilder().setPutState(put.setData(ByteString.copyFromUtf8(key))));
+          client.runRequest(
+              Request.newBuilder().setPutState(put.setData(ByteString.copyFromUtf8(key))));
         });
   }
 
@@ -38,12 +44,20 @@ record IdleKeys(BlockingClient client, int count, Layout layout) implements Stor
   }
 
   private void visitSample(int sampleSize, Consumer<String> visitKey) {
-    BlockingClient.runConcurrently(0, sampleSize, 200, index -> visitKey.accept(getKey(index * (count / sampleSize))));
+    BlockingClient.runConcurrently(
+        0, sampleSize, 200, index -> visitKey.accept(getKey(index * (count / sampleSize))));
   }
 
   private void verifyState(String key) {
-    State state = client.runRequest(Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey(key))).getGetState();
-    checkState(state.getVersion() == 1 && state.getData().toStringUtf8().equals(key), "key %s has the state %s", key, state);
+    State state =
+        client
+            .runRequest(Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey(key)))
+            .getGetState();
+    checkState(
+        state.getVersion() == 1 && state.getData().toStringUtf8().equals(key),
+        "key %s has the state %s",
+        key,
+        state);
   }
 
   private static String getKey(int index) {

@@ -1,22 +1,29 @@
 package dev.wayline.bench.capacity;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.function.IntFunction;
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.wayline.api.Limits;
-import java.util.List;
-import dev.wayline.cluster.LocalCluster;
-import java.util.concurrent.atomic.LongAdder;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.cluster.LocalCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import static com.google.common.base.Preconditions.checkState;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+
 /**
  * Takes leases or deliveries until the servers refuse them, and restarts a server. Everything that
  * was granted must still be valid, as must some short leases that are renewed all the time.
  */
-record OverloadRun(LocalCluster cluster, BlockingClient client, CapacityReport report, Duration window, int maxCount) {
+record OverloadRun(
+    LocalCluster cluster,
+    BlockingClient client,
+    CapacityReport report,
+    Duration window,
+    int maxCount) {
   private static final int RENEWED_LEASE_COUNT = 32;
   private static final int LEASE_THREAD_COUNT = 2000;
   private static final int CALLS_PER_THREAD = 4;
@@ -25,10 +32,12 @@ record OverloadRun(LocalCluster cluster, BlockingClient client, CapacityReport r
   private record Granted(int itemCount, Runnable release) {}
 
   void exceedLeaseMemory() throws IOException {
-    exceedMemory(LEASE_THREAD_COUNT,
+    exceedMemory(
+        LEASE_THREAD_COUNT,
         index -> {
           String key = "job/" + index;
-          return client.runUnlessOverloaded(BlockingClient.newAcquire(key, Limits.MAX_TTL_MILLIS))
+          return client
+              .runUnlessOverloaded(BlockingClient.newAcquire(key, Limits.MAX_TTL_MILLIS))
               .map(response -> response.getAcquire().getToken())
               .map(token -> new Granted(1, () -> client.releaseLease(key, token)));
         });
@@ -37,13 +46,17 @@ record OverloadRun(LocalCluster cluster, BlockingClient client, CapacityReport r
   void exceedDeliveryMemory() throws IOException {
     CheckedQueue queue = new CheckedQueue(client, "deliveries");
     queue.enqueueRange(0, maxCount, _ -> NewMessage.newBuilder(), _ -> {});
-    exceedMemory(CheckedQueue.THREAD_COUNT,
-        _ -> client.runUnlessOverloaded(queue.newDequeue(CheckedQueue.BATCH_SIZE, 0))
+    exceedMemory(
+        CheckedQueue.THREAD_COUNT,
+        _ ->
+            client
+                .runUnlessOverloaded(queue.newDequeue(CheckedQueue.BATCH_SIZE, 0))
                 .map(response -> response.getDequeue().getMessagesList())
                 .map(messages -> new Granted(messages.size(), () -> queue.ackMessages(messages))));
   }
 
-  private void exceedMemory(int threadCount, IntFunction<Optional<Granted>> request) throws IOException {
+  private void exceedMemory(int threadCount, IntFunction<Optional<Granted>> request)
+      throws IOException {
     try (BackgroundLoad renewals = new BackgroundLoad()) {
       for (int index = 0; index < RENEWED_LEASE_COUNT; index++) {
         String key = "renewed-" + index;
@@ -55,24 +68,39 @@ record OverloadRun(LocalCluster cluster, BlockingClient client, CapacityReport r
       report.addFigure("full_renew_p99_ms", renewals.measureP99Millis(window, () -> {}));
       LiveMemory.measureServers(cluster, client, report, "full");
 
-      report.addFigure("failover_renew_p99_ms", renewals.measureP99Millis(window, () -> cluster.killServer(0)));
+      report.addFigure(
+          "failover_renew_p99_ms", renewals.measureP99Millis(window, () -> cluster.killServer(0)));
       cluster.startServer(0);
-      report.measureDuration("release", () -> BlockingClient.runConcurrently(0, grants.size(), threadCount, index -> grants.get(index).release.run()));
-      report.measureDuration("next_lease", () -> client.releaseLease("next", client.acquireLease("next", Limits.MAX_TTL_MILLIS)));
+      report.measureDuration(
+          "release",
+          () ->
+              BlockingClient.runConcurrently(
+                  0, grants.size(), threadCount, index -> grants.get(index).release.run()));
+      report.measureDuration(
+          "next_lease",
+          () -> client.releaseLease("next", client.acquireLease("next", Limits.MAX_TTL_MILLIS)));
       LiveMemory.measureServers(cluster, client, report, "final");
     }
   }
 
   /** Ends after a round of which more than three quarters were refused, so all servers are full. */
-  private List<Granted> requestUntilRefused(int threadCount, IntFunction<Optional<Granted>> request) {
+  private List<Granted> requestUntilRefused(
+      int threadCount, IntFunction<Optional<Granted>> request) {
     Queue<Granted> grants = new ConcurrentLinkedQueue<>();
     LongAdder itemCount = new LongAdder();
     LongAdder refusedCount = new LongAdder();
     int roundSize = threadCount * CALLS_PER_THREAD;
     for (int start = 0; refusedCount.sumThenReset() <= roundSize * 3L / 4; start += roundSize) {
-      checkState(itemCount.sum() < maxCount, "the servers granted all %s items; raise --count", itemCount);
-      BlockingClient.runConcurrently(start, start + roundSize, threadCount,
-          index -> request.apply(index).ifPresentOrElse(
+      checkState(
+          itemCount.sum() < maxCount, "the servers granted all %s items; raise --count", itemCount);
+      BlockingClient.runConcurrently(
+          start,
+          start + roundSize,
+          threadCount,
+          index ->
+              request
+                  .apply(index)
+                  .ifPresentOrElse(
                       granted -> {
                         itemCount.add(granted.itemCount);
                         grants.add(granted);

@@ -1,15 +1,22 @@
 package dev.wayline.bench.capacity;
 
-import java.time.Duration;
-import java.io.IOException;
-import dev.wayline.api.Limits;
-import java.util.List;
-import dev.wayline.cluster.LocalCluster;
-import dev.wayline.api.v1.NewMessage;
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.cluster.LocalCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
 /** Stores a tenth of the data and then all of it, restarts the servers, and consumes the data. */
-record StoredDataRun(LocalCluster cluster, BlockingClient client, CapacityReport report, Duration window, int itemCount) {
+record StoredDataRun(
+    LocalCluster cluster,
+    BlockingClient client,
+    CapacityReport report,
+    Duration window,
+    int itemCount) {
   private static final int OTHER_USER_COUNT = 16;
 
   void runPhases(StoredData data) throws IOException {
@@ -21,7 +28,8 @@ record StoredDataRun(LocalCluster cluster, BlockingClient client, CapacityReport
     cluster.startServers();
     report.measureDuration("cold_first_call", data::runFirstCall);
     sleepUninterruptibly(window);
-    report.addFigure("restart_store_writes", cluster.getStore().getCounters().writes() - previousWriteCount);
+    report.addFigure(
+        "restart_store_writes", cluster.getStore().getCounters().writes() - previousWriteCount);
     for (int server = 0; server < cluster.getServerCount(); server++) {
       checkState(cluster.isServerRunning(server), "server %s has crashed", server);
       cluster.killServer(server);
@@ -54,7 +62,9 @@ record StoredDataRun(LocalCluster cluster, BlockingClient client, CapacityReport
       data.consumeItems(
           (step, action) -> {
             report.addFigure(step + "_control_p99_ms", others.measureP99Millis(window, () -> {}));
-            report.addFigure(step + "_others_p99_ms", others.measureP99Millis(window, () -> report.measureDuration(step, action)));
+            report.addFigure(
+                step + "_others_p99_ms",
+                others.measureP99Millis(window, () -> report.measureDuration(step, action)));
           });
     }
   }
@@ -62,7 +72,8 @@ record StoredDataRun(LocalCluster cluster, BlockingClient client, CapacityReport
   private void startOtherUser(BackgroundLoad load, String name) {
     long token = client.acquireLease(name, Limits.MAX_TTL_MILLIS);
     CheckedQueue queue = new CheckedQueue(client, name);
-    load.startThread(Duration.ofMillis(10),
+    load.startThread(
+        Duration.ofMillis(10),
         List.of(
             () -> client.renewLease(name, token),
             () -> queue.enqueueRange(0, 1, _ -> NewMessage.newBuilder(), _ -> {}),

@@ -1,10 +1,12 @@
 package dev.wayline.bench.capacity;
 
-import java.util.function.BiConsumer;
-import dev.wayline.api.v1.GetQueueResponse;
-import dev.wayline.api.Limits;
-import dev.wayline.api.v1.NewMessage;
 import static com.google.common.base.Preconditions.checkState;
+
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.NewMessage;
+import java.util.function.BiConsumer;
+
 /** Tasks of one key that stays held while consumers poll. */
 final class TasksOfHeldKey implements StoredData {
   private static final String KEY = "held";
@@ -26,8 +28,14 @@ final class TasksOfHeldKey implements StoredData {
 
   @Override
   public void writeRange(int start, int end) {
-    queue.enqueueRange(start, end, _ -> NewMessage.newBuilder().setKey(KEY),
-        _ -> checkState(client.runRequest(queue.newDequeue(1, 0)).getDequeue().getMessagesCount() == 0, "a task of the held key was delivered"));
+    queue.enqueueRange(
+        start,
+        end,
+        _ -> NewMessage.newBuilder().setKey(KEY),
+        _ ->
+            checkState(
+                client.runRequest(queue.newDequeue(1, 0)).getDequeue().getMessagesCount() == 0,
+                "a task of the held key was delivered"));
   }
 
   @Override

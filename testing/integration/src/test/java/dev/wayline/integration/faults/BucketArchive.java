@@ -1,7 +1,5 @@
 package dev.wayline.integration.faults;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
@@ -16,6 +14,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -43,7 +43,8 @@ final class BucketArchive {
     }
   }
 
-  static void restoreBucket(Path archive, StoreAccess store) throws IOException, InterruptedException {
+  static void restoreBucket(Path archive, StoreAccess store)
+      throws IOException, InterruptedException {
     Map<String, byte[]> bodiesByName = new HashMap<>();
     try (var input = new ZipInputStream(Files.newInputStream(archive))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
@@ -53,11 +54,15 @@ final class BucketArchive {
     putObjects(bodiesByName, store);
   }
 
-  static void putObjects(Map<String, byte[]> bodiesByName, StoreAccess store) throws IOException, InterruptedException {
+  static void putObjects(Map<String, byte[]> bodiesByName, StoreAccess store)
+      throws IOException, InterruptedException {
     URI prefix = store.endpoints().getFirst().resolve(store.url().replace("s3://", "/") + "/");
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       for (Map.Entry<String, byte[]> object : bodiesByName.entrySet()) {
-        HttpRequest request = HttpRequest.newBuilder(prefix.resolve(object.getKey())).PUT(BodyPublishers.ofByteArray(object.getValue())).build();
+        HttpRequest request =
+            HttpRequest.newBuilder(prefix.resolve(object.getKey()))
+                .PUT(BodyPublishers.ofByteArray(object.getValue()))
+                .build();
         assertThat(http.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
       }
     }

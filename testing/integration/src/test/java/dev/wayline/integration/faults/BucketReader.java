@@ -1,27 +1,28 @@
 package dev.wayline.integration.faults;
 
 import com.google.protobuf.ByteString;
-import dev.wayline.core.objectstore.CorruptObjectException;
-import dev.wayline.core.objectstore.Envelope;
-import java.util.List;
 import com.google.protobuf.Message;
-import dev.wayline.core.node.ObjectInspector;
-import dev.wayline.core.objectstore.ObjectNames;
 import com.google.protobuf.Parser;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.simulator.control.StoreControl;
-import dev.wayline.core.table.StoredRows;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
+import dev.wayline.core.table.StoredRows;
+import dev.wayline.simulator.control.StoreControl;
+import java.util.List;
 
 /** Decodes the objects in a simulator. */
 record BucketReader(StoreControl store) {
   RootId getPartitionRoot(String queue, int partitionIndex) {
     Format format = readMessage(ObjectNames.FORMAT, Envelope.Kind.FORMAT, Format.parser());
-    return QueueRoutes.of(format, QueueEntry.newBuilder().setName(queue).build()).getRoot(partitionIndex);
+    return QueueRoutes.of(format, QueueEntry.newBuilder().setName(queue).build())
+        .getRoot(partitionIndex);
   }
 
   RootVersion readRoot(RootId root) {
@@ -35,7 +36,8 @@ record BucketReader(StoreControl store) {
     RootVersion version = root == null ? RootVersion.getDefaultInstance() : readRoot(root);
     try {
       for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
-        StoredRows.listRows(tree, object -> readBody(ObjectNames.getDataName(root, object))).forEach(row -> text.append(row.getEntry()));
+        StoredRows.listRows(tree, object -> readBody(ObjectNames.getDataName(root, object)))
+            .forEach(row -> text.append(row.getEntry()));
       }
     } catch (CorruptObjectException e) {
       throw new AssertionError(name, e);

@@ -1,30 +1,29 @@
 package dev.wayline.integration.faults;
 
-import dev.wayline.api.v1.AcquireResponse;
-import dev.wayline.api.v1.Delivery;
-import java.util.HashMap;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import dev.wayline.api.v1.NewMessage;
-import dev.wayline.api.v1.State;
-import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
 import static dev.wayline.integration.support.Requests.createAck;
-import static dev.wayline.integration.support.Requests.createEnqueue;
-import static dev.wayline.integration.support.Requests.createRenew;
 import static dev.wayline.integration.support.Requests.createAcquire;
+import static dev.wayline.integration.support.Requests.createEnqueue;
 import static dev.wayline.integration.support.Requests.createGetLease;
 import static dev.wayline.integration.support.Requests.createGetState;
 import static dev.wayline.integration.support.Requests.createPutState;
 import static dev.wayline.integration.support.Requests.createRandomBytes;
+import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.createRenew;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireResponse;
+import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
@@ -32,7 +31,9 @@ import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.ObjectSummary;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -91,14 +92,17 @@ class CorruptionTest extends ClusterFixture {
     ByteString value = createRandomBytes(30_000, 1);
     client.runRequest(createPutState(KEY, client.acquireToken(KEY), value));
     // These commits move the value from the root to a segment.
-    Waits.pollUntil(() -> client.runRequest(createRenew(KEY, 1)),
-        _ -> findStoredCopies(value).keySet().stream().allMatch(name -> ObjectNames.parseRootName(name) == null));
+    Waits.pollUntil(
+        () -> client.runRequest(createRenew(KEY, 1)),
+        _ ->
+            findStoredCopies(value).keySet().stream()
+                .allMatch(name -> ObjectNames.parseRootName(name) == null));
     client.runRequest(createRelease(KEY, 1));
     client.runRequest(createEnqueue("tasks", NewMessage.newBuilder().setKey(KEY)));
     corruptStoredCopy(value);
 
     client.assertRefused(createGetState(KEY), FailureCode.DATA_CORRUPTED);
-    Delivery task = client.receiveMessage("tasks", Requests.LONG_TTL_MILLIS);
+    Delivery task = client.receiveMessage("tasks", LONG_TTL_MILLIS);
     client.runRequest(createAck("tasks", task));
     AcquireResponse grant = client.runRequest(createAcquire(KEY)).getAcquire();
     for (State state : List.of(task.getState(), grant.getState())) {
@@ -116,7 +120,9 @@ class CorruptionTest extends ClusterFixture {
     Map<String, Integer> offsetsByName = new HashMap<>();
     for (ObjectSummary object : cluster.getStore().listObjects("")) {
       if (object.size() >= bytes.size()) {
-        offsetsByName.put(object.name(), Bytes.indexOf(cluster.getStore().readObject(object.name()), bytes.toByteArray()));
+        offsetsByName.put(
+            object.name(),
+            Bytes.indexOf(cluster.getStore().readObject(object.name()), bytes.toByteArray()));
       }
     }
     return Maps.filterValues(offsetsByName, offset -> offset >= 0);
@@ -125,11 +131,11 @@ class CorruptionTest extends ClusterFixture {
   /** Corrupts the one object that contains {@code bytes}, while no server caches it. */
   private String corruptStoredCopy(ByteString bytes) {
     cluster.killServers();
-Map.Entry<String, Integer> copy = Iterables.getOnlyElement(findStoredCopies(bytes).entrySet());
-cluster.getStore().corruptObject(copy.getKey(), copy.getValue());
-cluster.startServers();
-return copy.getKey();
-}
+    Map.Entry<String, Integer> copy = Iterables.getOnlyElement(findStoredCopies(bytes).entrySet());
+    cluster.getStore().corruptObject(copy.getKey(), copy.getValue());
+    cluster.startServers();
+    return copy.getKey();
+  }
 
   private static ByteString downloadUntilFailure(ServerConnection server) {
     List<ByteString> parts = new ArrayList<>();

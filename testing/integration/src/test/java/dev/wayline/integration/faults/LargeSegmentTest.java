@@ -1,41 +1,43 @@
 package dev.wayline.integration.faults;
 
+import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
+import static dev.wayline.integration.support.Requests.createAck;
+import static dev.wayline.integration.support.Requests.createDequeue;
+import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createGetQueue;
+import static dev.wayline.integration.support.Requests.createRelease;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.Delivery;
-import dev.wayline.core.objectstore.Digests.Digest;
-import dev.wayline.core.objectstore.Digests;
 import dev.wayline.api.v1.EnqueueRequest;
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
-import java.io.IOException;
-import com.google.common.collect.Iterables;
-import dev.wayline.core.port.Layout;
-import java.util.List;
-import java.util.Map;
 import dev.wayline.api.v1.NewMessage;
-import dev.wayline.core.objectstore.ObjectNames;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.integration.support.Waits;
-import static dev.wayline.integration.support.Requests.createRelease;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.wayline.integration.support.Requests.createEnqueue;
-import static dev.wayline.integration.support.Requests.createDequeue;
-import static dev.wayline.integration.support.Requests.createGetQueue;
-import static dev.wayline.integration.support.Requests.createAck;
-import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.V1Segment;
+import dev.wayline.integration.support.Waits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Format 1 stored all blocked tasks of a partition as one segment, which could exceed a read. */
 class LargeSegmentTest extends ClusterFixture {
@@ -69,7 +71,8 @@ class LargeSegmentTest extends ClusterFixture {
   @EnumSource
   void largeSegmentOfFormat1IsReplacedByBoundedObjects(Layout layout) throws Exception {
     startCluster(createOptions(layout).setServerCount(0));
-    BucketArchive.restoreBucket(Path.of("src/test/buckets", layout + "-0.1.0.zip"), cluster.getStoreAccess());
+    BucketArchive.restoreBucket(
+        Path.of("src/test/buckets", layout + "-0.1.0.zip"), cluster.getStoreAccess());
     addFormat1Segment();
     cluster.addServer();
     client = TestClient.connectTo(cluster.getEndpoints());
@@ -81,41 +84,61 @@ class LargeSegmentTest extends ClusterFixture {
   private void addFormat1Segment() throws IOException, InterruptedException {
     V1Segment.Builder segment = V1Segment.newBuilder();
     for (int index = 0; index < TASK_COUNT; index++) {
-      segment.addEntries(Entry.newBuilder().setV1Kind(Entry.MESSAGE_FIELD_NUMBER).setV1Low(2 + index).setMessage(QueuedMessage.newBuilder().setKey(HELD_KEYS.get(index % 2))));
+      segment.addEntries(
+          Entry.newBuilder()
+              .setV1Kind(Entry.MESSAGE_FIELD_NUMBER)
+              .setV1Low(2 + index)
+              .setMessage(QueuedMessage.newBuilder().setKey(HELD_KEYS.get(index % 2))));
     }
     ByteString body = Envelope.encodeObject(Envelope.Kind.SEGMENT, segment.build());
     DataObject object = DataObject.newBuilder().setNonce(1).setSize(body.size()).build();
     Digest digest = Digests.hashText(QUEUE);
     RootId root = new RootId(RootRef.Kind.QUEUE, digest.high(), digest.low(), 0);
     RootVersion.Builder version = new BucketReader(cluster.getStore()).readRoot(root).toBuilder();
-    version.addV1Segments(Payloads.createReference(object, Envelope.HEADER_BYTES, body.substring(Envelope.HEADER_BYTES)));
-    Iterables.find(version.getV1EntriesBuilderList(), Entry.Builder::hasPartition).getPartitionBuilder().setLastSequence(1 + TASK_COUNT);
+    version.addV1Segments(
+        Payloads.createReference(
+            object, Envelope.HEADER_BYTES, body.substring(Envelope.HEADER_BYTES)));
+    Iterables.find(version.getV1EntriesBuilderList(), Entry.Builder::hasPartition)
+        .getPartitionBuilder()
+        .setLastSequence(1 + TASK_COUNT);
     BucketArchive.putObjects(
-        Map.of(ObjectNames.getDataName(root, object), body.toByteArray(),
-            ObjectNames.getRootName(root), Envelope.encodeObject(Envelope.Kind.ROOT, version.build()).toByteArray()),
+        Map.of(
+            ObjectNames.getDataName(root, object),
+            body.toByteArray(),
+            ObjectNames.getRootName(root),
+            Envelope.encodeObject(Envelope.Kind.ROOT, version.build()).toByteArray()),
         cluster.getStoreAccess());
   }
 
   private void verifyQueue() {
-    Delivery freeTask = client.receiveMessage(QUEUE, Requests.LONG_TTL_MILLIS);
+    Delivery freeTask = client.receiveMessage(QUEUE, LONG_TTL_MILLIS);
     assertThat(freeTask.getKey()).isEqualTo(QUEUE);
     client.runRequest(createAck(QUEUE, freeTask));
-    Waits.waitUntil("every task to be blocked",
+    Waits.waitUntil(
+        "every task to be blocked",
         () -> {
-          assertThat(client.runRequest(createDequeue(QUEUE, 1, 0, 500)).getDequeue().getMessagesList()).isEmpty();
+          assertThat(
+                  client.runRequest(createDequeue(QUEUE, 1, 0, 500)).getDequeue().getMessagesList())
+              .isEmpty();
           return getQueue().getBlockedCount() == TASK_COUNT;
         });
-    Waits.pollUntil(() -> cluster.getStore().listObjects(""), objects -> objects.stream().allMatch(object -> object.size() <= MAX_OBJECT_BYTES));
+    Waits.pollUntil(
+        () -> cluster.getStore().listObjects(""),
+        objects -> objects.stream().allMatch(object -> object.size() <= MAX_OBJECT_BYTES));
 
     cluster.restartServer(0);
     client.runRequest(createRelease(HELD_KEYS.getFirst(), 1));
-    Delivery task = client.receiveMessage(QUEUE, Requests.LONG_TTL_MILLIS);
+    Delivery task = client.receiveMessage(QUEUE, LONG_TTL_MILLIS);
     assertThat(task.getKey()).isEqualTo(HELD_KEYS.getFirst());
     client.runRequest(createAck(QUEUE, task));
     Waits.pollUntil(this::getQueue, queue -> queue.getInFlightCount() == 0);
     var purge = Request.newBuilder().setPurgeQueue(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
-    assertThat(client.runRequest(purge.build()).getPurgeQueue().getMessageCount()).isEqualTo(TASK_COUNT - 1);
-    client.runRequest(Request.newBuilder().setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue(QUEUE)).build());
+    assertThat(client.runRequest(purge.build()).getPurgeQueue().getMessageCount())
+        .isEqualTo(TASK_COUNT - 1);
+    client.runRequest(
+        Request.newBuilder()
+            .setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue(QUEUE))
+            .build());
     client.assertRefused(createGetQueue(QUEUE), FailureCode.NOT_FOUND);
   }
 

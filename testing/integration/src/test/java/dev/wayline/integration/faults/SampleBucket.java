@@ -1,6 +1,5 @@
 package dev.wayline.integration.faults;
 
-import dev.wayline.core.objectstore.ObjectNames;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
 import static dev.wayline.integration.support.Requests.createAck;
@@ -35,7 +34,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import dev.wayline.cluster.LocalCluster;
-import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.WriteRule;
 import java.time.Duration;
@@ -124,9 +123,8 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
     assertState("large", LARGE_VALUE);
     client.assertRefused(createGetState("deleted"), FailureCode.NOT_FOUND);
     Request.Builder put = createPutState("deleted", 1, "new").toBuilder();
-put.getPutStateBuilder().setSequence(3);
-assertThat(client.runRequest(put.build()).getPutState().getVersion())
-        .isEqualTo(3);
+    put.getPutStateBuilder().setSequence(3);
+    assertThat(client.runRequest(put.build()).getPutState().getVersion()).isEqualTo(3);
     for (int index = 0; index < KEY_COUNT; index++) {
       String key = "größe/" + index;
       assertState(key, key.repeat(4000));
@@ -202,20 +200,23 @@ assertThat(client.runRequest(put.build()).getPutState().getVersion())
   }
 
   private void writeTasks() {
-    // In `packed`, partition 0 shares the shard of the key with its queue's name, which stores no result.
-var configure = ConfigureQueueRequest.newBuilder().setQueue("completed").setSettings(SETTINGS);
-client.runRequest(Request.newBuilder().setConfigureQueue(configure).build());
-for (String name : TASK_NAMES) {
-Request.Builder enqueue = createEnqueue(name, NewMessage.newBuilder().setKey(name)).toBuilder();
-enqueue.getEnqueueBuilder().setPartition(name.equals("completed") ? 1 : 0);
-client.runRequest(enqueue.build()); }
+    // In `packed`, partition 0 shares the shard of the key with its queue's name, which stores no
+    // result.
+    var configure = ConfigureQueueRequest.newBuilder().setQueue("completed").setSettings(SETTINGS);
+    client.runRequest(Request.newBuilder().setConfigureQueue(configure).build());
+    for (String name : TASK_NAMES) {
+      Request.Builder enqueue =
+          createEnqueue(name, NewMessage.newBuilder().setKey(name)).toBuilder();
+      enqueue.getEnqueueBuilder().setPartition(name.equals("completed") ? 1 : 0);
+      client.runRequest(enqueue.build());
+    }
     stageCheckpoint(receiveTask("running"));
 
     completeTask(receiveTask("relayed"));
     Waits.pollUntil(() -> getQueue("after-relayed"), queue -> queue.getReadyCount() == 1);
 
     Delivery task = receiveTask("completed");
-dropWrites("after-handed-over", 0);
+    dropWrites("after-handed-over", 0);
     completeTask(receiveTask("handed-over"));
     Waits.pollUntil(() -> getQueue("handed-over"), queue -> queue.getOutgoingCount() == 1);
 
@@ -263,7 +264,9 @@ dropWrites("after-handed-over", 0);
   }
 
   private void dropWrites(String queue, int partitionIndex) {
-String pattern = ObjectNames.getRootName(new BucketReader(cluster.getStore()).getPartitionRoot(queue, partitionIndex));
+    String pattern =
+        ObjectNames.getRootName(
+            new BucketReader(cluster.getStore()).getPartitionRoot(queue, partitionIndex));
     cluster.getStore().addWriteRule(WriteRule.of(WriteRule.Action.DROP_REQUEST, pattern));
   }
 

@@ -1,11 +1,9 @@
 package dev.wayline.integration.faults;
 
-import dev.wayline.core.objectstore.Envelope;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.port.Layout;
 import dev.wayline.store.RoutingCheck;
 import java.io.IOException;
@@ -24,10 +22,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredBucketTest extends ClusterFixture {
   private static final Path RELEASE_DIRECTORY = Path.of("src/test/buckets");
   private static final Path OUTPUT_DIRECTORY =
-      Boolean.getBoolean("wayline.saveBuckets") ? RELEASE_DIRECTORY.resolve("format-" + Envelope.FORMAT_VERSION) : Path.of("target/buckets");
+      Boolean.getBoolean("wayline.saveBuckets")
+          ? RELEASE_DIRECTORY.resolve("format-" + Envelope.FORMAT_VERSION)
+          : Path.of("target/buckets");
 
   static List<Path> listArchives() throws IOException {
-    try (Stream<Path> archives = Files.walk(RELEASE_DIRECTORY)) { return archives.filter(Files::isRegularFile).sorted().toList();
+    try (Stream<Path> archives = Files.walk(RELEASE_DIRECTORY)) {
+      return archives.filter(Files::isRegularFile).sorted().toList();
     }
   }
 
@@ -41,7 +42,7 @@ class StoredBucketTest extends ClusterFixture {
   @EnumSource
   void opensNewBucket(Layout layout) throws Exception {
     // The fewest shards with which the sample can stop each task at its step.
-startCluster(createOptions(layout).setServerCount(1).addServerFlags("--shards=7"));
+    startCluster(createOptions(layout).setServerCount(1).addServerFlags("--shards=7"));
     new SampleBucket(cluster, client).writeContent();
     cluster.killServers();
     assertEveryStructureIsStored(layout);
@@ -70,7 +71,9 @@ startCluster(createOptions(layout).setServerCount(1).addServerFlags("--shards=7"
     Set<String> lines =
         cluster.getStore().listObjects("").stream()
             .filter(object -> !object.name().startsWith(RoutingCheck.NAME_PREFIX))
-            .flatMap(object -> new BucketReader(cluster.getStore()).describeWithRows(object.name()).lines())
+            .flatMap(
+                object ->
+                    new BucketReader(cluster.getStore()).describeWithRows(object.name()).lines())
             .map(String::strip)
             .filter(line -> line.matches(".* (\\{|[A-Z_]+)"))
             .collect(toSet());
