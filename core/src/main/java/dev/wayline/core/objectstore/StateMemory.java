@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The estimated memory of a server's loaded roots, against its budget. Thread-safe. */
 public final class StateMemory {
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong mergeBytes = new AtomicLong();
   private final long budgetBytes;
   private final MemoryPool replyPool;
 
@@ -27,6 +28,20 @@ public final class StateMemory {
 
   public void addBytes(long byteCount) {
     usedBytes.addAndGet(byteCount);
+  }
+
+  /**
+   * Reserves a part of a further quarter of the budget. Equally loaded roots all start their merges
+   * together. Long merges get only half of it, so that the short ones keep the layers few.
+   */
+  public boolean tryReserveMergeBuffer(long byteCount, boolean isLongMerge) {
+    long limitBytes = budgetBytes / (isLongMerge ? 8 : 4);
+    return mergeBytes.getAndUpdate(bytes -> bytes <= limitBytes ? bytes + byteCount : bytes)
+        <= limitBytes;
+  }
+
+  public void releaseMergeBuffer(long byteCount) {
+    mergeBytes.addAndGet(-byteCount);
   }
 
   /** Returns whether state that is only cached should be dropped. */

@@ -2,7 +2,9 @@ package dev.wayline.core.queue;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
@@ -44,6 +46,7 @@ final class Partition {
 
   private final Runnable onChange;
   private final RowKey deliveryPrefix;
+  private final Multiset<Long> deliveryReadyTimes = HashMultiset.create();
   private QueueRoutes routes;
   private PartitionRef reference;
   private final NavigableSet<Long> batchSequences = new TreeSet<>();
@@ -208,11 +211,21 @@ final class Partition {
       } else if (count < -1) {
         batchSequences.remove(message.getMessage().getSequence());
       }
+      if (increment > 0) {
+        deliveryReadyTimes.add(MessageRules.getReadyWallMillis(message));
+      } else {
+        deliveryReadyTimes.remove(MessageRules.getReadyWallMillis(message));
+      }
     }
   }
 
   int getDeliveryCount() {
     return deliveryCount;
+  }
+
+  /** Returns when the oldest delivery became ready, or {@link Long#MAX_VALUE}. */
+  long getFirstReadyWallMillis() {
+    return deliveryReadyTimes.elementSet().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
   int getInFlightCount() {

@@ -1,5 +1,6 @@
 package dev.wayline.core.queue;
 
+import com.google.common.primitives.Longs;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.objectstore.Counters.Counter;
@@ -184,10 +185,10 @@ final class PartitionMachine {
     enqueuer.appender.closeRun();
     Lanes lanes = backlog.getLanes();
     long readyWallMillis =
-        Math.min(lanes.getFirstReadyWallMillis(), backlog.blocked.getFirstReadyWallMillis());
-    for (Entry message : partition.listDeliveries()) {
-      readyWallMillis = Math.min(readyWallMillis, MessageRules.getReadyWallMillis(message));
-    }
+        Longs.min(
+            lanes.getFirstReadyWallMillis(),
+            backlog.blocked.getFirstReadyWallMillis(),
+            partition.getFirstReadyWallMillis());
     return GetQueueResponse.newBuilder()
         .setQueue(getQueue().getName())
         .setSettings(getQueue().getSettings())

@@ -1,11 +1,10 @@
 package dev.wayline.core.table;
 
-import java.util.stream.IntStream;
 import com.google.common.primitives.Ints;
 import dev.wayline.core.proto.SegmentIndex;
 import dev.wayline.core.proto.SegmentRef;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
 
 /** Locates the blocks of one segment, and rules out most keys that it does not have. */
 final class BlockIndex {
@@ -30,10 +29,9 @@ final class BlockIndex {
     }
   }
 
-  static void addFilter(SegmentIndex.Builder index, List<Row> rows) {
-    long[] words = new long[Math.ceilDiv(rows.size(), KEYS_PER_FILTER_WORD)];
-    for (Row row : rows) {
-      long fingerprint = row.getKey().getFingerprint();
+  static void addFilter(SegmentIndex.Builder index, long[] fingerprints) {
+    long[] words = new long[Math.ceilDiv(fingerprints.length, KEYS_PER_FILTER_WORD)];
+    for (long fingerprint : fingerprints) {
       words[selectWord(fingerprint, words.length)] |= computeMask(fingerprint);
     }
     Arrays.stream(words).forEach(index::addFilter);

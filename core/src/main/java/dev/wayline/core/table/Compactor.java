@@ -124,14 +124,21 @@ public final class Compactor {
   }
 
   private void startMerge(Tree tree, List<Layer> layers) {
+    long inputBytes = layers.stream().mapToLong(Layer::getByteCount).sum();
+    long bufferBytes = Math.min(inputBytes, segmentBytes);
+    // The next flush or idle check tries again.
+    if (!content.getMemory().tryReserveMergeBuffer(bufferBytes, inputBytes > segmentBytes)) {
+      return;
+    }
     mergeCount++;
     storage.counters().incrementCounter(Counter.MERGES);
     Runnable onDone =
         () -> {
           mergeCount--;
+          content.getMemory().releaseMergeBuffer(bufferBytes);
           onChange.run();
         };
-    new LayerMerge(content, scope, segmentBytes, tree, layers, onDone).start();
+    new LayerMerge(content, scope, storage.config().limits(), tree, layers, onDone).start();
   }
 
   private void evacuateIfSparse(double spaceFactor, long slackBytes) {

@@ -3,10 +3,10 @@ package dev.wayline.core.table;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.TaskScope;
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;
 import dev.wayline.core.table.TreeReader.RowPage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,26 +16,26 @@ final class LayerMerge {
   private final RootContent content;
   private final Table table;
   private final TaskScope scope;
-  private final int segmentBytes;
+  private final CoreLimits limits;
   private final Tree tree;
   private final List<Layer> inputs;
   private final boolean dropsTombstones;
   private final Runnable onDone;
   private final StoredLayer.Builder output = StoredLayer.newBuilder();
-  private final List<Row> rows = new ArrayList<>();
-  private int rowBytes;
+  private SegmentBuilder segment;
 
   LayerMerge(
       RootContent content,
       TaskScope scope,
-      int segmentBytes,
+      CoreLimits limits,
       Tree tree,
       List<Layer> inputs,
       Runnable onDone) {
     this.content = content;
     this.table = content.getTable();
     this.scope = scope;
-    this.segmentBytes = segmentBytes;
+    this.limits = limits;
+    this.segment = new SegmentBuilder(limits.blockBytes());
     this.tree = tree;
     this.inputs = inputs;
     this.dropsTombstones = inputs.getFirst().equals(tree.layers.getFirst());
@@ -76,27 +76,30 @@ final class LayerMerge {
           1,
           () ->
               readPage(
-                  table, inputs, start, segmentBytes / 16, this::acceptPage, this::abortMerge));
+                  table,
+                  inputs,
+                  start,
+                  limits.segmentBytes() / 16,
+                  this::acceptPage,
+                  this::abortMerge));
     }
   }
 
   private void acceptPage(RowPage page) {
     for (Row row : page.rows()) {
       if (!dropsTombstones || !row.isTombstone()) {
-        // A slice would keep its whole block in memory, however few of its rows survive.
-        rows.add(row.detachFromBlock());
-        rowBytes += row.getSize();
+        segment.addRow(row);
       }
     }
     RowKey next = page.next();
-    if (rows.isEmpty() || (rowBytes < segmentBytes && next != null)) {
+    if (segment.getByteCount() < (next == null ? 1 : limits.segmentBytes())) {
+      segment.detachOpenRows();
       continueAt(next);
       return;
     }
-    ObjectBuilder builder = content.getStager().createBuilder(rowBytes);
-    builder.appendSegment(output, rows);
-    rows.clear();
-    rowBytes = 0;
+    ObjectBuilder builder = content.getStager().createBuilder(segment.getByteCount());
+    builder.appendSegment(output, segment);
+    segment = new SegmentBuilder(limits.blockBytes());
     content
         .getStager()
         .stageObject(

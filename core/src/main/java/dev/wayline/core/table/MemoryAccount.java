@@ -10,6 +10,7 @@ public final class MemoryAccount {
   private final StateMemory total;
   private long reportedBytes;
   private long unreportedBytes;
+  private long mergeBytes;
   private boolean isClosed;
 
   MemoryAccount(StateMemory total) {
@@ -30,7 +31,21 @@ public final class MemoryAccount {
     return reportedBytes + unreportedBytes;
   }
 
+  boolean tryReserveMergeBuffer(long byteCount, boolean isLongMerge) {
+    boolean isReserved = !isClosed && total.tryReserveMergeBuffer(byteCount, isLongMerge);
+    mergeBytes += isReserved ? byteCount : 0;
+    return isReserved;
+  }
+
+  void releaseMergeBuffer(long byteCount) {
+    if (!isClosed) {
+      mergeBytes -= byteCount;
+      total.releaseMergeBuffer(byteCount);
+    }
+  }
+
   void close() {
+    releaseMergeBuffer(mergeBytes);
     total.addBytes(-reportedBytes);
     reportedBytes = 0;
     isClosed = true;

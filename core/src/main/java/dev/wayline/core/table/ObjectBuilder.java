@@ -42,43 +42,38 @@ final class ObjectBuilder {
 
   /** Adds sorted {@code rows} to the end of {@code layer}, as one segment. */
   void appendSegment(StoredLayer.Builder layer, List<Row> rows) {
-    if (rows.isEmpty()) {
-      return;
+    if (!rows.isEmpty()) {
+      SegmentBuilder encoded = new SegmentBuilder(blockBytes);
+      rows.forEach(encoded::addRow);
+      appendSegment(layer, encoded);
     }
+  }
+
+  /** As above, for a segment that is not empty. */
+  void appendSegment(StoredLayer.Builder layer, SegmentBuilder rows) {
     SegmentIndex.Builder index = SegmentIndex.newBuilder();
     int startOffset = nextOffset;
-    int start = 0;
-    int byteCount = 0;
-    int tombstoneCount = 0;
-    for (int end = 1; end <= rows.size(); end++) {
-      Row row = rows.get(end - 1);
-      byteCount += row.getSize();
-      tombstoneCount += row.isTombstone() ? 1 : 0;
-      if (byteCount >= blockBytes || end == rows.size()) {
-        Block block = Block.encodeRows(rows.subList(start, end));
-        Payload location = appendBytes(block.toByteString());
-        decoded.blocks().put(new Address(object.getNonce(), location.getOffset()), block);
-        index
-            .addLastKeys(row.getKey().toByteString())
-            .addLengths(block.getSize())
-            .addCrc32C(location.getCrc32C());
-        start = end;
-        byteCount = 0;
-      }
+    List<Block> blocks = rows.finishSegment(index);
+    for (Block block : blocks) {
+      Payload location = appendBytes(block.toByteString());
+      decoded.blocks().put(new Address(object.getNonce(), location.getOffset()), block);
+      index
+          .addLastKeys(block.getRow(block.getRowCount() - 1).getKey().toByteString())
+          .addLengths(block.getSize())
+          .addCrc32C(location.getCrc32C());
     }
-    BlockIndex.addFilter(index, rows);
     SegmentIndex stored = index.build();
     SegmentRef segment =
         SegmentRef.newBuilder()
-            .setFirstKey(rows.getFirst().getKey().toByteString())
+            .setFirstKey(blocks.getFirst().getRow(0).getKey().toByteString())
             .setBlockBytes(nextOffset - startOffset)
             .setIndex(appendBytes(stored.toByteString()))
             .build();
     decoded.indexes().put(Address.ofIndex(segment), new BlockIndex(segment, stored));
     layer
         .addSegments(segment)
-        .setRowCount(layer.getRowCount() + rows.size())
-        .setTombstoneCount(layer.getTombstoneCount() + tombstoneCount);
+        .setRowCount(layer.getRowCount() + rows.getRowCount())
+        .setTombstoneCount(layer.getTombstoneCount() + rows.getTombstoneCount());
   }
 
   /** Returns the body, and caches its parts: the store may not return a new object for a while. */

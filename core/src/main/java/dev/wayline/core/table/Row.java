@@ -68,9 +68,8 @@ public final class Row {
     return entry;
   }
 
-  Row detachFromBlock() {
+  void detachFromBlock() {
     encoded = UnsafeByteOperations.unsafeWrap(getEncoded().toByteArray());
-    return this;
   }
 
   boolean isTombstone() {

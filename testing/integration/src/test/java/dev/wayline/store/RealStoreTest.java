@@ -167,8 +167,8 @@ final class RealStoreTest {
   @Test
   void missingBucketIsNotAMissingObject() {
     try (TestClient other = new TestClient("s3://missing", process.getEndpointUrl())) {
-      assertThat(other.store.get("format", null).join())
-          .isEqualTo(new Failed(true, "HTTP 404 NoSuchBucket"));
+      assertFailed(
+          other.store.get("format", null).join(), new Failed(true, "HTTP 404 NoSuchBucket"));
     }
   }
 
@@ -183,12 +183,17 @@ final class RealStoreTest {
             TestClient.LONG_TIMEOUTS);
     Failed expected = new Failed(false, "HTTP 403 SignatureDoesNotMatch");
     try (TestClient other = new TestClient(factory)) {
-      assertThat(other.store.put("format", copyFromUtf8("1"), new IfAbsent()).join())
-          .isEqualTo(expected);
+      assertFailed(other.store.put("format", copyFromUtf8("1"), new IfAbsent()).join(), expected);
       for (int i = 0; i < 50; i++) {
-        assertThat(other.store.get("format", null).join()).isEqualTo(expected);
+        assertFailed(other.store.get("format", null).join(), expected);
       }
     }
+  }
+
+  /** The reason must continue with the store's ID of the request. */
+  private static void assertFailed(Object result, Failed expected) {
+    assertThat(result).usingRecursiveComparison().ignoringFields("reason").isEqualTo(expected);
+    assertThat(((Failed) result).reason()).startsWith(expected.reason() + " (request ID ");
   }
 
   @Test

@@ -187,7 +187,9 @@ final class StoreScenariosTest {
     long firstToken = scenario.acquireToken(0, key, 100);
     long tokenA = scenario.acquireToken(0, key, LONG_TTL_MILLIS);
     for (int version = 1; version <= 7; version++) {
-      scenario.applyRequest(0, createPutState(key, tokenA, "A"));
+      Request.Builder put = createPutState(key, tokenA, "A").toBuilder();
+      put.getPutStateBuilder().setSequence(version);
+      scenario.applyRequest(0, put.build());
     }
     // Server 0 starts just before the fault, and server 1 during it.
     scenario.cluster.killServers();
