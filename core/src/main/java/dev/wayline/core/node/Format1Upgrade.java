@@ -1,16 +1,17 @@
 package dev.wayline.core.node;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.catalog.CatalogMachine;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
-import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Pipeline;
@@ -21,18 +22,20 @@ import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.TaskResult;
-import dev.wayline.core.proto.V1Segment;
 import dev.wayline.core.queue.PartitionImporter;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.TaskKeys;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Map;
+import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,7 @@ final class Format1Upgrade {
   private static final int READ_BYTES = 8 << 20;
 
   private static final int CONCURRENCY = 8;
+  private static final int ENTRIES_PER_STEP = 4096;
 
   private final Root root;
   private final CommandSender sender;
@@ -69,23 +73,57 @@ final class Format1Upgrade {
         root.getScope()
             .guardCallback(
                 segments -> {
-                  segments.forEach(this::mergeSegment);
-                  version.getV1EntriesList().forEach(this::mergeEntry);
-                  // A root that filled the old server's heap does not fit twice.
-                  while (!entries.isEmpty()) {
-                    Map.Entry<EntryId, Entry> first = requireNonNull(entries.pollFirstEntry());
-                    convertEntry(first.getKey(), first.getValue());
-                  }
-                  if (importer != null) {
-                    importer.finish();
-                  }
-                  // The next commit deletes the segments that hold no payload.
-                  version
-                      .getV1SegmentsList()
-                      .forEach(segment -> root.getStager().tryAdopt(segment.getObject()));
-                  onDone.run();
+                  Iterator<Entry> stored =
+                      Iterators.concat(
+                          Iterators.transform(segments.iterator(), Format1Upgrade::parseEntries));
+                  visitInSteps(
+                      Iterators.concat(stored, version.getV1EntriesList().iterator()),
+                      this::mergeEntry,
+                      () -> convertEntries(version, onDone));
                 }),
         onFailure);
+  }
+
+  private void convertEntries(RootVersion version, Runnable onDone) {
+    // A root that filled the old server's heap does not fit twice.
+    visitInSteps(
+        Stream.generate(entries::pollFirstEntry).limit(entries.size()).iterator(),
+        entry -> convertEntry(entry.getKey(), entry.getValue()),
+        () -> {
+          if (importer != null) {
+            importer.finish();
+          }
+          // The next commit deletes the segments that hold no payload.
+          version
+              .getV1SegmentsList()
+              .forEach(segment -> root.getStager().tryAdopt(segment.getObject()));
+          onDone.run();
+        });
+  }
+
+  /** In one task, a large root would stall the loop until the peers took the root over. */
+  private <T> void visitInSteps(Iterator<T> elements, Consumer<T> visitor, Runnable onDone) {
+    Iterators.limit(elements, ENTRIES_PER_STEP).forEachRemaining(visitor);
+    if (elements.hasNext()) {
+      root.getScope().scheduleTask(1, () -> visitInSteps(elements, visitor, onDone));
+    } else {
+      onDone.run();
+    }
+  }
+
+  /** Parses a V1Segment one entry at a time. */
+  private static Iterator<Entry> parseEntries(ByteString segment) {
+    CodedInputStream input = segment.newCodedInput();
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable Entry computeNext() {
+        try {
+          return input.readTag() == 0 ? endOfData() : Entry.parseFrom(input.readByteArray());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
   }
 
   private void readSegment(
@@ -127,10 +165,6 @@ final class Format1Upgrade {
             onData.accept(ByteString.copyFrom(Arrays.asList(parts)));
           }
         });
-  }
-
-  private void mergeSegment(ByteString data) {
-    Envelope.parseCopy(data, V1Segment.parser()).getEntriesList().forEach(this::mergeEntry);
   }
 
   private void mergeEntry(Entry entry) {

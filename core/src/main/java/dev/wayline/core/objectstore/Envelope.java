@@ -135,15 +135,6 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
   public static <T> T parseVerified(ByteString data, Parser<T> parser) {
     CodedInputStream input = data.newCodedInput();
     input.enableAliasing(true);
-    return parseInput(input, parser);
-  }
-
-  /** As {@link #parseVerified}, for a message that must not keep {@code data} in memory. */
-  public static <T> T parseCopy(ByteString data, Parser<T> parser) {
-    return parseInput(data.newCodedInput(), parser);
-  }
-
-  private static <T> T parseInput(CodedInputStream input, Parser<T> parser) {
     try {
       return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
