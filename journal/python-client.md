@@ -115,5 +115,7 @@ average was 140 to 190 on 32 cores, so the rates are lower bounds and only the r
 | The renewal thread starts only for a task that lasts 0.25 s | 249, 309, 323 | 2,857, 2,526, 2,626 |
 | Also, the completion takes the next task | 463, 480, 501 | 1,629, 1,619, 1,430 |
 
+A later series at a load average near 70 gave 230, 221 and 202 tasks/s against 443, 433 and 366. With 16 threads the new worker reached 427 to 436.
+
 `task.complete()` inside a handler takes no next task. The handler may then set `stop`, or acquire the key that the next task would hold. A handler
 returns a `Completion` to get the saving.

@@ -184,7 +184,7 @@ final class FailoverTest extends ClientTestBase {
     }
     waitUntil(() -> server.requests.size() + standby.requests.size() >= 120);
 
-    assertThat(standby.batchCount).hasValue(0);
+    assertThat(standby.requests.size()).isZero();
   }
 
   private void sendUntilPreferredServerAnswers(ExchangeClient client) throws InterruptedException {
