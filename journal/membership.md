@@ -38,3 +38,9 @@ not do: the heartbeats that omit the owner can be lost too.
 `TakeoverTest` first allowed no refusal, and failed on a wait that ended early, which the API permits: the old owner records a refusal when the
 forward is cancelled, and the rerouted call replays it. Unlimited repetition would have let polling pass, so the test allows one refusal a round.
 Requiring it before the release was wrong too: in round 58 it was committed 148 ms before the release was sent, and replayed 130 ms after.
+
+## The failure timeout
+
+Heartbeats moved to the control loop, where load does not delay them, so the timeout went from 1.4 s to 0.8 s. With three servers, `packed`, at 400 cycles/s on
+a busy machine (one run each), the bench recovered 1.3 s after a kill, 2.1 s after a freeze and 2.3 s after an isolation. A rolling restart had a wait p99 of 338 ms. A frozen
+server's own clients wait 1.5 to 1.75 s for their ping timeout, which is now the longer of the two.

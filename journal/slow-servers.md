@@ -28,4 +28,4 @@ I assumed that a pause of 0.6 s is rare, and so a sign of one bad server. On a m
 up their roots together, and the 0.8 s failure timeout caused five false failovers in 7 s. The wait p99 was 39 s, against 8 s for the old version beside it.
 
 Now a stall counts only if it repeats, at most half of the servers give up, and a server that lags or has stalled doubles its failure timeout. Tests on the virtual
-clock cover the first two rules. The runs above predate all three; a flapping server now gives up one period later.
+clock cover the first two rules. The runs above predate all three; a flapping server now gives up one period later. Its periods were then 1,220, 1,046, 285, 240 and 225 ms, from 286.
