@@ -72,38 +72,27 @@ public final class ObjectInspector {
     }
   }
 
-  public static Set<String> listReferences(
-      String name, ByteString body, Function<String, @Nullable ByteString> readObject)
-      throws CorruptObjectException {
-    return listReferences(name, body, readObject, new HashMap<>());
-  }
-
   /**
    * Returns the names of the immutable objects that a root of format 2 references.
    *
    * @param readObject returns the body of an object by its name, or null if it does not exist
-   * @param decodedSegments a cache that calls may share
    * @return nothing when {@code name} is not the name of a root
    */
   public static Set<String> listReferences(
-      String name,
-      ByteString body,
-      Function<String, @Nullable ByteString> readObject,
-      Map<Payload, List<Row>> decodedSegments)
+      String name, ByteString body, Function<String, @Nullable ByteString> readObject)
       throws CorruptObjectException {
     RootId root = ObjectNames.parseRootName(name);
     if (root == null) {
       return Set.of();
     }
     RootVersion version = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());
-    List<Row> rows = new ArrayList<>();
+    return listReferences(root, version, listRows(root, version, readObject, new HashMap<>()));
+  }
+
+  /** Returns the names of the immutable objects that a version with these rows references. */
+  public static Set<String> listReferences(RootId root, RootVersion version, List<Row> rows) {
     List<Payload> payloads = new ArrayList<>();
     for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
-      rows.addAll(
-          StoredRows.listRows(
-              tree,
-              object -> readObject.apply(ObjectNames.getDataName(root, object)),
-              decodedSegments));
       tree.getLayersList()
           .forEach(
               layer ->
@@ -125,6 +114,26 @@ public final class ObjectInspector {
         .distinct()
         .forEach(object -> names.add(ObjectNames.getDataName(root, object)));
     return names;
+  }
+
+  /**
+   * Returns a version's resident and paged rows. Calls may share the cache {@code decodedSegments}.
+   */
+  public static List<Row> listRows(
+      RootId root,
+      RootVersion version,
+      Function<String, @Nullable ByteString> readObject,
+      Map<Payload, List<Row>> decodedSegments)
+      throws CorruptObjectException {
+    List<Row> rows = new ArrayList<>();
+    for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
+      rows.addAll(
+          StoredRows.listRows(
+              tree,
+              object -> readObject.apply(ObjectNames.getDataName(root, object)),
+              decodedSegments));
+    }
+    return rows;
   }
 
   private static String describeRoot(RootVersion version) {

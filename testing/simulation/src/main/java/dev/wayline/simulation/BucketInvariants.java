@@ -7,8 +7,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.Row;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.ObjectSummary;
@@ -26,10 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Sees every change of the bucket, and verifies that no newest root has a dangling reference. */
 final class BucketInvariants implements Persistence {
   private final VirtualScheduler scheduler;
-  private boolean isDisabled;
+  private final PartitionInvariants partitions;
   private final Map<String, ByteString> immutableObjects = new HashMap<>();
   private final Map<String, Set<String>> referencesByRoot = new TreeMap<>();
   private final Map<Payload, List<Row>> decodedSegments = new HashMap<>();
+  private boolean isDisabled;
 
   private record NamedBody(String name, Body content) implements Body {
     @Override
@@ -43,7 +48,8 @@ final class BucketInvariants implements Persistence {
     }
   }
 
-  BucketInvariants(VirtualScheduler scheduler) {
+  BucketInvariants(VirtualScheduler scheduler, Format format) {
+    this.partitions = new PartitionInvariants(format);
     this.scheduler = scheduler;
   }
 
@@ -61,17 +67,10 @@ final class BucketInvariants implements Persistence {
     ByteString bytes = UnsafeByteOperations.unsafeWrap(body.readBytes(0, body.getSize()));
     Supplier<String> content = () -> ObjectInspector.describeObject(bytes);
     scheduler.traceEvent("store", "applies", name, object.tag(), content);
-    if (ObjectNames.parseDataName(name) == null) {
-      Set<String> references = listReferences(name, bytes);
-      for (String reference : references) {
-        verify(
-            immutableObjects.containsKey(reference),
-            "Dangling reference: %s was committed with the missing object %s",
-            name,
-            reference);
-      }
-      referencesByRoot.put(name, references);
-    } else {
+    RootId root = ObjectNames.parseRootName(name);
+    if (root != null) {
+      verifyRoot(root, name, bytes);
+    } else if (ObjectNames.parseDataName(name) != null) {
       ByteString previous = immutableObjects.put(name, bytes);
       verify(previous == null || previous.equals(bytes), "Immutable object %s changed", name);
     }
@@ -104,9 +103,21 @@ final class BucketInvariants implements Persistence {
     return orphans;
   }
 
-  private Set<String> listReferences(String name, ByteString body) {
+  private void verifyRoot(RootId root, String name, ByteString body) {
     try {
-      return ObjectInspector.listReferences(name, body, immutableObjects::get, decodedSegments);
+      RootVersion version = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());
+      List<Row> rows =
+          ObjectInspector.listRows(root, version, immutableObjects::get, decodedSegments);
+      Set<String> references = ObjectInspector.listReferences(root, version, rows);
+      for (String reference : references) {
+        verify(
+            immutableObjects.containsKey(reference),
+            "Dangling reference: %s was committed with the missing object %s",
+            name,
+            reference);
+      }
+      referencesByRoot.put(name, references);
+      partitions.verifyCommit(root, rows);
     } catch (CorruptObjectException e) {
       throw new VerifyException("Root " + name + " is unreadable", e);
     }

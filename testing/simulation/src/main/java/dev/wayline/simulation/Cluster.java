@@ -51,17 +51,17 @@ final class Cluster {
     this.scenario = scenario;
     this.addresses = scenario.getAddresses();
     this.network = new Network(scheduler);
-    this.bucket = new BucketInvariants(scheduler);
-    this.store = createStore(bucket);
-    this.copiedStore = createStore(Persistence.NONE);
-    initializeBucket();
-  }
-
-  /** Stores what {@code wayline init} does. */
-  private void initializeBucket() {
     Format format =
         BucketFormat.buildFormat(
             scheduler.getRandom().nextLong(), scenario.layout(), scenario.shardCount());
+    this.bucket = new BucketInvariants(scheduler, format);
+    this.store = createStore(bucket);
+    this.copiedStore = createStore(Persistence.NONE);
+    initializeBucket(format);
+  }
+
+  /** Stores what {@code wayline init} does. */
+  private void initializeBucket(Format format) {
     byte[] body = Envelope.encodeObject(Envelope.Kind.FORMAT, format).toByteArray();
     store.restoreObject(
         new ObjectSummary(ObjectNames.FORMAT, body.length, "0", 0), Body.of(body), 0);

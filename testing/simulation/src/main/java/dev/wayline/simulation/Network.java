@@ -4,6 +4,8 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
 
 /** The delays, losses and partitions between clients and servers, and among servers. */
 final class Network {
@@ -14,7 +16,7 @@ final class Network {
   private final VirtualScheduler scheduler;
   private final RandomSource random;
   private final Multiset<Link> blockedLinks = HashMultiset.create();
-  private final Multiset<Long> forwardedRequests = HashMultiset.create();
+  private final Multiset<ForwardId> forwardedRequests = HashMultiset.create();
   private long forwardWindow;
   private double lossFraction;
   private double delayFraction;
@@ -33,6 +35,9 @@ final class Network {
 
   /** One direction between two addresses. */
   record Link(String source, String destination) {}
+
+  /** A request on a whole queue has one command for each partition. */
+  private record ForwardId(long requestHash, RootId root) {}
 
   Network(VirtualScheduler scheduler) {
     this.scheduler = scheduler;
@@ -92,13 +97,14 @@ final class Network {
   }
 
   /** Verifies that the servers do not multiply a request. */
-  void countForward(long requestHash) {
+  void countForward(Command command) {
+    ForwardId id = new ForwardId(command.getRequest().getHigh(), RootId.fromRef(command.getRoot()));
     if (forwardWindow != scheduler.getMillis() / 1000) {
       forwardWindow = scheduler.getMillis() / 1000;
       forwardedRequests.clear();
     }
     verify(
-        forwardedRequests.add(requestHash, 1) < MAX_FORWARDS_PER_SECOND,
+        forwardedRequests.add(id, 1) < MAX_FORWARDS_PER_SECOND,
         "One request was forwarded more than %s times in a second",
         MAX_FORWARDS_PER_SECOND);
   }

@@ -49,7 +49,7 @@ final class PeerConnection implements PeerTransport {
 
     void sendRequest() {
       if (request.getForward().getCommand().hasRequest()) {
-        network.countForward(request.getForward().getCommand().getRequest().getHigh());
+        network.countForward(request.getForward().getCommand());
       }
       boolean isConnected = cluster.getProcess(address).isAlive();
       network.sendMessage(

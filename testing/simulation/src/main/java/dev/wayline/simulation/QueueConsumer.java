@@ -20,6 +20,10 @@ final class QueueConsumer {
   private final RandomSource random;
   private final boolean namesPartitions;
   private final double nextFraction;
+
+  /** Holds its deliveries for long enough that their keys verify the claims. */
+  private final boolean isSlow;
+
   private final List<Delivery> nextDeliveries = new ArrayList<>();
   private String queue;
   private DequeueResponse lastResponse = DequeueResponse.getDefaultInstance();
@@ -29,6 +33,7 @@ final class QueueConsumer {
     this.random = workload.getRandom();
     this.namesPartitions = random.nextBoolean();
     this.nextFraction = random.drawElement(List.of(0.0, 0.3, 1.0));
+    this.isSlow = random.drawBoolean(0.2);
     this.queue = workload.drawQueue();
   }
 
@@ -42,7 +47,7 @@ final class QueueConsumer {
     DequeueRequest.Builder request =
         DequeueRequest.newBuilder()
             .setMaxMessages(random.drawLogUniform(1, 6))
-            .setVisibilityMs(workload.drawTtlMillis())
+            .setVisibilityMs(isSlow ? 15_000 : workload.drawTtlMillis())
             .setWaitMs(workload.drawWaitMillis());
     if (namesPartitions && lastResponse.hasHintPartition()) {
       request.setPartition(lastResponse.getHintPartition());
@@ -63,6 +68,7 @@ final class QueueConsumer {
 
   private void scheduleWork(List<Delivery> deliveries) {
     workload.scheduleStep(
+        isSlow && !deliveries.isEmpty() ? random.nextInt(3_000) : 0,
         deliveries.isEmpty() ? this::dequeueMessages : () -> sendNextCall(deliveries));
   }
 

@@ -107,6 +107,7 @@ final class Simulation {
     audit.awaitCleanup();
     audit.readKeys(keys);
     audit.awaitWakeUp(queues.getFirst(), keys.getFirst());
+    audit.verifyRefusedNext(queues.getFirst(), keys.getFirst());
     clients.checkFinalHistory();
   }
 }
