@@ -148,10 +148,7 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
 
   @Override
   public void onNothingClaimed(Call call) {
-    Command command = call.getCommand();
-    // More keys may be held than one call can try before its deadline.
-    if (call.getMillisUntil(root.getLoop().getMonotonicMillis())
-        > (command.getWaitMs() + command.getTimeoutMs()) / 2) {
+    if (isNearDeadline(call)) {
       replyEmpty(call, Outcomes.ACCEPTED);
     } else {
       dequeueMessages(call);
@@ -215,16 +212,9 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
       requestDispatch();
       return;
     }
-    if (backlog.isLoading()) {
-      return;
-    }
-    for (Call call : endedWaits) {
-      if (waiters.remove(getRequestHash(call), call)) {
-        replyEmpty(call, Outcomes.ACCEPTED);
-      }
-    }
-    endedWaits.clear();
-    while (partition.isRetired() && !waiters.isEmpty()) {
+    boolean isLoading = backlog.isLoading();
+    endedWaits.removeIf(call -> tryEndWait(call, isLoading));
+    while (!isLoading && partition.isRetired() && !waiters.isEmpty()) {
       Call call = pollWaiter();
       redirectCall(
           call,
@@ -235,6 +225,23 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
                   call.getCommand().getDequeue().getSelector(),
                   ""));
     }
+  }
+
+  private boolean tryEndWait(Call call, boolean isLoading) {
+    if (isLoading && !isNearDeadline(call)) {
+      return false;
+    }
+    if (waiters.remove(getRequestHash(call), call)) {
+      replyEmpty(call, Outcomes.ACCEPTED);
+    }
+    return true;
+  }
+
+  /** More tasks may be blocked than one call can pass before its deadline. */
+  private boolean isNearDeadline(Call call) {
+    Command command = call.getCommand();
+    return call.getMillisUntil(root.getLoop().getMonotonicMillis())
+        > (command.getWaitMs() + command.getTimeoutMs()) / 2;
   }
 
   private void serveWaiters() {

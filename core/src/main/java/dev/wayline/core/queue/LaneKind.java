@@ -10,7 +10,10 @@ enum LaneKind {
   DELAYED(3),
   /** The redrive count, and the sequence number. Rows with an earlier count are ready again. */
   DEAD(4),
-  /** The digest of the tasks' key, and the last sequence number. */
+  /**
+   * The digest of the tasks' key, and the last sequence number. A retry has the partition's last
+   * one, and the counter.
+   */
   BLOCKED(5);
 
   final int code;

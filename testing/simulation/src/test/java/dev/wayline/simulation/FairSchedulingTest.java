@@ -113,15 +113,7 @@ final class FairSchedulingTest {
     script.acquireKeys(keys);
     Lists.partition(keys, 1_000).forEach(script::enqueueMessages);
 
-    Response response =
-        script
-            .clients
-            .createCall(newDequeue(QUEUE).setWaitMs(0))
-            .withTimeoutMillis(500)
-            .awaitSuccess();
-
-    assertThat(response.getDequeue().getMessagesList()).isEmpty();
-    assertThat(script.listFailures()).isEmpty();
+    assertEmptyDequeueWithinTimeout();
   }
 
   /** Only deliveries free the memory of blocked keys, so refusing them all would never end. */
@@ -142,6 +134,19 @@ final class FairSchedulingTest {
     script.scheduler.runUntil(() -> bodies.size() == keys.size(), 600_000);
 
     assertThat(bodies).hasSameSizeAs(expectedBodies);
+  }
+
+  @Test
+  void dequeueThatCannotSetEveryTaskAsideInTimeIsEmpty() {
+    script.cluster.getBucket().disableChecks();
+    List<String> keys =
+        IntStream.range(0, 1_000).mapToObj(index -> "k".repeat(900) + index % 2).toList();
+    script.acquireKeys(keys.subList(0, 2));
+    for (int batch = 0; batch < 40; batch++) {
+      script.enqueueMessages(keys);
+    }
+
+    assertEmptyDequeueWithinTimeout();
   }
 
   /** With two keys, no batch has a common key, so every task is set aside by itself. */
@@ -256,6 +261,17 @@ final class FairSchedulingTest {
     long delayMillis = script.scheduler.getMillis() - startMillis;
     reporter.publishEntry("delay_ms", Long.toString(delayMillis));
     assertThat(delayMillis).isBetween(9_900L, 11_000L);
+  }
+
+  private void assertEmptyDequeueWithinTimeout() {
+    Response response =
+        script
+            .clients
+            .createCall(newDequeue(QUEUE).setWaitMs(0))
+            .withTimeoutMillis(500)
+            .awaitSuccess();
+    assertThat(response.getDequeue().getMessagesList()).isEmpty();
+    assertThat(script.listFailures()).isEmpty();
   }
 
   private void finishAfterWork(ClientCall call) {

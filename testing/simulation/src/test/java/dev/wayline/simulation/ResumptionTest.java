@@ -10,18 +10,21 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestReporter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work is at most 3 s late after a change of owner or an exception, whatever its visibility. */
@@ -38,15 +41,21 @@ final class ResumptionTest {
 
   private final Map<String, Long> maxDelayMillisByQueue = new TreeMap<>();
 
+  enum Stop {
+    CRASH,
+    HAND_OVER,
+    CRASH_AND_IMMEDIATE_RESTART
+  }
+
   ResumptionTest(Layout layout) {
     script = new ScriptedCluster(layout);
   }
 
   /** One of the servers owns the partition, and each owns a third of the keys. */
   @ParameterizedTest
-  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  @MethodSource("listStops")
   void tasksAndFollowUpsContinueWhenAServerStops(
-      int serverIndex, boolean isGraceful, TestReporter reporter) {
+      int serverIndex, Stop stop, TestReporter reporter) {
     script.cluster.getBucket().disableChecks();
     for (int index = 0; index < 200; index++) {
       script.startConsumer(newDequeue(QUEUE), this::completeTask);
@@ -60,8 +69,7 @@ final class ResumptionTest {
           });
     }
     ServerProcess server = script.cluster.getProcesses().get(serverIndex);
-    script.scheduler.scheduleMillis(
-        3_000, isGraceful ? () -> server.getNode().handOver(server::kill) : server::kill);
+    script.scheduler.scheduleMillis(3_000, () -> stopServer(server, stop));
 
     for (int index = 0; index < 1_200; index++) {
       NewMessage task = script.createMessage("key" + index);
@@ -131,6 +139,22 @@ final class ResumptionTest {
     assertThat(delayMillis).isLessThan(MAX_DELAY_MILLIS);
     script.scheduler.runForMillis(5_000);
     assertThat(bodies).containsExactly(message.getBody());
+  }
+
+  static Stream<Arguments> listStops() {
+    return Arrays.stream(Stop.values())
+        .flatMap(stop -> Stream.of(0, 1, 2).map(index -> Arguments.of(index, stop)));
+  }
+
+  private void stopServer(ServerProcess server, Stop stop) {
+    switch (stop) {
+      case CRASH -> server.kill();
+      case HAND_OVER -> server.getNode().handOver(server::kill);
+      case CRASH_AND_IMMEDIATE_RESTART -> {
+        server.kill();
+        script.cluster.startAllServers();
+      }
+    }
   }
 
   private ClientCall completeTask(List<Delivery> tasks) {
