@@ -6,6 +6,7 @@ import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.GetRoutingTableRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
@@ -24,6 +25,7 @@ final class Administrator {
     DELETE_QUEUE,
     GET_QUEUE,
     LIST_QUEUES,
+    GET_ROUTING_TABLE,
     GET_CLUSTER_STATUS
   }
 
@@ -58,6 +60,7 @@ final class Administrator {
       case DELETE_QUEUE -> sendCall(DeleteQueueRequest.newBuilder().setQueue(queue));
       case GET_QUEUE -> sendCall(GetQueueRequest.newBuilder().setQueue(queue));
       case LIST_QUEUES -> sendCall(ListQueuesRequest.newBuilder());
+      case GET_ROUTING_TABLE -> sendCall(GetRoutingTableRequest.newBuilder());
       case GET_CLUSTER_STATUS -> sendCall(GetClusterStatusRequest.newBuilder());
     }
   }

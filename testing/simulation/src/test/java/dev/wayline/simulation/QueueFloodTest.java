@@ -58,9 +58,12 @@ final class QueueFloodTest {
 
     Map<Counter, Long> after = measureIdleCost();
     reporter.publishEntry(Map.of("before", before.toString(), "after", after.toString()));
+    // The writes other than commits, such as the witnesses', vary from minute to minute.
     before.forEach(
         (counter, count) ->
-            assertThat(after.get(counter)).as("%s", counter).isLessThan(count * 11 / 10 + 20));
+            assertThat(after.get(counter))
+                .as("%s", counter)
+                .isLessThan(counter == Counter.STORE_WRITES ? count + 60 : count * 11 / 10 + 20));
     assertThat(script.getStatistics().getPartitionCount()).isEqualTo(1);
     assertThat(script.listFailures()).isEmpty();
     script.clients.checkFinalHistory();
@@ -129,7 +132,12 @@ final class QueueFloodTest {
   private Map<Counter, Long> measureIdleCost() {
     Map<Counter, Long> start =
         Maps.toMap(
-            List.of(Counter.STORE_WRITES, Counter.STORE_READS, Counter.COMMANDS),
+            List.of(
+                Counter.COMMITS,
+                Counter.FLUSHES,
+                Counter.STORE_WRITES,
+                Counter.STORE_READS,
+                Counter.COMMANDS),
             script.cluster::sumCounter);
     script.scheduler.runForMillis(240_000);
     return new TreeMap<>(
