@@ -36,6 +36,11 @@ import org.jspecify.annotations.Nullable;
  * <em>deliveries</em>, the resident rows of messages that are in flight or about to be.
  */
 final class Partition {
+  /**
+   * Reserved for each message of a batch, since no call or expiry that splits it can be refused.
+   */
+  private static final long SPLIT_ROW_MEMORY_BYTES = 650;
+
   final Root root;
   final Table table;
   final TaskScope scope;
@@ -205,6 +210,7 @@ final class Partition {
     if (message != null) {
       int count = increment * MessageRules.countMessages(message);
       deliveryCount += count;
+      root.getMemory().addBytes((count - increment) * SPLIT_ROW_MEMORY_BYTES);
       inFlightCount += MessageRules.isInFlight(message) ? count : 0;
       if (count > 1) {
         batchSequences.add(message.getMessage().getSequence());

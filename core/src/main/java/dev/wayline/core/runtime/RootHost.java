@@ -31,6 +31,9 @@ public final class RootHost {
   private static final long MAX_ROOT_BYTES = 24 << 20;
   private static final int CALL_OVERHEAD_BYTES = 512;
 
+  /** Each run of an enqueue becomes a row, however few bytes it has. */
+  private static final int ROW_OVERHEAD_BYTES = 600;
+
   private final Storage storage;
   private final LoopContext context;
   private final Consumer<Call> rerouter;
@@ -171,7 +174,10 @@ public final class RootHost {
   /** Returns the size of a command that adds its data to the root, or else 0. */
   private static int getDataBytes(Command command) {
     return switch (command.getOperationCase()) {
-      case WRITE_STATE, COMPLETE, ENQUEUE, RELAY, HAND_OVER -> command.getSerializedSize();
+      case ENQUEUE ->
+          command.getSerializedSize()
+              + ROW_OVERHEAD_BYTES * (command.getEnqueue().getRunsCount() - 1);
+      case WRITE_STATE, COMPLETE, RELAY, HAND_OVER -> command.getSerializedSize();
       default -> 0;
     };
   }

@@ -50,7 +50,7 @@ final class LayerMerge {
       int maxBytes,
       Consumer<RowPage> onPage,
       Consumer<Failure> onFailure) {
-    Tree view = new Tree(StoredTree.getDefaultInstance(), true);
+    Tree view = new Tree(StoredTree.getDefaultInstance(), true, table.memory);
     view.layers.addAll(layers);
     new TreeReader(table.fetcher, view)
         .runQuery(reader -> reader.scanRows(start, RowKey.MAX, maxBytes, true), onPage, onFailure);

@@ -29,7 +29,6 @@ public final class RootContent {
   private final RequestRecords records;
   private final ObjectStager stager;
   private long sequence;
-  private long accountedInlineBytes;
 
   /** The next version, and the objects to delete once it is committed. */
   public record NextVersion(RootVersion.Builder version, List<DataObject> unreferenced) {}
@@ -113,9 +112,6 @@ public final class RootContent {
     records.removeExpired(clockMillis);
     table.saveResident();
     List<DataObject> unreferenced = space.saveChanges(table.resident);
-    // An inline row is in memory both decoded and encoded.
-    memory.addBytes(2 * (table.getInlineBytes() - accountedInlineBytes));
-    accountedInlineBytes = table.getInlineBytes();
     RootVersion.Builder version =
         RootVersion.newBuilder()
             .setSequence(++sequence)

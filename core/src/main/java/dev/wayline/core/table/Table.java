@@ -36,7 +36,7 @@ public final class Table {
   final Tree paged;
   final SpaceMap space;
   final SegmentFetcher fetcher;
-  private final MemoryAccount memory;
+  final MemoryAccount memory;
   private final Map<RowKey, ResidentRow> residentRows = new HashMap<>(4);
   private final List<ResidentRow> changedRows = new ArrayList<>(2);
   private final Map<RowKey, Entry> pinnedEntries = new HashMap<>(0);
@@ -44,8 +44,8 @@ public final class Table {
   private long changeCount;
 
   Table(RootVersion version, SpaceMap space, SegmentFetcher fetcher, MemoryAccount memory) {
-    this.resident = new Tree(version.getResident(), false);
-    this.paged = new Tree(version.getPaged(), true);
+    this.resident = new Tree(version.getResident(), false, memory);
+    this.paged = new Tree(version.getPaged(), true, memory);
     this.space = space;
     this.fetcher = fetcher;
     this.memory = memory;

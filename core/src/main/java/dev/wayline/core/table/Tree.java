@@ -18,10 +18,17 @@ final class Tree {
   /** A layer is merged once the newer ones are this many times its size. */
   static final int MERGE_FACTOR = 4;
 
+  /** The objects of an inline row, with and without those of its decoded entry. */
+  private static final int PAGED_SLOT_BYTES = 400;
+
+  private static final int RESIDENT_SLOT_BYTES = 100;
+
   /** Oldest first. */
   final List<Layer> layers = new ArrayList<>();
 
   private final Map<RowKey, Slot> inlineSlots;
+  private final MemoryAccount memory;
+  private final int slotBytes;
   private long inlineBytes;
 
   private static final class Slot {
@@ -36,9 +43,11 @@ final class Tree {
     }
   }
 
-  /** Creates a tree. Unless {@code isScanned}, its inline rows are sorted only on demand. */
-  Tree(StoredTree stored, boolean isScanned) {
-    inlineSlots = isScanned ? new TreeMap<>() : new LinkedHashMap<>(4);
+  /** Creates a tree. Unless {@code isPaged}, its inline rows are sorted only on demand. */
+  Tree(StoredTree stored, boolean isPaged, MemoryAccount memory) {
+    this.memory = memory;
+    slotBytes = isPaged ? PAGED_SLOT_BYTES : RESIDENT_SLOT_BYTES;
+    inlineSlots = isPaged ? new TreeMap<>() : new LinkedHashMap<>(4);
     stored.getLayersList().forEach(layer -> layers.add(new Layer(layer)));
     stored.getRowsList().forEach(encoded -> putRow(new Row(encoded), !layers.isEmpty()));
   }
@@ -54,9 +63,9 @@ final class Tree {
   void putRow(Row row, boolean isReplacement) {
     Slot slot = new Slot(row, isReplacement);
     Slot previous = inlineSlots.put(row.getKey(), slot);
-    inlineBytes += row.getSize();
+    countInline(row, 1);
     if (previous != null) {
-      inlineBytes -= previous.row.getSize();
+      countInline(previous.row, -1);
       slot.mayBeInLayer = previous.mayBeInLayer;
     }
     if (!slot.mayBeInLayer && row.isTombstone()) {
@@ -119,7 +128,14 @@ final class Tree {
 
   void removeInline(Row row) {
     inlineSlots.remove(row.getKey());
-    inlineBytes -= row.getSize();
+    countInline(row, -1);
+  }
+
+  private void countInline(Row row, long sign) {
+    long byteCount = sign * row.getSize();
+    inlineBytes += byteCount;
+    // An inline row is in memory both decoded and encoded.
+    memory.addBytes(sign * slotBytes + 2 * byteCount);
   }
 
   /**

@@ -89,6 +89,19 @@ class RootContentTest {
   }
 
   @Test
+  void smallPagedRowsCountAgainstTheBudgetUntilTheyAreFlushed() {
+    loadVersion(RootVersion.getDefaultInstance());
+    for (int index = 0; index < 3000; index++) {
+      replacePaged(RowKind.KEY.toKey().withInt(index), ByteString.EMPTY);
+    }
+    assertThat(storage.stateMemory().isFull()).isTrue();
+
+    commitVersion();
+    store.runForMillis(10_000);
+    assertThat(storage.stateMemory().isUnderPressure()).isFalse();
+  }
+
+  @Test
   void rowWithUnknownKindIsRefused() {
     // Field 99, as a later release might add it.
     ByteString encoded = ByteString.copyFrom(new byte[] {0, 1, 2, (byte) 0x98, 6, 1});

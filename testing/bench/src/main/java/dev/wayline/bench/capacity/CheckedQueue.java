@@ -105,6 +105,9 @@ final class CheckedQueue {
   }
 
   void ackMessages(List<Delivery> messages) {
+    if (messages.isEmpty()) {
+      return;
+    }
     var ack =
         AckRequest.newBuilder()
             .setQueue(name)

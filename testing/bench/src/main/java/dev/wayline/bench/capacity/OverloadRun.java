@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /**
@@ -28,8 +30,8 @@ record OverloadRun(
   private static final int LEASE_THREAD_COUNT = 2000;
   private static final int CALLS_PER_THREAD = 4;
 
-  /** What one call was granted, and the call that ends it. */
-  private record Granted(int itemCount, Runnable release) {}
+  /** What one call was granted, and the calls that use and end it. */
+  private record Granted(int itemCount, Runnable use, Runnable release) {}
 
   void exceedLeaseMemory() throws IOException {
     exceedMemory(
@@ -39,7 +41,7 @@ record OverloadRun(
           return client
               .runUnlessOverloaded(BlockingClient.newAcquire(key, Limits.MAX_TTL_MILLIS))
               .map(response -> response.getAcquire().getToken())
-              .map(token -> new Granted(1, () -> client.releaseLease(key, token)));
+              .map(token -> new Granted(1, () -> {}, () -> client.releaseLease(key, token)));
         });
   }
 
@@ -52,7 +54,13 @@ record OverloadRun(
             client
                 .runUnlessOverloaded(queue.newDequeue(CheckedQueue.BATCH_SIZE, 0))
                 .map(response -> response.getDequeue().getMessagesList())
-                .map(messages -> new Granted(messages.size(), () -> queue.ackMessages(messages))));
+                // After a partial acknowledgement, each message of the batch has a row of its own.
+                .map(
+                    messages ->
+                        new Granted(
+                            messages.size(),
+                            () -> queue.ackMessages(messages.subList(0, 1)),
+                            () -> queue.ackMessages(messages.subList(1, messages.size())))));
   }
 
   private void exceedMemory(int threadCount, IntFunction<Optional<Granted>> request)
@@ -65,17 +73,19 @@ record OverloadRun(
       }
       LiveMemory.measureServers(cluster, client, report, "empty");
       List<Granted> grants = requestUntilRefused(threadCount, request);
-      report.addFigure("full_renew_p99_ms", renewals.measureP99Millis(window, () -> {}));
+      Consumer<Function<Granted, Runnable>> runForAll =
+          getCall ->
+              BlockingClient.runConcurrently(
+                  0, grants.size(), threadCount, index -> getCall.apply(grants.get(index)).run());
+      report.addFigure(
+          "full_renew_p99_ms",
+          renewals.measureP99Millis(window, () -> runForAll.accept(Granted::use)));
       LiveMemory.measureServers(cluster, client, report, "full");
 
       report.addFigure(
           "failover_renew_p99_ms", renewals.measureP99Millis(window, () -> cluster.killServer(0)));
       cluster.startServer(0);
-      report.measureDuration(
-          "release",
-          () ->
-              BlockingClient.runConcurrently(
-                  0, grants.size(), threadCount, index -> grants.get(index).release.run()));
+      report.measureDuration("release", () -> runForAll.accept(Granted::release));
       report.measureDuration(
           "next_lease",
           () -> client.releaseLease("next", client.acquireLease("next", Limits.MAX_TTL_MILLIS)));

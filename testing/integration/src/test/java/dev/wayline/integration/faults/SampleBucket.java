@@ -14,6 +14,7 @@ import static dev.wayline.integration.support.Requests.createNack;
 import static dev.wayline.integration.support.Requests.createPutState;
 import static dev.wayline.integration.support.Requests.createRelease;
 import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
+import static dev.wayline.integration.support.Requests.setSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -122,9 +123,8 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
 
     assertState("large", LARGE_VALUE);
     client.assertRefused(createGetState("deleted"), FailureCode.NOT_FOUND);
-    Request.Builder put = createPutState("deleted", 1, "new").toBuilder();
-    put.getPutStateBuilder().setSequence(3);
-    assertThat(client.runRequest(put.build()).getPutState().getVersion()).isEqualTo(3);
+    Request put = setSequence(createPutState("deleted", 1, "new"), 3);
+    assertThat(client.runRequest(put).getPutState().getVersion()).isEqualTo(3);
     for (int index = 0; index < KEY_COUNT; index++) {
       String key = "größe/" + index;
       assertState(key, key.repeat(4000));

@@ -10,6 +10,7 @@ import static dev.wayline.integration.support.Requests.createRandomBytes;
 import static dev.wayline.integration.support.Requests.createRelease;
 import static dev.wayline.integration.support.Requests.createRenew;
 import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
+import static dev.wayline.integration.support.Requests.setSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -187,9 +188,7 @@ final class StoreScenariosTest {
     long firstToken = scenario.acquireToken(0, key, 100);
     long tokenA = scenario.acquireToken(0, key, LONG_TTL_MILLIS);
     for (int version = 1; version <= 7; version++) {
-      Request.Builder put = createPutState(key, tokenA, "A").toBuilder();
-      put.getPutStateBuilder().setSequence(version);
-      scenario.applyRequest(0, put.build());
+      scenario.applyRequest(0, setSequence(createPutState(key, tokenA, "A"), version));
     }
     // Server 0 starts just before the fault, and server 1 during it.
     scenario.cluster.killServers();
@@ -226,7 +225,10 @@ final class StoreScenariosTest {
 
     scenario.store.setFaults(Faults.NONE);
     assertThat(
-            scenario.applyRequest(0, createPutState(key, tokenA, "A")).getPutState().getVersion())
+            scenario
+                .applyRequest(0, setSequence(createPutState(key, tokenA, "A"), 8))
+                .getPutState()
+                .getVersion())
         .isEqualTo(8);
     scenario.applyRequest(0, createRelease(key, tokenA));
     assertThat(scenario.acquireToken(0, key, 1_000)).isGreaterThan(tokenA);

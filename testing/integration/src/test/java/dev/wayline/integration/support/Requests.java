@@ -64,6 +64,12 @@ public final class Requests {
     return Request.newBuilder().setPutState(put).build();
   }
 
+  public static Request setSequence(Request putState, long sequence) {
+    return putState.toBuilder()
+        .setPutState(putState.getPutState().toBuilder().setSequence(sequence))
+        .build();
+  }
+
   public static Request createGetState(String key) {
     return Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey(key)).build();
   }
