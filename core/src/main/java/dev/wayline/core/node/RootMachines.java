@@ -103,6 +103,11 @@ final class RootMachines implements StateMachine.Factory {
     }
 
     @Override
+    public boolean isClosed() {
+      return queues.isClosed();
+    }
+
+    @Override
     public void addStatus(ServerStatus.Builder status) {
       keys.addStatus(status);
       queues.addStatus(status);

@@ -137,6 +137,12 @@ public final class Partitions implements StateMachine {
   }
 
   @Override
+  public boolean isClosed() {
+    return root.getId().kind() == RootRef.Kind.QUEUE
+        && !Iterables.any(machines.values(), PartitionMachine::isOpen);
+  }
+
+  @Override
   public void addStatus(ServerStatus.Builder status) {
     machines.values().stream()
         .filter(machine -> !machine.isEmpty())

@@ -406,8 +406,8 @@ final class Committer implements Root.Writer {
       root.getScope().runTask(root::reclaimSpace);
     }
     long idleMillis = loop.getMonotonicMillis() - lastReplyMillis;
-    if (idleMillis < (id.isSingleKey() ? KEY_EVICTION_MILLIS : SHARED_EVICTION_MILLIS)
-        || !tryEvict()) {
+    boolean isShared = !id.isSingleKey() && (root == null || !root.isUnused());
+    if (idleMillis < (isShared ? SHARED_EVICTION_MILLIS : KEY_EVICTION_MILLIS) || !tryEvict()) {
       idleTimer = loop.schedule(IDLE_CHECK_MILLIS, this::checkIdle);
     }
   }

@@ -266,6 +266,11 @@ public final class Root {
     compactor.onIdle();
   }
 
+  /** A root with data objects stays loaded, so that it deletes them when its records expire. */
+  boolean isUnused() {
+    return machine.isClosed() && !content.hasDataObjects();
+  }
+
   boolean isEvictable() {
     return getTable().getExpiries().isEmpty() && !machine.hasBackgroundWork();
   }

@@ -31,6 +31,11 @@ public interface StateMachine {
     return false;
   }
 
+  /** Returns whether the root holds only a closed partition, for which no call is expected. */
+  default boolean isClosed() {
+    return false;
+  }
+
   default void addStatus(ServerStatus.Builder status) {}
 
   /** Supplies the logic for one loop's roots. */

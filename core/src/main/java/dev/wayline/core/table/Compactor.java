@@ -78,7 +78,16 @@ public final class Compactor {
     if (canShrink && (isWorthwhile || rootBytes >= 2 * flushBytes)) {
       evacuateIfSparse(BUSY_SPACE_FACTOR, 64 * flushBytes);
       startFlush();
+    } else if (commitCount >= MIN_COMMITS_PER_FLUSH && holdsNeededMemory()) {
+      startFlush();
     }
+  }
+
+  /**
+   * The inline rows of many roots can fill the budget, although none is large enough for a flush.
+   */
+  private boolean holdsNeededMemory() {
+    return table.paged.getInlineBytes() > flushBytes / 32 && storage.stateMemory().isFull();
   }
 
   /** Returns whether new data should be refused until merges have caught up. */
@@ -87,6 +96,9 @@ public final class Compactor {
   }
 
   public void onIdle() {
+    if (holdsNeededMemory()) {
+      startFlush();
+    }
     if (!isFlushing && mergeCount == 0) {
       evacuateIfSparse(IDLE_SPACE_FACTOR, flushBytes / 8);
       startMerges();

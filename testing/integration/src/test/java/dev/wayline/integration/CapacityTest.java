@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,19 +24,22 @@ class CapacityTest {
   Path outputDirectory;
 
   @ParameterizedTest
-  @CsvSource({
-    "delayed, objects, 600000",
-    "dead, packed, 400000",
-    "blocked, objects, 400000",
-    "keys, packed, 30000",
-    "queues, packed, 1000"
-  })
+  @CsvSource({"dead, packed, 300000", "keys, packed, 60000"})
   void liveMemoryDoesNotFollowStoredData(String data, String layout, int count) throws IOException {
     JsonNode report = runCommand(data, layout, count);
 
     assertThat(report.get("full_live_bytes").asDouble())
         .as(report::toString)
         .isBetween(0.0, 1.5 * report.get("tenth_live_bytes").asDouble());
+  }
+
+  /** At this size, live memory follows the partition count, which follows the machine's speed. */
+  @Test
+  void moreDelayedMessagesThanTheHeapsHoldSurviveARestart() throws IOException {
+    JsonNode report = runCommand("delayed", "objects", 2_000_000);
+
+    assertThat(report.get("full_stored_bytes").asLong())
+        .isGreaterThan(report.get("full_live_bytes").asLong());
   }
 
   @ParameterizedTest

@@ -1,13 +1,16 @@
 package dev.wayline.bench.capacity;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -15,6 +18,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * Takes leases or deliveries until the servers refuse them, and restarts a server. Everything that
@@ -54,13 +58,18 @@ record OverloadRun(
             client
                 .runUnlessOverloaded(queue.newDequeue(CheckedQueue.BATCH_SIZE, 0))
                 .map(response -> response.getDequeue().getMessagesList())
-                // After a partial acknowledgement, each message of the batch has a row of its own.
-                .map(
-                    messages ->
-                        new Granted(
-                            messages.size(),
-                            () -> queue.ackMessages(messages.subList(0, 1)),
-                            () -> queue.ackMessages(messages.subList(1, messages.size())))));
+                .map(messages -> createGranted(queue, messages)));
+  }
+
+  /** The use acknowledges a few messages, which gives each of the others a row of its own. */
+  private static Granted createGranted(CheckedQueue queue, List<Delivery> messages) {
+    Map<Boolean, List<Delivery>> parts =
+        messages.stream()
+            .collect(Collectors.partitioningBy(message -> message.getMessageId().endsWith("00")));
+    return new Granted(
+        messages.size(),
+        () -> queue.ackMessages(requireNonNull(parts.get(true))),
+        () -> queue.ackMessages(requireNonNull(parts.get(false))));
   }
 
   private void exceedMemory(int threadCount, IntFunction<Optional<Granted>> request)
