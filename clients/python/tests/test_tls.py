@@ -66,9 +66,10 @@ def endpoint(directory, tls):
             "--tls-require-client-cert",
         ):
             # The retries last until the server is ready.
-            wayline.Client(endpoint, tls=tls, bearer_token=BEARER_TOKEN, timeout=180).get_lease(
-                "etl/a"
-            )
+            with wayline.Client(
+                endpoint, tls=tls, bearer_token=BEARER_TOKEN, timeout=180
+            ) as client:
+                client.get_lease("etl/a")
             yield endpoint
 
 
@@ -88,16 +89,25 @@ def test_credentials_come_from_the_environment(endpoint, directory, tmp_path, mo
     [("", "UNAUTHENTICATED"), ("wrong", "UNAUTHENTICATED"), (BEARER_TOKEN, "PERMISSION_DENIED")],
 )
 def test_missing_wrong_or_out_of_scope_token_is_refused(endpoint, tls, bearer_token, expected_code):
-    with pytest.raises(wayline.AccessDeniedError, match=expected_code):
-        wayline.Client(endpoint, tls=tls, bearer_token=bearer_token).lease("billing/a")
+    with (
+        pytest.raises(wayline.AccessDeniedError, match=expected_code),
+        wayline.Client(endpoint, tls=tls, bearer_token=bearer_token) as client,
+    ):
+        client.lease("billing/a")
 
 
 def test_untrusted_server_certificate_is_refused(endpoint):
-    with pytest.raises(wayline.AccessDeniedError, match="verify failed"):
-        wayline.Client(endpoint, tls=True, bearer_token=BEARER_TOKEN).lease("etl/a")
+    with (
+        pytest.raises(wayline.AccessDeniedError, match="verify failed"),
+        wayline.Client(endpoint, tls=True, bearer_token=BEARER_TOKEN) as client,
+    ):
+        client.lease("etl/a")
 
 
 def test_missing_client_certificate_is_refused(endpoint, directory):
     tls = ssl.create_default_context(cafile=directory / "ca.pem")
-    with pytest.raises(wayline.AccessDeniedError, match="certificate"):
-        wayline.Client(endpoint, tls=tls, bearer_token=BEARER_TOKEN).lease("etl/a")
+    with (
+        pytest.raises(wayline.AccessDeniedError, match="certificate"),
+        wayline.Client(endpoint, tls=tls, bearer_token=BEARER_TOKEN) as client,
+    ):
+        client.lease("etl/a")

@@ -158,8 +158,10 @@ class Endpoint:
             raise failure
 
     def close(self) -> None:
-        while connection := self._take_connection():
-            connection.close()
+        # No socket is polled, because the collector may have finalized it before this endpoint.
+        with contextlib.suppress(IndexError):
+            while True:
+                self._idle_connections.pop().close()
 
     __del__ = close
 
