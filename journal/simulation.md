@@ -51,48 +51,106 @@ No seed showed a lost or duplicated message, overlapping leases, a stale read or
   in total; see [review.md](review.md). Other calls still get 1 s.
 - Seed 10179: a process that was killed in the middle of a task both reset a connection and answered on it.
 
+## The rebuilt core
+
+A seed took 565 ms of CPU (700 seeds, compilation included), and a few seeds took most of it. The later rows are thread CPU time
+on a busy machine, so they compare only with each other.
+
+| Change | Mean | Median | Slowest |
+|---|---|---|---|
+| None (700 seeds; the mean and the median are of the first 570) | 258 ms | 119 ms | 49 s |
+| The check for dangling references caches decoded segments (4,105 seeds) | 198 ms | 81 ms | 54 s |
+| The two compaction fixes below, measured together (4,566 seeds) | 144 ms | 75 ms | 12 s |
+
+The check still takes a quarter of the profile. The expensive seeds were bugs:
+
+| Seed | Interleaving | Fix |
+|---|---|---|
+| 328 | 54,400 flushes for 6,231 commands. A root's references exceeded the flush threshold, and each flush caused a commit. The rewrite had lost the fix of 49b62ac | A flush needs a quarter of the root to be inline data |
+| 1259 | Frequent crashes, and so many segment reads that the run exceeded its event limit. A change of owner discards a merge, and the next one has more layers | A merge takes at most the 16 newest layers |
+| 369 | A replaced owner of a shard gets an `ack` with `next` for a queue that it never saw, and divides by a partition count of 0 | `UnknownQueueTest` |
+| 3813 | A fault of the checker: an unknown `ack` had an expired and a current receipt of one message, and only the first was kept | `MessageChecksTest` |
+| 3088 | A fault of the simulation: the commands of one `configure` for 28 partitions counted as forwards of one request | The limit applies to each request and root |
+
 ## Planted bugs
 
-`simulation/plant-bugs` at 5da04b3. It also checks that each seed passes without its patch. 25 patches are the variants of
-the design's models; `no-payload-checksum`, `no-revision`, `no-tombstone`, `predicted-tag-is-proof` and
-`unordered-reservations` aim at this implementation. All are caught within the 400 seeds that CI runs.
+The first failing seeds at d631c74. A patch has only the lines that it changes, so an edit nearby does not break it, and CI
+checks that each applies. Three need more than the 400 seeds that CI runs.
 
 | Patch | First seed | Caught as |
 |---|---|---|
-| `ack-on-partition` | 14 | STALE_TOKEN |
-| `ambiguous-is-not-applied` | 65 | UNEXPLAINED_EFFECT |
-| `claim-first` | 2 | OVERLAPPING_LEASES |
-| `complete-ignores-token` | 2 | STALE_TOKEN |
-| `delay-beyond-window` | 4 | UNEXPLAINED_EFFECT |
-| `drop-early` | 75 | UNEXPLAINED_EFFECT |
-| `fence-any-other-token` | 2 | FENCED_WHILE_VALID |
-| `fence-by-local-clock` | 14 | FENCED_WHILE_VALID |
-| `gc-by-local-clock` | 17 | Dangling reference |
-| `gc-ignores-token` | 74 | Dangling reference |
-| `no-consult` | 62 | COMPLETED_TWICE |
+| `ack-on-partition` | 83 | STALE_TOKEN |
+| `admit-any-peer` | 3 | UNEXPLAINED_EFFECT |
+| `ambiguous-is-not-applied` | 20 | UNEXPLAINED_EFFECT |
+| `apply-after-deadline` | 164 | UNEXPLAINED_EFFECT |
+| `blocked-key-not-watched` | 2 | No progress |
+| `claim-denied-without-commit` | 433 | OVERLAPPING_LEASES |
+| `claim-first` | 2 | TOKEN_REUSED |
+| `close-before-drained` | 4 | MESSAGE_LOST |
+| `complete-ignores-token` | 1 | STALE_TOKEN |
+| `damaged-read-not-repeated` | 2 | Logged error |
+| `delay-beyond-window` | 27 | APPLIED_TWICE |
+| `drop-early` | 118 | COMPLETED_TWICE |
+| `eviction-drops-counters` | 5 | Partition invariant |
+| `exception-keeps-root` | 134 | TOKEN_REUSED |
+| `fence-any-other-token` | 1 | FENCED_WHILE_VALID |
+| `fence-by-local-clock` | 12 | FENCED_WHILE_VALID |
+| `first-412-is-not-applied` | 126 | MESSAGE_LOST |
+| `flush-drops-tombstones` | 2 | Dangling reference |
+| `gc-by-local-clock` | 1 | Dangling reference |
+| `gc-ignores-token` | 107 | Dangling reference |
+| `horizon-not-loaded` | 12 | UNEXPLAINED_EFFECT |
+| `late-forward` | 97 | UNEXPLAINED_EFFECT |
+| `late-write-refused` | 329 | UNEXPLAINED_EFFECT |
+| `merge-drops-tombstones` | 4 | Exception |
+| `next-without-precondition` | 10 | Audit |
+| `no-block-checksum` | 33 | Exception |
+| `no-consult` | 3 | UNEXPLAINED_EFFECT |
+| `no-horizon` | 2 | APPLIED_TWICE |
 | `no-numbers` | 2 | TOKEN_REUSED |
-| `no-payload-checksum` | 54 | WRONG_CONTENT |
-| `no-rebase` | 3 | OVERLAPPING_LEASES |
-| `no-revision` | 8 | OVERLAPPING_LEASES |
-| `no-tombstone` | 1 | UNEXPLAINED_EFFECT |
-| `predicted-tag-is-proof` | 8 | OVERLAPPING_LEASES |
-| `reapply-old-epoch` | 315 | Dangling reference |
-| `rebase-at-get-send` | 8 | OVERLAPPING_LEASES |
-| `remove-first` | 13 | No progress |
-| `renew-shortens` | 3 | FENCED_WHILE_VALID |
-| `replay-stored-validity` | 2 | OVERLAPPING_LEASES |
-| `reply-without-cas` | 3 | STALE_READ |
-| `revoke-frees-key` | 27 | OVERLAPPING_LEASES |
-| `unguarded-removal` | 15 | No progress |
-| `unordered-reservations` | 13 | FENCED_WHILE_VALID |
+| `no-payload-checksum` | 46 | WRONG_CONTENT |
+| `no-rebase` | 7 | FENCED_WHILE_VALID |
+| `no-revision` | 16 | OVERLAPPING_LEASES |
+| `no-tombstone` | 2 | Exception |
+| `open-claim-denied` | 348 | OVERLAPPING_LEASES |
+| `predicted-tag-is-proof` | 1 | FENCED_WHILE_VALID |
+| `purge-present-span` | 848 | MESSAGE_LOST |
+| `reapply-old-epoch` | 94 | Dangling reference |
+| `rebase-at-get-send` | 1 | FENCED_WHILE_VALID |
+| `relay-before-commit` | 110 | UNEXPLAINED_EFFECT |
+| `remove-first` | 19 | No progress |
+| `renew-shortens` | 1 | FENCED_WHILE_VALID |
+| `replay-stored-validity` | 1 | STALE_TOKEN |
+| `reply-without-cas` | 13 | STALE_READ |
+| `revoke-frees-key` | 26 | OVERLAPPING_LEASES |
+| `rollback-alarm-not-read` | 25 | Rollback check |
+| `rollback-by-stale-read` | 6 | Logged error |
+| `rollback-commit-before-check` | 25 | Rollback check |
+| `rollback-deletes` | 25 | Rollback check |
+| `rollback-idle-peer` | 275 | Rollback check |
+| `rollback-ignores-silence` | 250 | Rollback check |
+| `rollback-marker-ignored` | 400 | Rollback check |
+| `route-by-present-count` | 41 | APPLIED_TWICE |
+| `second-unordered-write` | 1 | VERSION_ORDER |
+| `space-map-not-stored` | 1 | Dangling reference |
+| `span-without-closing` | 422 | Partition invariant |
+| `span-without-version` | 14 | Partition invariant |
+| `unguarded-removal` | 3 | No progress |
+| `unordered-reservations` | 57 | OVERLAPPING_LEASES |
 | `unordered-writes` | 1 | VERSION_ORDER |
-| `unrecorded-refusal` | 2 | UNEXPLAINED_EFFECT |
-| `windowed-follow-ups` | 25 | APPLIED_TWICE |
-| `write-ignores-token` | 1 | STALE_READ |
+| `unrecorded-redirect` | 41 | APPLIED_TWICE |
+| `unrecorded-refusal` | 16 | UNEXPLAINED_EFFECT |
+| `windowed-follow-ups` | 3 | TOKEN_REUSED |
+| `write-ignores-token` | 1 | STALE_TOKEN |
 
+- Five new patches survived the first 400 seeds, or were stopped before a failure. `eviction-drops-counters` and the two `span-` patches harm
+  a client only after further coincidences, so `PartitionInvariants` now checks each commit. `next-without-precondition` only delays a
+  message, so the audit provokes it. For `claim-denied-without-commit`, a fifth of the consumers now hold tasks for longer than a key
+  waits before it verifies a claim.
+- `purge-present-span` has the least margin: a queue must grow and get a message between two attempts of one purge.
 - Two variants needed translation. `claim-first` replies after the key's CAS without waiting for the partition's, which is
   the flaw of claiming first. `delay-beyond-window` shortens the records' retention instead of lengthening the delay.
-- `reapply-old-epoch` has the least margin: a sweep must list an object between its staging and its publication.
+- `reapply-old-epoch` is rare too: a sweep must list an object between its staging and its publication.
 - In a first run `fence-by-local-clock` was "caught" as a missed deadline, probably the unfixed `get_cluster_status` bug,
   reached through shifted draws. Plant bugs only in a core that passes, and read the reason.
 - `TaskCrashTest` alone fails all 24 cases with `remove-first` or `no-numbers`, and 8 with `windowed-follow-ups`.
