@@ -7,6 +7,7 @@ import static dev.wayline.integration.support.Requests.createAcquire;
 import static dev.wayline.integration.support.Requests.createComplete;
 import static dev.wayline.integration.support.Requests.createDequeue;
 import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createExtend;
 import static dev.wayline.integration.support.Requests.createGetLease;
 import static dev.wayline.integration.support.Requests.createGetQueue;
 import static dev.wayline.integration.support.Requests.createGetState;
@@ -136,9 +137,14 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
     enqueueBodies("ready");
     client.runRequest(createNack("ready", client.receiveMessage("ready", LONG_TTL_MILLIS)));
 
-    // These commits move the deliveries to a segment, and the acknowledgements add tombstones.
     enqueueBodies("in-flight");
-    dequeueBodies()
+    List<Delivery> deliveries = dequeueBodies();
+    // These commits split all batches but the last and move their rows to a segment, and the
+    // acknowledgements add tombstones.
+    for (int index = 0; index < deliveries.size() - BATCH_SIZE / 2; index += BATCH_SIZE / 2) {
+      client.runRequest(createExtend("in-flight", deliveries.get(index), LONG_TTL_MILLIS));
+    }
+    deliveries
         .subList(0, ACKNOWLEDGED_COUNT)
         .forEach(delivery -> client.runRequest(createAck("in-flight", delivery)));
 
