@@ -158,3 +158,9 @@ checks that each applies. Three need more than the 400 seeds that CI runs.
 ## Long runs
 
 Seeds 1 to 102,000 passed at 0fa5963 and again at 8c323f1, after the last change to the core, in about 4 minutes on six machines of 8 cores.
+
+At d631c74, 2 of 8,052 seeds failed, at 204 ms of thread CPU time each on a busy machine.
+
+- Seed 6053: an injected exception escaped while a closed root abandoned a key. That path no longer reads the clock, which it did not need.
+- Seed 4115 is open: unreferenced objects, all of one epoch, remain at the audit's deadline after a long run with 1 KB segments and a
+  402-byte cache. They may be the output of a merge that is still running; that has not been confirmed.

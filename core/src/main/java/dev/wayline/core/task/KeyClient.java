@@ -110,7 +110,10 @@ public final class KeyClient {
       root.getScope().runTask(() -> localKeys.cancelLease(localKey));
     } else if (grant.localKey == null && grant.reply.getToken() != 0) {
       Holder.Builder holder = Holder.newBuilder().setToken(grant.reply.getToken()).setTask(task);
-      queryKey(name, Command.newBuilder().setAbandonTask(holder), _ -> {});
+      sender.sendCommand(
+          sender.getKeyRoot(name),
+          Command.newBuilder().setKey(name).setAbandonTask(holder),
+          _ -> {});
     }
   }
 
