@@ -22,6 +22,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -143,7 +144,11 @@ final class ServerConnection implements AutoCloseable {
     public void onError(Throwable error) {
       Metadata trailers = Status.trailersFromThrowable(error);
       Failure failure = trailers == null ? null : trailers.get(Failures.TRAILER);
-      if (failure == null && Status.fromThrowable(error).getCode() == Status.Code.UNAVAILABLE) {
+      // gRPC gives the status UNKNOWN to a call that starts on a connection that has just closed.
+      boolean isBroken =
+          Status.fromThrowable(error).getCode() == Status.Code.UNAVAILABLE
+              || error.getCause() instanceof ClosedChannelException;
+      if (failure == null && isBroken) {
         failure = Failures.create(FailureCode.OUTCOME_UNKNOWN, error.toString());
       }
       if (failure == null) {
