@@ -16,9 +16,11 @@ import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.table.BlockCache;
 import dev.wayline.core.table.RootContent;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -34,11 +36,15 @@ public final class RootHost {
   /** Each run of an enqueue becomes a row, however few bytes it has. */
   private static final int ROW_OVERHEAD_BYTES = 600;
 
+  /** Unused key roots beyond this count would be copied by each young collection. */
+  private static final int MAX_RECENT_KEY_COUNT = 2048;
+
   private final Storage storage;
   private final LoopContext context;
   private final Consumer<Call> rerouter;
 
   private final Map<RootId, Committer> committers = new HashMap<>();
+  private final SequencedSet<Committer> recentKeys = new LinkedHashSet<>();
   private long openBytes;
   private long nextEvictionMillis = Long.MIN_VALUE;
 
@@ -83,6 +89,12 @@ public final class RootHost {
         });
     call.startDeadlineTimer();
     committer.submitCall(call, dataBytes);
+    if (call.getRootId().isSingleKey()) {
+      recentKeys.addLast(committer);
+      if (recentKeys.size() > MAX_RECENT_KEY_COUNT) {
+        recentKeys.removeFirst().evictIfUnused();
+      }
+    }
   }
 
   /** Retires the cached roots that match {@code isForeign}. */
@@ -141,6 +153,7 @@ public final class RootHost {
 
   private void onClosed(RootId id, Committer committer, List<Call> openCalls) {
     committers.remove(id, committer);
+    recentKeys.remove(committer);
     for (Call call : openCalls) {
       openBytes -= getDataBytes(call.getCommand()) + CALL_OVERHEAD_BYTES;
       call.resetRoute();
