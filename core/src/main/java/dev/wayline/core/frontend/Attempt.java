@@ -31,6 +31,8 @@ final class Attempt implements Cancellable {
   /** Bounds the time for which {@code next} delays a call that has succeeded. */
   private static final int NEXT_TIMEOUT_MILLIS = 5000;
 
+  private static final int MIN_LONG_POLL_MILLIS = 1000;
+
   private final Loop loop;
   private final ClusterClock clusterClock;
   private final CommandSender sender;
@@ -97,6 +99,17 @@ final class Attempt implements Cancellable {
 
   int getRemainingMillis() {
     return (int) Math.max(1, arrivalMillis + getTimeoutMillis() - loop.getMonotonicMillis());
+  }
+
+  boolean isFirstLongPoll() {
+    return requestKey != null && requestKey.getFirstAttempt() && waitMillis >= MIN_LONG_POLL_MILLIS;
+  }
+
+  /** Runs {@code onEnd} when the wait ends or is cancelled, unless a command is sent before. */
+  void awaitWaitEnd(Runnable onEnd) {
+    openWait = onEnd::run;
+    timer =
+        loop.schedule(Math.max(0, arrivalMillis + waitMillis - loop.getMonotonicMillis()), onEnd);
   }
 
   /** Enforces the deadline until the next command is sent; commands enforce it themselves. */

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CompleteResponse;
 import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.FollowUp;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageOperations {
   private final QueueDirectory directory;
   private final PartitionCaller caller;
+  private final PollLimiter pollLimiter = new PollLimiter();
   private final StateOperations stateOperations;
 
   MessageOperations(QueueDirectory directory, StateOperations stateOperations) {
@@ -122,9 +124,7 @@ final class MessageOperations {
                         request.getMaxMessages(), request.getVisibilityMs(), request.getOwner())
                     .setSelector(selector)
                     .setFollowsRedirects(!request.hasPartition()));
-    Consumer<Reply> respond =
-        attempt.respondWith(
-            (response, reply) -> response.setDequeue(PartitionCaller.toDequeueResponse(reply)));
+
     openQueue(
         attempt,
         request.getQueue(),
@@ -133,13 +133,48 @@ final class MessageOperations {
               request.hasPartition()
                   ? queue.getMaxCount()
                   : queue.entry().getInitialPartitionCount();
-          caller.followRedirects(
-              attempt,
-              queue,
-              queue.selectIndex(count, selector, ""),
-              command,
-              (_, _, reply) -> respond.accept(reply));
+          int index = queue.selectIndex(count, selector, "");
+          pollLimiter.submitPoll(
+              attempt, queue, index, createPoll(attempt, queue, index, command, requestHash));
         });
+  }
+
+  private PollLimiter.Poll createPoll(
+      Attempt attempt, QueueRoutes queue, int index, Command.Builder command, int requestHash) {
+    Consumer<Reply> respond =
+        attempt.respondWith(
+            (response, reply) -> response.setDequeue(PartitionCaller.toDequeueResponse(reply)));
+    return new PollLimiter.Poll() {
+      @Override
+      public void sendDequeue(Runnable onEnd) {
+        caller.followRedirects(
+            attempt,
+            queue,
+            index,
+            command,
+            (_, _, reply) -> {
+              respond.accept(reply);
+              onEnd.run();
+            });
+      }
+
+      @Override
+      public boolean tryRedirect() {
+        int count = directory.getRoutes(queue.entry().getName()).entry().getPartitionCount();
+        int targetIndex = queue.selectIndex(count, requestHash, "");
+        // Without one of these reasons, consumers would circle among full partitions.
+        boolean isRedirected =
+            (index == 0 || count != queue.entry().getPartitionCount())
+                && targetIndex != index
+                && !command.getDequeue().getFollowsRedirects();
+        if (isRedirected) {
+          attempt.sendResponse(
+              Response.newBuilder()
+                  .setDequeue(DequeueResponse.newBuilder().setHintPartition(targetIndex)));
+        }
+        return isRedirected;
+      }
+    };
   }
 
   void completeTask(Attempt attempt, CompleteRequest request) {
@@ -229,10 +264,11 @@ final class MessageOperations {
       Attempt attempt,
       ListMultimap<String, NewMessage> messagesByQueue,
       Consumer<ByteString> callback) {
-    int timeoutMillis = attempt.getRemainingMillis();
+
     Join.<String, QueueRoutes>runAll(
         new ArrayList<>(messagesByQueue.keySet()),
-        (name, onOpen, onFailure) -> directory.openQueue(name, timeoutMillis, onOpen, onFailure),
+        (name, onOpen, onFailure) ->
+            directory.openQueue(name, attempt::getRemainingMillis, onOpen, onFailure),
         queues -> {
           FollowUps.Builder followUps = FollowUps.newBuilder();
           for (QueueRoutes queue : queues) {
@@ -251,6 +287,6 @@ final class MessageOperations {
   }
 
   private void openQueue(Attempt attempt, String name, Consumer<QueueRoutes> onOpen) {
-    directory.openQueue(name, attempt.getRemainingMillis(), onOpen, attempt::sendFailure);
+    directory.openQueue(name, attempt::getRemainingMillis, onOpen, attempt::sendFailure);
   }
 }

@@ -1,0 +1,70 @@
+package dev.wayline.core.frontend;
+
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.catalog.QueueRoutes;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * Limits the long polls that one loop has open on one partition. The others wait here, in order.
+ * All consumers of a new queue start at partition 0, whose loop cannot take 300,000 calls at once.
+ */
+final class PollLimiter {
+  private static final int MAX_OPEN_COUNT = 256;
+
+  private final Map<PartitionId, PartitionPolls> partitions = new HashMap<>();
+
+  /** A dequeue that has not been sent. */
+  interface Poll {
+    /** Sends the dequeue, and runs {@code onEnd} when it has its reply. */
+    void sendDequeue(Runnable onEnd);
+
+    /** Returns whether it has answered the consumer with another partition to poll. */
+    boolean tryRedirect();
+  }
+
+  private record PartitionId(String queue, int index) {}
+
+  private static final class PartitionPolls {
+    final SequencedSet<Poll> waiting = new LinkedHashSet<>();
+    int openCount;
+  }
+
+  void submitPoll(Attempt attempt, QueueRoutes queue, int index, Poll poll) {
+    // A retry may have deliveries to replay.
+    if (!attempt.isFirstLongPoll()) {
+      poll.sendDequeue(() -> {});
+      return;
+    }
+    PartitionId id = new PartitionId(queue.entry().getName(), index);
+    PartitionPolls polls = partitions.computeIfAbsent(id, _ -> new PartitionPolls());
+    if (polls.openCount < MAX_OPEN_COUNT) {
+      polls.openCount++;
+      poll.sendDequeue(() -> sendNextPoll(id, polls));
+    } else if (!poll.tryRedirect()) {
+      polls.waiting.add(poll);
+      attempt.awaitWaitEnd(
+          () -> {
+            polls.waiting.remove(poll);
+            attempt.sendResponse(
+                Response.newBuilder().setDequeue(DequeueResponse.getDefaultInstance()));
+          });
+    }
+  }
+
+  private void sendNextPoll(PartitionId id, PartitionPolls polls) {
+    while (!polls.waiting.isEmpty()) {
+      Poll poll = polls.waiting.removeFirst();
+      if (!poll.tryRedirect()) {
+        poll.sendDequeue(() -> sendNextPoll(id, polls));
+        return;
+      }
+    }
+    if (--polls.openCount == 0) {
+      partitions.remove(id);
+    }
+  }
+}
