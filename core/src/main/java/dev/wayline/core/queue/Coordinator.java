@@ -88,6 +88,18 @@ final class Coordinator {
     }
   }
 
+  /** Grows a queue of one partition without ticks, each of which waits for a saturated loop. */
+  void growForBurst(PartitionLoad load) {
+    if (partition.getIndex() == 0 && partition.getQueue().getPartitionCount() == 1) {
+      setPartitionCount(
+          SizingRules.computeCount(
+              partition.getRoutes(),
+              List.of(load),
+              1,
+              partition.getLimits().partitionWorkPerSecond()));
+    }
+  }
+
   private boolean isOversized() {
     QueueEntry queue = partition.getQueue();
     return queue.getSpan() > (queue.getDeleted() ? 0 : partition.getRoutes().getMinCount());
@@ -148,6 +160,11 @@ final class Coordinator {
       lowSinceMillis = root.getClockMillis();
       highestRecentCount = 0;
     }
+    setPartitionCount(newCount);
+  }
+
+  private void setPartitionCount(int newCount) {
+    int count = partition.getQueue().getPartitionCount();
     if (newCount != count) {
       root.getStorage()
           .counters()

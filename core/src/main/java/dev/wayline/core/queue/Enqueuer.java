@@ -54,8 +54,10 @@ final class Enqueuer {
 
   void enqueueMessages(Call call) {
     Command.Enqueue enqueue = call.getCommand().getEnqueue();
+    // A task that was routed by an old partition count would add to the overload until it is done.
+    boolean isMovable = enqueue.getIsUnpinned() || !enqueue.getCommonKey().isEmpty();
     int targetIndex =
-        partition.isRetired() || (enqueue.getIsUnpinned() && load.isOverloaded())
+        partition.isRetired() || (isMovable && load.isOverloaded())
             ? partition
                 .getRoutes()
                 .selectIndex(

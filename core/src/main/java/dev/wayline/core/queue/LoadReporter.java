@@ -7,6 +7,7 @@ import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +23,17 @@ final class LoadReporter {
   private static final long RETURN_MILLIS = 200;
 
   private static final long WAKE_INTERVAL_MILLIS = 1000;
+  private static final int BURST_RUN_COUNT = 512;
 
   private final Partition partition;
   private final Root root;
   private final ConsumerQueue consumers;
+  private final Consumer<PartitionLoad> onBurst;
   private PartitionLoad rates = PartitionLoad.getDefaultInstance();
   private @Nullable Call poll;
   private long pollMillis;
   private long windowStartMillis;
+  private long runCount;
   private long workCount;
   private long taskCount;
   private long dequeueCount;
@@ -38,10 +42,11 @@ final class LoadReporter {
   private int batchSize;
   private boolean isCheckScheduled;
 
-  LoadReporter(Partition partition, ConsumerQueue consumers) {
+  LoadReporter(Partition partition, ConsumerQueue consumers, Consumer<PartitionLoad> onBurst) {
     this.partition = partition;
     this.root = partition.root;
     this.consumers = consumers;
+    this.onBurst = onBurst;
   }
 
   boolean isIdle() {
@@ -57,6 +62,12 @@ final class LoadReporter {
     scheduleCheck();
     workCount += SizingRules.countWork(run);
     taskCount += SizingRules.countTasks(run);
+    if (++runCount % BURST_RUN_COUNT == 0) {
+      long elapsedMillis =
+          Math.clamp(root.getClockMillis() - windowStartMillis, WINDOW_MILLIS / 2, WINDOW_MILLIS);
+      onBurst.accept(
+          computeRates(elapsedMillis).setIdleConsumerCount(consumers.getWaiterCount()).build());
+    }
   }
 
   void recordDequeue(Command.Dequeue dequeue) {
@@ -151,19 +162,22 @@ final class LoadReporter {
     }
   }
 
+  private PartitionLoad.Builder computeRates(long elapsedMillis) {
+    LongToIntFunction toRate =
+        count -> Ints.saturatedCast(Math.ceilDiv(1000 * count, elapsedMillis));
+    return PartitionLoad.newBuilder()
+        .setWorkPerSecond(toRate.applyAsInt(workCount))
+        .setTasksPerSecond(toRate.applyAsInt(taskCount))
+        .setDequeuesPerSecond(toRate.applyAsInt(dequeueCount));
+  }
+
   private PartitionLoad measureLoad() {
     long nowMillis = root.getClockMillis();
     long elapsedMillis = nowMillis - windowStartMillis;
     if (elapsedMillis >= WINDOW_MILLIS) {
-      LongToIntFunction toRate =
-          count -> Ints.saturatedCast(Math.ceilDiv(1000 * count, elapsedMillis));
-      rates =
-          PartitionLoad.newBuilder()
-              .setWorkPerSecond(toRate.applyAsInt(workCount))
-              .setTasksPerSecond(toRate.applyAsInt(taskCount))
-              .setDequeuesPerSecond(toRate.applyAsInt(dequeueCount))
-              .build();
+      rates = computeRates(elapsedMillis).build();
       windowStartMillis = nowMillis;
+      runCount = 0;
       workCount = 0;
       taskCount = 0;
       dequeueCount = 0;

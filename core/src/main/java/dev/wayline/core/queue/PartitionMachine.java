@@ -52,11 +52,11 @@ final class PartitionMachine {
     partition = new Partition(root, sender, digest, stored, () -> onChange.accept(this));
     consumers = new ConsumerQueue(partition, keys, this::onLoadChange);
     backlog = consumers.backlog;
-    load = new LoadReporter(partition, consumers);
+    coordinator = new Coordinator(partition, this::updateQueue);
+    load = new LoadReporter(partition, consumers, coordinator::growForBurst);
     enqueuer = new Enqueuer(partition, keys, consumers, load, this::updateQueue);
     settlement = new Settlement(partition, keys, backlog, outbox);
     cleaner = new PurgeCleaner(partition);
-    coordinator = new Coordinator(partition, this::updateQueue);
   }
 
   /** Restores a delivery or a blocked key. Deliveries must come first. */
