@@ -1,10 +1,12 @@
 package dev.wayline.server;
 
 import com.google.common.collect.Streams;
+import com.sun.management.OperatingSystemMXBean;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +15,8 @@ import java.util.random.RandomGeneratorFactory;
 
 /** A Netty event loop as the core's {@link Loop}. */
 final class NettyLoop implements Loop {
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private static final long ORIGIN_NANOS = System.nanoTime();
   private static final int SEED_BYTES = 64;
 
@@ -50,6 +54,12 @@ final class NettyLoop implements Loop {
   @Override
   public long getMonotonicMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ORIGIN_NANOS);
+  }
+
+  @Override
+  public long getCpuMillisPerCore() {
+    return TimeUnit.NANOSECONDS.toMillis(SYSTEM.getProcessCpuTime())
+        / SYSTEM.getAvailableProcessors();
   }
 
   @Override

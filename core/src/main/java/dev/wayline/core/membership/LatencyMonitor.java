@@ -32,6 +32,7 @@ final class LatencyMonitor {
   private long writeCount;
   private long writeMillis;
   private long writtenBytes;
+  private long cpuMillis;
 
   LatencyMonitor(Loop controlLoop, List<Loop> loops, Counters counters) {
     this.controlLoop = controlLoop;
@@ -62,11 +63,14 @@ final class LatencyMonitor {
     long newWriteCount = counters.getTotal(Counter.STORE_TIMED_WRITES);
     long newWriteMillis = counters.getTotal(Counter.STORE_TIMED_WRITE_MILLIS);
     long newWrittenBytes = counters.getTotal(Counter.STORE_WRITTEN_BYTES);
+    long newCpuMillis = controlLoop.getCpuMillisPerCore();
+    long elapsedMillis = Membership.TICK_MILLIS + Math.max(0, nowMillis - tickDueMillis);
     Health.Builder sample =
         Health.newBuilder()
             .setLoopLagMs(
                 probes.stream().mapToLong(probe -> probe.getLagMillis(nowMillis)).min().orElse(0))
             .setRoundTripMs(roundTripMillis)
+            .setCpuPercent(100 * (newCpuMillis - cpuMillis) / elapsedMillis)
             .setWrittenBytesPerTick(newWrittenBytes - writtenBytes);
     if (newWriteCount - writeCount >= MIN_WRITE_COUNT) {
       sample.setStoreLatencyUs(
@@ -75,6 +79,7 @@ final class LatencyMonitor {
     writeCount = newWriteCount;
     writeMillis = newWriteMillis;
     writtenBytes = newWrittenBytes;
+    cpuMillis = newCpuMillis;
     addSample(sample.build());
     // The lag counts from when the tick was due, so that it includes the pauses of a CPU limit.
     probes.forEach(probe -> probe.sendProbe(tickDueMillis));
@@ -90,6 +95,7 @@ final class LatencyMonitor {
         Health.newBuilder()
             .setLoopLagMs(getRecentMedian(Health::getLoopLagMs))
             .setRoundTripMs(getRecentMedian(Health::getRoundTripMs))
+            .setCpuPercent(getRecentMedian(Health::getCpuPercent))
             .setStoreLatencyUs(getRecentMedian(Health::getStoreLatencyUs))
             .setWrittenBytesPerTick(getRecentMedian(Health::getWrittenBytesPerTick))
             .build();

@@ -31,6 +31,10 @@ final class ShareController {
   /** Above this lag, the peers have no capacity for more roots. */
   private static final long MAX_PEER_LAG_MILLIS = 50;
 
+  /** New owners need CPU time to load the roots, and to clear the backlog of the move. */
+  private static final long MAX_PEER_CPU_PERCENT = 75;
+
+  private static final long OVERLOADED_CPU_PERCENT = 90;
   private static final long LAG_MARGIN_MILLIS = 80;
   private static final long LATENCY_MARGIN_MILLIS = 50;
   private static final long WRITTEN_MARGIN_BYTES = 256 << 10;
@@ -55,6 +59,7 @@ final class ShareController {
   /** Returns whether this server is so short of CPU time that its peers probably are too. */
   boolean isOverloaded(Health health) {
     return health.getLoopLagMs() > MAX_PEER_LAG_MILLIS
+        || health.getCpuPercent() > OVERLOADED_CPU_PERCENT
         || tickCount - lastStallTick < RECOVERED_TICK_COUNT;
   }
 
@@ -86,7 +91,7 @@ final class ShareController {
     // In a general overload, each server that gave up would stall the next one.
     if (elapsedTickCount > 0
         && elapsedTickCount <= REPEATED_STALL_TICK_COUNT
-        && computeMedian(selectSharing(owners), Health::getLoopLagMs) <= MAX_PEER_LAG_MILLIS) {
+        && hasCapacity(selectSharing(owners))) {
       dropShare();
     }
   }
@@ -121,7 +126,7 @@ final class ShareController {
     boolean hasMoreLoad =
         own.getWrittenBytesPerTick()
             > computeMedian(peers, Health::getWrittenBytesPerTick) * 3 / 2 + WRITTEN_MARGIN_BYTES;
-    if (peerLagMillis > MAX_PEER_LAG_MILLIS || hasMoreLoad) {
+    if (hasMoreLoad || !hasCapacity(peers)) {
       return false;
     }
     long peerStoreMicros = computeMedian(peers, Health::getStoreLatencyUs);
@@ -132,6 +137,12 @@ final class ShareController {
                 > 2 * computeMedian(peers, Health::getRoundTripMs) + LATENCY_MARGIN_MILLIS)
         || (peerStoreMicros > 0
             && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * LATENCY_MARGIN_MILLIS);
+  }
+
+  private static boolean hasCapacity(List<Heartbeat> peers) {
+    return computeMedian(peers, Health::getLoopLagMs) <= MAX_PEER_LAG_MILLIS
+        && computeMedian(peers, Health::getCpuPercent)
+            <= Math.min(MAX_PEER_CPU_PERCENT, 100L * peers.size() / (peers.size() + 1));
   }
 
   private static long computeMedian(List<Heartbeat> peers, ToLongFunction<Health> field) {

@@ -21,6 +21,11 @@ public interface Loop {
   /** Returns Unix time, which may be wrong and may jump. */
   long getWallMillis();
 
+  /** Returns the CPU time of the whole process divided by its core count, or 0 if it has none. */
+  default long getCpuMillisPerCore() {
+    return 0;
+  }
+
   /** Returns a generator whose values do not repeat in any other loop or process. */
   RandomGenerator getRandom();
 }

@@ -70,6 +70,11 @@ final class ServerFaults implements ServerHooks {
     }
 
     @Override
+    public long getCpuMillisPerCore() {
+      return delegate.getCpuMillisPerCore();
+    }
+
+    @Override
     public RandomGenerator getRandom() {
       return delegate.getRandom();
     }
