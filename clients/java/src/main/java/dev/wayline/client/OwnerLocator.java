@@ -33,12 +33,22 @@ final class OwnerLocator {
 
   /** Returns the owner's {@code server_id}, or 0 if it is unknown. */
   long findOwner(Request request) {
-    Long position = table.getSlotOwnersCount() == 0 ? null : findPosition(request);
+    Long position =
+        table.getSlotOwnersCount() == 0 || isForFirstPartition(request)
+            ? null
+            : findPosition(request);
     if (position == null) {
       return 0;
     }
     int slot = Math.floorMod(position >> getHashShift(), table.getSlotOwnersCount());
     return table.getOwnerIds(table.getSlotOwners(slot));
+  }
+
+  /** Every client of a new queue starts there, and one server cannot take all their calls. */
+  private static boolean isForFirstPartition(Request request) {
+    return request.hasDequeue()
+        ? request.getDequeue().getPartition() == 0
+        : request.getEnqueue().getPartitionCount() == 1 && !request.getEnqueue().hasPartition();
   }
 
   void recordReceipts(Request request, Response response) {
@@ -83,7 +93,7 @@ final class OwnerLocator {
   }
 
   private @Nullable Long findEnqueuePosition(EnqueueRequest request) {
-    if (request.hasPartition() || request.getPartitionCount() == 1) {
+    if (request.hasPartition()) {
       return findPartitionPosition(request.getQueue(), request.getPartition());
     }
     boolean isSingleTask =

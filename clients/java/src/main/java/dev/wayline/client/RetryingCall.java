@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
@@ -38,6 +39,7 @@ final class RetryingCall implements Call {
   final @Nullable Transfer transfer;
   private final Dispatcher dispatcher;
   private final @Nullable RetryFields fields;
+  private final EnqueueRequest originalEnqueue;
   private final int waitMillis;
   private final Consumer<Reply> callback;
   private final long startNanos = System.nanoTime();
@@ -67,6 +69,7 @@ final class RetryingCall implements Call {
       Consumer<Reply> callback) {
     this.dispatcher = dispatcher;
     this.request = request;
+    originalEnqueue = request.getEnqueue();
     this.transfer = transfer;
     this.callback = callback;
     observer = dispatcher.options.observer;
@@ -122,7 +125,7 @@ final class RetryingCall implements Call {
     requestId = dispatcher.requestIds.generateId();
     isFirstTransmission = true;
     if (request.hasEnqueue()) {
-      int partitionCount = dispatcher.partitionCounts.selectCount(request.getEnqueue());
+      int partitionCount = dispatcher.partitionCounts.selectCount(originalEnqueue);
       requestId = PartitionCounts.appendCount(requestId, partitionCount);
       setPartitionCount(partitionCount);
     }
@@ -200,10 +203,11 @@ final class RetryingCall implements Call {
     maybeApplied |= fields != null && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
     if (failure.hasClusterTimeMs()) {
       dispatcher.requestIds.recordSample(failure.getClusterTimeMs(), sentBootNanos);
-      if (!maybeApplied && fields != null) {
-        // No attempt was applied, so a generated ID can be replaced.
-        requestId = fields.requestId();
-      }
+    }
+    boolean mayHaveGrown = request.hasEnqueue() && failure.getCode() == FailureCode.OVERLOADED;
+    if ((failure.hasClusterTimeMs() || mayHaveGrown) && !maybeApplied && fields != null) {
+      // No attempt was applied, so a generated ID can get a newer time and partition count.
+      requestId = fields.requestId();
     }
     // A root's horizon never falls, so no retry can settle an ID that is below it.
     boolean isBelowHorizon =

@@ -33,6 +33,7 @@ final class LatencyMonitor {
   private long writeMillis;
   private long writtenBytes;
   private long cpuMillis;
+  private long commandCount;
 
   LatencyMonitor(Loop controlLoop, List<Loop> loops, Counters counters) {
     this.controlLoop = controlLoop;
@@ -63,6 +64,7 @@ final class LatencyMonitor {
     long newWriteCount = counters.getTotal(Counter.STORE_TIMED_WRITES);
     long newWriteMillis = counters.getTotal(Counter.STORE_TIMED_WRITE_MILLIS);
     long newWrittenBytes = counters.getTotal(Counter.STORE_WRITTEN_BYTES);
+    long newCommandCount = counters.getTotal(Counter.COMMANDS);
     long newCpuMillis = controlLoop.getCpuMillisPerCore();
     long elapsedMillis = Membership.TICK_MILLIS + Math.max(0, nowMillis - tickDueMillis);
     Health.Builder sample =
@@ -70,6 +72,7 @@ final class LatencyMonitor {
             .setLoopLagMs(
                 probes.stream().mapToLong(probe -> probe.getLagMillis(nowMillis)).min().orElse(0))
             .setRoundTripMs(roundTripMillis)
+            .setCommandsPerTick(newCommandCount - commandCount)
             .setCpuPercent(100 * (newCpuMillis - cpuMillis) / elapsedMillis)
             .setWrittenBytesPerTick(newWrittenBytes - writtenBytes);
     if (newWriteCount - writeCount >= MIN_WRITE_COUNT) {
@@ -80,6 +83,7 @@ final class LatencyMonitor {
     writeMillis = newWriteMillis;
     writtenBytes = newWrittenBytes;
     cpuMillis = newCpuMillis;
+    commandCount = newCommandCount;
     addSample(sample.build());
     // The lag counts from when the tick was due, so that it includes the pauses of a CPU limit.
     probes.forEach(probe -> probe.sendProbe(tickDueMillis));
@@ -95,6 +99,7 @@ final class LatencyMonitor {
         Health.newBuilder()
             .setLoopLagMs(getRecentMedian(Health::getLoopLagMs))
             .setRoundTripMs(getRecentMedian(Health::getRoundTripMs))
+            .setCommandsPerTick(getRecentMedian(Health::getCommandsPerTick))
             .setCpuPercent(getRecentMedian(Health::getCpuPercent))
             .setStoreLatencyUs(getRecentMedian(Health::getStoreLatencyUs))
             .setWrittenBytesPerTick(getRecentMedian(Health::getWrittenBytesPerTick))

@@ -38,6 +38,8 @@ final class ShareController {
   private static final long LAG_MARGIN_MILLIS = 80;
   private static final long LATENCY_MARGIN_MILLIS = 50;
   private static final long WRITTEN_MARGIN_BYTES = 256 << 10;
+  private static final long COMMAND_MARGIN = 500;
+  private static final int SERVERS_PER_MOVE = 32;
 
   private int share = 1;
   private long tickCount;
@@ -73,7 +75,9 @@ final class ShareController {
       share = FULL_SHARE;
     } else if (isSlow(health, peers)) {
       healthyTickCount = 0;
-      if (++slowTickCount >= SLOW_TICK_COUNT && tickCount > WARM_UP_TICK_COUNT) {
+      if (++slowTickCount >= SLOW_TICK_COUNT
+          && tickCount > WARM_UP_TICK_COUNT
+          && hasFewMoves(owners)) {
         dropShare();
       }
     } else {
@@ -91,7 +95,8 @@ final class ShareController {
     // In a general overload, each server that gave up would stall the next one.
     if (elapsedTickCount > 0
         && elapsedTickCount <= REPEATED_STALL_TICK_COUNT
-        && hasCapacity(selectSharing(owners))) {
+        && hasCapacity(selectSharing(owners))
+        && hasFewMoves(owners)) {
       dropShare();
     }
   }
@@ -122,11 +127,7 @@ final class ShareController {
 
   private static boolean isSlow(Health own, List<Heartbeat> peers) {
     long peerLagMillis = computeMedian(peers, Health::getLoopLagMs);
-    // Load that makes this server slow would make the next owner slow too.
-    boolean hasMoreLoad =
-        own.getWrittenBytesPerTick()
-            > computeMedian(peers, Health::getWrittenBytesPerTick) * 3 / 2 + WRITTEN_MARGIN_BYTES;
-    if (hasMoreLoad || !hasCapacity(peers)) {
+    if (hasMoreLoad(own, peers) || !hasCapacity(peers)) {
       return false;
     }
     long peerStoreMicros = computeMedian(peers, Health::getStoreLatencyUs);
@@ -137,6 +138,22 @@ final class ShareController {
                 > 2 * computeMedian(peers, Health::getRoundTripMs) + LATENCY_MARGIN_MILLIS)
         || (peerStoreMicros > 0
             && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * LATENCY_MARGIN_MILLIS);
+  }
+
+  /** Load that makes this server slow would make the next owner slow too. */
+  private static boolean hasMoreLoad(Health own, List<Heartbeat> peers) {
+    return own.getWrittenBytesPerTick()
+            > computeMedian(peers, Health::getWrittenBytesPerTick) * 3 / 2 + WRITTEN_MARGIN_BYTES
+        || own.getCommandsPerTick()
+            > computeMedian(peers, Health::getCommandsPerTick) * 3 / 2 + COMMAND_MARGIN
+        || (own.getCpuPercent() > MAX_PEER_CPU_PERCENT
+            && own.getCpuPercent() < 2 * computeMedian(peers, Health::getCpuPercent));
+  }
+
+  /** Each move slows the new owners for a while, so many at once would cause further ones. */
+  private static boolean hasFewMoves(List<Heartbeat> owners) {
+    return owners.stream().filter(owner -> owner.getShare() < FULL_SHARE).count()
+        <= 1 + owners.size() / SERVERS_PER_MOVE;
   }
 
   private static boolean hasCapacity(List<Heartbeat> peers) {
