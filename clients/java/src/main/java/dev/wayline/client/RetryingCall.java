@@ -204,6 +204,10 @@ final class RetryingCall implements Call {
     if (failure.hasClusterTimeMs()) {
       dispatcher.requestIds.recordSample(failure.getClusterTimeMs(), sentBootNanos);
     }
+    if (failure.hasPartitionCount()) {
+      dispatcher.partitionCounts.recordCount(
+          originalEnqueue.getQueue(), failure.getPartitionCount());
+    }
     boolean mayHaveGrown = request.hasEnqueue() && failure.getCode() == FailureCode.OVERLOADED;
     if ((failure.hasClusterTimeMs() || mayHaveGrown) && !maybeApplied && fields != null) {
       // No attempt was applied, so a generated ID can get a newer time and partition count.

@@ -24,19 +24,30 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.queue.Receipts;
 import dev.wayline.core.queue.Runs;
+import dev.wayline.core.runtime.CommandSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The public operations that add, deliver and complete messages. */
 final class MessageOperations {
+  /** For one loop of each server together; a partition answers that many within about a second. */
+  private static final int MAX_OPEN_CALL_COUNT = 4096;
+
   private final QueueDirectory directory;
   private final PartitionCaller caller;
-  private final PollLimiter pollLimiter = new PollLimiter();
+  private final PollLimiter pollLimiter;
+  private final EnqueueLimiter enqueueLimiter;
   private final StateOperations stateOperations;
 
-  MessageOperations(QueueDirectory directory, StateOperations stateOperations) {
+  MessageOperations(
+      QueueDirectory directory, StateOperations stateOperations, CommandSender sender) {
+    IntSupplier maxOpenCount =
+        () -> Math.ceilDiv(MAX_OPEN_CALL_COUNT, Math.max(1, sender.getServerCount()));
+    this.pollLimiter = new PollLimiter(maxOpenCount);
+    this.enqueueLimiter = new EnqueueLimiter(maxOpenCount);
     this.directory = directory;
     this.caller = new PartitionCaller(directory);
     this.stateOperations = stateOperations;
@@ -86,12 +97,20 @@ final class MessageOperations {
         attempt,
         request.getQueue(),
         queue ->
-            caller.followRedirects(
+            enqueueLimiter.submitEnqueue(
                 attempt,
-                queue,
-                selectFirstPartition(queue, request, enqueue),
-                Command.newBuilder().setEnqueue(enqueue),
-                respond));
+                queue.entry(),
+                request.hasPartition() ? 0 : request.getPartitionCount(),
+                onEnd ->
+                    caller.followRedirects(
+                        attempt,
+                        queue,
+                        selectFirstPartition(queue, request, enqueue),
+                        Command.newBuilder().setEnqueue(enqueue),
+                        (newest, index, reply) -> {
+                          onEnd.run();
+                          respond.onReply(newest, index, reply);
+                        })));
   }
 
   /** Only a request without an ID, which nobody can repeat, may depend on the present count. */

@@ -7,14 +7,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.IntSupplier;
 
 /**
  * Limits the long polls that one loop has open on one partition. The others wait here, in order.
  * All consumers of a new queue start at partition 0, whose loop cannot take 300,000 calls at once.
  */
 final class PollLimiter {
-  private static final int MAX_OPEN_COUNT = 256;
-
+  private final IntSupplier maxOpenCount;
   private final Map<PartitionId, PartitionPolls> partitions = new HashMap<>();
 
   /** A dequeue that has not been sent. */
@@ -33,15 +33,15 @@ final class PollLimiter {
     int openCount;
   }
 
+  PollLimiter(IntSupplier maxOpenCount) {
+    this.maxOpenCount = maxOpenCount;
+  }
+
   void submitPoll(Attempt attempt, QueueRoutes queue, int index, Poll poll) {
-    // A retry may have deliveries to replay.
-    if (!attempt.isFirstLongPoll()) {
-      poll.sendDequeue(() -> {});
-      return;
-    }
     PartitionId id = new PartitionId(queue.entry().getName(), index);
     PartitionPolls polls = partitions.computeIfAbsent(id, _ -> new PartitionPolls());
-    if (polls.openCount < MAX_OPEN_COUNT) {
+    // A retry may have deliveries to replay.
+    if (polls.openCount < maxOpenCount.getAsInt() || !attempt.isFirstLongPoll()) {
       polls.openCount++;
       poll.sendDequeue(() -> sendNextPoll(id, polls));
     } else if (!poll.tryRedirect()) {
@@ -57,9 +57,12 @@ final class PollLimiter {
 
   private void sendNextPoll(PartitionId id, PartitionPolls polls) {
     while (!polls.waiting.isEmpty()) {
-      Poll poll = polls.waiting.removeFirst();
-      if (!poll.tryRedirect()) {
-        poll.sendDequeue(() -> sendNextPoll(id, polls));
+      if (polls.waiting.getFirst().tryRedirect()) {
+        polls.waiting.removeFirst();
+      } else if (polls.openCount > maxOpenCount.getAsInt()) {
+        break;
+      } else {
+        polls.waiting.removeFirst().sendDequeue(() -> sendNextPoll(id, polls));
         return;
       }
     }

@@ -100,6 +100,11 @@ public final class Router implements CommandSender {
   }
 
   @Override
+  public int getServerCount() {
+    return view.owners().size();
+  }
+
+  @Override
   public RootId getKeyRoot(String key) {
     return RootId.forKey(format, key);
   }

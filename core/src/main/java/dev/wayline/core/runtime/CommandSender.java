@@ -20,4 +20,6 @@ public interface CommandSender {
   Cancellable sendCommand(RootId root, Command.Builder command, Consumer<Reply> callback);
 
   RootId getKeyRoot(String key);
+
+  int getServerCount();
 }
