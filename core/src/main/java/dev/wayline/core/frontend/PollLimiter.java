@@ -14,6 +14,9 @@ import java.util.function.IntSupplier;
  * All consumers of a new queue start at partition 0, whose loop cannot take 300,000 calls at once.
  */
 final class PollLimiter {
+  /** Clients call the owner of any later partition, so its polls pass through few loops. */
+  private static final int MIN_ROUTED_LIMIT = 1024;
+
   private final IntSupplier maxOpenCount;
   private final Map<PartitionId, PartitionPolls> partitions = new HashMap<>();
 
@@ -41,7 +44,7 @@ final class PollLimiter {
     PartitionId id = new PartitionId(queue.entry().getName(), index);
     PartitionPolls polls = partitions.computeIfAbsent(id, _ -> new PartitionPolls());
     // A retry may have deliveries to replay.
-    if (polls.openCount < maxOpenCount.getAsInt() || !attempt.isFirstLongPoll()) {
+    if (polls.openCount < getLimit(id) || !attempt.isFirstLongPoll()) {
       polls.openCount++;
       poll.sendDequeue(() -> sendNextPoll(id, polls));
     } else if (!poll.tryRedirect()) {
@@ -55,11 +58,15 @@ final class PollLimiter {
     }
   }
 
+  private int getLimit(PartitionId id) {
+    return Math.max(maxOpenCount.getAsInt(), id.index == 0 ? 0 : MIN_ROUTED_LIMIT);
+  }
+
   private void sendNextPoll(PartitionId id, PartitionPolls polls) {
     while (!polls.waiting.isEmpty()) {
       if (polls.waiting.getFirst().tryRedirect()) {
         polls.waiting.removeFirst();
-      } else if (polls.openCount > maxOpenCount.getAsInt()) {
+      } else if (polls.openCount > getLimit(id)) {
         break;
       } else {
         polls.waiting.removeFirst().sendDequeue(() -> sendNextPoll(id, polls));

@@ -37,13 +37,14 @@ final class FollowUpRouter {
   void routeBatch(FollowUps.Batch batch, Sink sink) {
     QueueRoutes routes = getRoutes(batch);
     int count = routes.entry().getPartitionCount();
-    int localIndex =
-        root.getId().kind() == RootRef.Kind.SHARD ? routes.getIndexIn(root.getId()) : count;
+    boolean isShard = root.getId().kind() == RootRef.Kind.SHARD;
+    int localIndex = isShard ? routes.getIndexIn(root.getId()) : count;
+    // Shards are too few for a hash to spread them evenly.
+    long position = isShard ? localIndex : root.getId().getStableHash();
     int index =
         localIndex < count
             ? localIndex
-            : Math.floorMod(
-                root.getId().getStableHash() + root.getClockMillis() / ROTATION_MILLIS, count);
+            : Math.floorMod(position + root.getClockMillis() / ROTATION_MILLIS, count);
     List<NewRun> runs =
         routes.isPacked() && count == routes.getMaxCount()
             ? Envelope.parseVerified(batch.getRuns(), NewRuns.parser()).getRunsList()

@@ -19,6 +19,12 @@ final class MatchingRules {
   /** A forced transfer takes the dequeues of about this fraction of a second. */
   private static final int FORCED_DIVISOR = 16;
 
+  /** A larger transfer is limited to a partition's fair share, and its effect is awaited. */
+  private static final int SMALL_TRANSFER_COUNT = 32;
+
+  /** A busy partition's consumers are idle only between two relays. */
+  private static final int RESERVE_DIVISOR = 4;
+
   private MatchingRules() {}
 
   /** A transfer, and the partition that performs it. */
@@ -50,14 +56,16 @@ final class MatchingRules {
   static List<Move> moveIdleConsumers(List<PartitionLoad> loads, int activeCount) {
     int[] idleCounts = loads.stream().mapToInt(PartitionLoad::getIdleConsumerCount).toArray();
     int remainingCount = Arrays.stream(idleCounts).sum();
+    int fairCount = remainingCount / activeCount;
     int batchSize = getBatchSize(loads);
     int[] targetCounts = new int[loads.size()];
     List<Integer> unserved = sortByDelay(loads, load -> load.getUnservedCount() > 0).reversed();
     for (int rank = 0; rank < unserved.size(); rank++) {
       int index = unserved.get(rank);
       targetCounts[index] =
-          Math.min(
+          Ints.min(
               Math.ceilDiv(loads.get(index).getUnservedCount(), batchSize),
+              Math.max(SMALL_TRANSFER_COUNT, fairCount),
               Math.ceilDiv(remainingCount, unserved.size() - rank));
       remainingCount -= targetCounts[index];
     }
@@ -71,7 +79,9 @@ final class MatchingRules {
           targetCounts[index]
               + (index < activeCount && idleCount < meanCount / 2 ? meanCount - idleCount : 0);
       while (neededCount > 0 && source < loads.size()) {
-        int count = Math.min(neededCount, idleCounts[source] - meanCount);
+        int reservedCount =
+            Math.min(loads.get(source).getDequeuesPerSecond() / RESERVE_DIVISOR, fairCount / 2);
+        int count = Math.min(neededCount, idleCounts[source] - Math.max(meanCount, reservedCount));
         if (count <= 0) {
           source++;
           continue;
@@ -115,7 +125,9 @@ final class MatchingRules {
     int servedCount = Math.clamp(count, 0, Math.ceilDiv(load.getUnservedCount(), batchSize));
     return load.toBuilder()
         .setUnservedCount(
-            (int) Math.max(0, load.getUnservedCount() - (long) servedCount * batchSize))
+            count >= SMALL_TRANSFER_COUNT
+                ? 0
+                : (int) Math.max(0, load.getUnservedCount() - (long) servedCount * batchSize))
         .setIdleConsumerCount(load.getIdleConsumerCount() + count - servedCount)
         .build();
   }
