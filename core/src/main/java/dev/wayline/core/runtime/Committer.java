@@ -71,7 +71,7 @@ final class Committer implements Root.Writer {
   private Phase phase = Phase.LOADING;
   private Cancellable activity = Cancellable.NONE;
   private Cancellable idleTimer = Cancellable.NONE;
-  private @Nullable String expectedReleaseKey;
+  private @Nullable HandOffTimer handOffs;
   private boolean isCommitRequested;
   private boolean isRetiring;
   private long knownSequence;
@@ -113,9 +113,7 @@ final class Committer implements Root.Writer {
     if (root != null) {
       root.applyCall(call);
     }
-    if (phase == Phase.LINGERING
-        && call.getPriority() == Priority.URGENT
-        && call.getCommand().getKey().equals(expectedReleaseKey)) {
+    if (handOffs != null && handOffs.recordCall(call) && phase == Phase.LINGERING) {
       activity.cancel();
       becomeReady();
     }
@@ -329,7 +327,7 @@ final class Committer implements Root.Writer {
     failureCount = 0;
     Root current = requireNonNull(root);
     current.markConfirmed();
-    expectedReleaseKey = null;
+    String expectedReleaseKey = null;
     List<Batch> batches = List.copyOf(unconfirmedBatches);
     unconfirmedBatches.clear();
     for (Batch batch : batches) {
@@ -345,9 +343,11 @@ final class Committer implements Root.Writer {
     if (current.getScope().isClosed()) {
       return;
     }
-    // A release that just misses a write would halve the rate at which a hot key changes hands.
+    if (handOffs == null && expectedReleaseKey != null) {
+      handOffs = new HandOffTimer(loop);
+    }
     long lingerMillis =
-        expectedReleaseKey == null ? 0 : Math.min(Root.MAX_LINGER_MILLIS, writeMillis / 6);
+        handOffs == null ? 0 : handOffs.startLinger(expectedReleaseKey, writeMillis);
     if (id.kind() == RootRef.Kind.QUEUE) {
       // Partitions would otherwise take the writes that a throttling store leaves for keys.
       lingerMillis = storage.store().getBatchDelayMillis();

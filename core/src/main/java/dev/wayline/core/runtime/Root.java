@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * #afterCommit}.
  */
 public final class Root {
-  /** The longest delay of {@link #expectRelease}. */
+  /** The longest delay of {@link #expectRelease}, beyond the time for which the key is held. */
   public static final long MAX_LINGER_MILLIS = 10;
 
   private static final int GENERATION_SHIFT = 40;
