@@ -69,6 +69,23 @@ final class RequestIdTest extends ClientTestBase {
   }
 
   @Test
+  void refusedEnqueueTakesTheNewPartitionCountUnlessItMayHaveBeenApplied() throws Exception {
+    for (int partitionCount : List.of(48, 96)) {
+      Response.Builder refusal = createFailure(FailureCode.OVERLOADED);
+      refusal.getFailureBuilder().setPartitionCount(partitionCount);
+      failures.add(refusal);
+      failures.add(createFailure(FailureCode.OUTCOME_UNKNOWN));
+    }
+
+    queue.enqueue(List.of()).getOrThrow();
+
+    assertThat(getAttempts())
+        .extracting(EnqueueRequest::getPartitionCount)
+        .containsExactly(1, 48, 48, 48, 48);
+    assertThat(getAttempts().stream().map(EnqueueRequest::getRequestId).distinct()).hasSize(2);
+  }
+
+  @Test
   void idThatMayHaveBeenAppliedIsNeverReplaced() throws Exception {
     failures.add(createFailure(FailureCode.OUTCOME_UNKNOWN));
     addTimeRefusal(FailureCode.UNAVAILABLE, 1_000);

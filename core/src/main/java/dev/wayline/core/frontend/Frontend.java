@@ -48,7 +48,7 @@ public final class Frontend {
     this.storage = storage;
     this.sender = sender;
     this.state = new StateOperations(storage, sender, memory, chunks);
-    this.messages = new MessageOperations(directory, state, sender);
+    this.messages = new MessageOperations(directory, state, sender, storage.config().limits());
     this.receipts = new ReceiptOperations(directory);
     this.queues = new QueueAdministration(directory);
   }

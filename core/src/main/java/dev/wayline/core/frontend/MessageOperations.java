@@ -16,6 +16,7 @@ import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.NewState;
@@ -33,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The public operations that add, deliver and complete messages. */
 final class MessageOperations {
-  /** For one loop of each server together; a partition answers that many within about a second. */
-  private static final int MAX_OPEN_CALL_COUNT = 4096;
 
   private final QueueDirectory directory;
   private final PartitionCaller caller;
@@ -43,10 +42,15 @@ final class MessageOperations {
   private final StateOperations stateOperations;
 
   MessageOperations(
-      QueueDirectory directory, StateOperations stateOperations, CommandSender sender) {
-    IntSupplier maxOpenCount =
-        () -> Math.ceilDiv(MAX_OPEN_CALL_COUNT, Math.max(1, sender.getServerCount()));
-    this.pollLimiter = new PollLimiter(maxOpenCount);
+      QueueDirectory directory,
+      StateOperations stateOperations,
+      CommandSender sender,
+      CoreLimits limits) {
+    // For one loop of each server together; a partition answers the calls of all loops in about a
+    // second.
+    int totalCount = Math.ceilDiv(2 * limits.partitionWorkPerSecond(), 3);
+    IntSupplier maxOpenCount = () -> Math.ceilDiv(totalCount, Math.max(1, sender.getServerCount()));
+    this.pollLimiter = new PollLimiter(maxOpenCount, totalCount / 4);
     this.enqueueLimiter = new EnqueueLimiter(maxOpenCount);
     this.directory = directory;
     this.caller = new PartitionCaller(directory);

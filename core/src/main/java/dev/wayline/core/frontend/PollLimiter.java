@@ -15,7 +15,7 @@ import java.util.function.IntSupplier;
  */
 final class PollLimiter {
   /** Clients call the owner of any later partition, so its polls pass through few loops. */
-  private static final int MIN_ROUTED_LIMIT = 1024;
+  private final int minRoutedLimit;
 
   private final IntSupplier maxOpenCount;
   private final Map<PartitionId, PartitionPolls> partitions = new HashMap<>();
@@ -36,7 +36,8 @@ final class PollLimiter {
     int openCount;
   }
 
-  PollLimiter(IntSupplier maxOpenCount) {
+  PollLimiter(IntSupplier maxOpenCount, int minRoutedLimit) {
+    this.minRoutedLimit = minRoutedLimit;
     this.maxOpenCount = maxOpenCount;
   }
 
@@ -59,7 +60,7 @@ final class PollLimiter {
   }
 
   private int getLimit(PartitionId id) {
-    return Math.max(maxOpenCount.getAsInt(), id.index == 0 ? 0 : MIN_ROUTED_LIMIT);
+    return Math.max(maxOpenCount.getAsInt(), id.index == 0 ? 0 : minRoutedLimit);
   }
 
   private void sendNextPoll(PartitionId id, PartitionPolls polls) {

@@ -32,7 +32,7 @@ final class ShareController {
   private static final long MAX_PEER_LAG_MILLIS = 50;
 
   /** New owners need CPU time to load the roots, and to clear the backlog of the move. */
-  private static final long MAX_PEER_CPU_PERCENT = 75;
+  private static final long MAX_PEER_CPU_PERCENT = 66;
 
   private static final long OVERLOADED_CPU_PERCENT = 90;
   private static final long LAG_MARGIN_MILLIS = 80;

@@ -1,0 +1,70 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** All clients of a new queue start at its first partition, which has one loop. */
+final class SuddenLoadTest {
+  private static final int CALL_COUNT = 30_000;
+
+  private final List<Response> responses = new ArrayList<>();
+
+  @ParameterizedTest
+  @EnumSource(Layout.class)
+  void pollsBeyondThePartitionsLimitWaitAndAreServed(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    for (int index = 0; index < CALL_COUNT; index++) {
+      startCall(script.clients.createCall(ScriptedCluster.newDequeue(QUEUE)));
+    }
+    script.scheduler.runForMillis(3000);
+    assertThat(script.cluster.sumCounter(Counter.COMMANDS)).isLessThan(20_000);
+    assertThat(responses).isEmpty();
+
+    for (int index = 0; index < 25; index++) {
+      script.enqueueMessages(Collections.nCopies(1000, ""));
+    }
+    script.measureMillisUntil(() -> responses.size() == CALL_COUNT);
+
+    assertThat(script.listFailures()).isEmpty();
+    assertThat(
+            responses.stream().mapToInt(response -> response.getDequeue().getMessagesCount()).sum())
+        .isEqualTo(25_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Layout.class)
+  void refusedProducersLearnThePartitionCount(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(2));
+    for (int index = 0; index < CALL_COUNT; index++) {
+      var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartitionCount(1);
+      startCall(script.clients.createCall(enqueue.addMessages(script.createMessage(""))));
+    }
+    script.measureMillisUntil(() -> responses.size() == CALL_COUNT);
+
+    List<Response> refusals = responses.stream().filter(Response::hasFailure).toList();
+    assertThat(refusals)
+        .hasSizeGreaterThan(CALL_COUNT / 3)
+        .extracting(Response::getFailure)
+        .allMatch(
+            failure ->
+                failure.getCode() == FailureCode.OVERLOADED && failure.getPartitionCount() == 2);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(CALL_COUNT - refusals.size());
+  }
+
+  private void startCall(ClientCall call) {
+    call.withIdKind(ClientCall.IdKind.NONE).start(responses::add);
+  }
+}
