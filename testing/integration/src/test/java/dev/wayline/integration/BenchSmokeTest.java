@@ -27,6 +27,7 @@ class BenchSmokeTest {
 
   @ParameterizedTest
   @CsvSource({
+    "smoke, --layout=objects",
     "smoke, --layout=objects --protocol=http --secure",
     "smoke, --layout=objects --api=steps --secure",
     "smoke, --layout=packed --generator-count=2 --enqueue-batch=5",

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sees every change of the bucket, and verifies that no newest root has a dangling reference. */
 final class BucketInvariants implements Persistence {
+  static final String PROCESS_PREFIX = "processes/";
+
   private final VirtualScheduler scheduler;
   private final PartitionInvariants partitions;
   private final Map<String, ByteString> immutableObjects = new HashMap<>();
@@ -85,8 +87,7 @@ final class BucketInvariants implements Persistence {
     String name = ((NamedBody) deleted).name();
     scheduler.traceEvent("store", "deletes", name);
     scheduler.incrementCounter("object deleted");
-    immutableObjects.remove(name);
-    verify(ObjectNames.parseRootName(name) == null, "Root %s was deleted", name);
+    verify(immutableObjects.remove(name) != null || name.startsWith(PROCESS_PREFIX), "Mutable object %s was deleted", name);
     referencesByRoot.forEach(
         (root, references) ->
             verify(

@@ -45,6 +45,7 @@ final class Cluster {
   private BiFunction<NodeConfig, List<Node.LoopResources>, WaylineNode> nodeFactory =
       WaylineNode::new;
   private double wrongListingFraction;
+  private long witnessWriteCount;
 
   Cluster(VirtualScheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -124,6 +125,9 @@ final class Cluster {
 
   void submitStoreRequest(
       ServerProcess caller, StoreRequest request, Consumer<StoreReply> callback) {
+    if (request.isWrite() && request.names().getFirst().contains("/witness/")) {
+      witnessWriteCount++;
+    }
     // Before the filter, so that a pause which the filter injects follows the request.
     long delayMicros = caller.getLocalMicros() - scheduler.getMicros() + network.drawHoldMicros();
     if (caller.isAlive() && storeRequestFilter.test(caller, request)) {
@@ -171,6 +175,10 @@ final class Cluster {
   /** Returns the sum of {@code counter} over all processes, including the terminated ones. */
   long sumCounter(Counter counter) {
     return serverCounters.stream().mapToLong(counters -> counters.getTotal(counter)).sum();
+  }
+
+  long getWitnessWriteCount() {
+    return witnessWriteCount;
   }
 
   /** Sets the configuration of later processes. */

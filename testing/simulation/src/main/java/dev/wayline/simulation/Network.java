@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.wayline.core.objectstore.RootId;
+import org.jspecify.annotations.Nullable;
 import dev.wayline.core.proto.Command;
 
 /** The delays, losses and partitions between clients and servers, and among servers. */
@@ -36,8 +37,8 @@ final class Network {
   /** One direction between two addresses. */
   record Link(String source, String destination) {}
 
-  /** A request on a whole queue has one command for each partition. */
-  private record ForwardId(long requestHash, RootId root) {}
+  /** {@code root} is set only for a purge or a redrive, which has a command for each partition. */
+  private record ForwardId(long requestHash, @Nullable RootId root) {}
 
   Network(VirtualScheduler scheduler) {
     this.scheduler = scheduler;
@@ -98,7 +99,8 @@ final class Network {
 
   /** Verifies that the servers do not multiply a request. */
   void countForward(Command command) {
-    ForwardId id = new ForwardId(command.getRequest().getHigh(), RootId.fromRef(command.getRoot()));
+    RootId root = command.hasPurge() || command.hasRedrive() ? RootId.fromRef(command.getRoot()) : null;
+ForwardId id = new ForwardId(command.getRequest().getHigh(), root);
     if (forwardWindow != scheduler.getMillis() / 1000) {
       forwardWindow = scheduler.getMillis() / 1000;
       forwardedRequests.clear();

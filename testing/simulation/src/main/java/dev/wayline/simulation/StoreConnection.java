@@ -74,8 +74,8 @@ final class StoreConnection implements ObjectStore {
           case IfMatch(String tag) -> new StoreRequest.IfMatch(tag);
         };
     verify(
-        !(precondition instanceof Unconditional) || ObjectNames.parseRootName(name) == null,
-        "Root %s was written without a precondition",
+        !(precondition instanceof Unconditional) || ObjectNames.parseDataName(name) != null || name.equals(ObjectNames.CLOCKS) || name.startsWith(BucketInvariants.PROCESS_PREFIX),
+        "Mutable object %s was written without a precondition",
         name);
     submitRequest(
         new StoreRequest.Put(name, body.toByteArray(), condition),

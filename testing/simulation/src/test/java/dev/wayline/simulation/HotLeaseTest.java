@@ -116,14 +116,7 @@ final class HotLeaseTest {
     store.setProfile(Profile.INSTANT);
     StoreCounters before = store.getCounters();
     long startMillis = scheduler.getMillis();
-    AtomicLong witnessWriteCount = new AtomicLong();
-    simulation.cluster.setStoreRequestFilter(
-        (_, request) -> {
-          if (request.isWrite() && request.names().getFirst().contains("/witness/")) {
-            witnessWriteCount.incrementAndGet();
-          }
-          return true;
-        });
+    long startWitnessWriteCount = simulation.cluster.getWitnessWriteCount();
     int handOffCount = 2_000;
     for (long token = firstToken; token < firstToken + handOffCount; ) {
       startAcquire("next", LONG_WAIT_MILLIS);
@@ -133,10 +126,11 @@ final class HotLeaseTest {
     }
 
     StoreCounters after = store.getCounters();
+    long witnessWriteCount = simulation.cluster.getWitnessWriteCount() - startWitnessWriteCount;
     // A fifth of the simulated calls omit first_attempt, and then need a write before they wait.
-    assertThat(after.writes() - before.writes() - witnessWriteCount.get())
+    assertThat(after.writes() - before.writes() - witnessWriteCount)
         .isLessThan(handOffCount * 13 / 10);
-    assertThat(witnessWriteCount.get()).isLessThan((scheduler.getMillis() - startMillis) / 900);
+    assertThat(witnessWriteCount).isLessThan((scheduler.getMillis() - startMillis) / 900);
     assertThat((after.writtenBytes() - before.writtenBytes()) / handOffCount).isLessThan(8 << 10);
   }
 

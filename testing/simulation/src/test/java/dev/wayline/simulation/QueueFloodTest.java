@@ -35,6 +35,9 @@ final class QueueFloodTest {
 
   private final ScriptedCluster script;
 
+  /** Only {@code totalWriteCount} includes the witness writes. */
+  private record IdleCost(Map<Counter, Long> counts, long totalWriteCount) {}
+
   QueueFloodTest(Layout layout) {
     script = new ScriptedCluster(layout);
     script.cluster.getBucket().disableChecks();
@@ -49,21 +52,21 @@ final class QueueFloodTest {
   @Test
   void idleCostReturnsWithinTenMinutes(TestReporter reporter) {
     script.scheduler.runForMillis(30_000);
-    Map<Counter, Long> before = measureIdleCost();
+    IdleCost before = measureIdleCost();
 
     startFlood();
     script.scheduler.runForMillis(FLOOD_MILLIS);
     assertThat(script.getStatistics().getPartitionCount()).isGreaterThan(4);
     script.scheduler.runForMillis(600_000);
 
-    Map<Counter, Long> after = measureIdleCost();
+    IdleCost after = measureIdleCost();
     reporter.publishEntry(Map.of("before", before.toString(), "after", after.toString()));
-    // The writes other than commits, such as the witnesses', vary from minute to minute.
-    before.forEach(
+    assertThat(after.totalWriteCount()).isLessThan(before.totalWriteCount() + 60);
+before.counts().forEach(
         (counter, count) ->
-            assertThat(after.get(counter))
+            assertThat(after.counts().get(counter))
                 .as("%s", counter)
-                .isLessThan(counter == Counter.STORE_WRITES ? count + 60 : count * 11 / 10 + 20));
+                .isLessThan(count * 11 / 10 + 20));
     assertThat(script.getStatistics().getPartitionCount()).isEqualTo(1);
     assertThat(script.listFailures()).isEmpty();
     script.clients.checkFinalHistory();
@@ -72,7 +75,7 @@ final class QueueFloodTest {
   @Test
   void delayedMessageInARetiredPartitionCostsLittleAndIsDelivered(TestReporter reporter) {
     script.scheduler.runForMillis(30_000);
-    Map<Counter, Long> before = measureIdleCost();
+    IdleCost before = measureIdleCost();
     script.configureQueue(QueueSettings.newBuilder().setPartitions(64));
     var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(2);
     script
@@ -82,11 +85,12 @@ final class QueueFloodTest {
     script.configureQueue(QueueSettings.newBuilder().setPartitions(1));
     script.scheduler.runForMillis(600_000);
 
-    Map<Counter, Long> after = measureIdleCost();
+    IdleCost after = measureIdleCost();
     reporter.publishEntry(Map.of("before", before.toString(), "after", after.toString()));
     // Each partition in the span costs four writes in this time, and 61 of them are empty.
-    assertThat(after.get(Counter.STORE_WRITES))
-        .isLessThan(requireNonNull(before.get(Counter.STORE_WRITES)) + 100);
+assertThat(after.totalWriteCount()).isLessThan(before.totalWriteCount() + 100);
+    assertThat(after.counts().get(Counter.STORE_WRITES))
+        .isLessThan(requireNonNull(before.counts().get(Counter.STORE_WRITES)) * 11 / 10 + 20);
     script.scheduler.runForMillis(63_000);
     script.clients.checkFinalHistory();
   }
@@ -129,7 +133,7 @@ final class QueueFloodTest {
   }
 
   /** Returns the growth of the servers' counters in four minutes. */
-  private Map<Counter, Long> measureIdleCost() {
+  private IdleCost measureIdleCost() {
     Map<Counter, Long> start =
         Maps.toMap(
             List.of(
@@ -138,11 +142,18 @@ final class QueueFloodTest {
                 Counter.STORE_WRITES,
                 Counter.STORE_READS,
                 Counter.COMMANDS),
-            script.cluster::sumCounter);
+            this::sumCounter);
+    long startWriteCount = script.cluster.sumCounter(Counter.STORE_WRITES);
     script.scheduler.runForMillis(240_000);
-    return new TreeMap<>(
+    return new IdleCost(new TreeMap<>(
         Maps.transformEntries(
-            start, (counter, count) -> script.cluster.sumCounter(counter) - count));
+            start, (counter, count) -> sumCounter(counter) - count)), script.cluster.sumCounter(Counter.STORE_WRITES) - startWriteCount);
+  }
+
+  /** Omits the witness writes, whose number depends on how the commits are spread over time. */
+  private long sumCounter(Counter counter) {
+    return script.cluster.sumCounter(counter)
+        - (counter == Counter.STORE_WRITES ? script.cluster.getWitnessWriteCount() : 0);
   }
 
   private void startFlood() {

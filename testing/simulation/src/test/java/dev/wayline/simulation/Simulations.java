@@ -25,7 +25,7 @@ final class Simulations {
             TagKind.MD5,
             true,
             true,
-            256 << 20,
+            1 << 20,
             600_000,
             NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
             NodeConfig.DEFAULT_CHUNK_BYTES,
