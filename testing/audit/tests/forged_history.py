@@ -59,6 +59,12 @@ class ForgedHistory:
         message |= {"key": "", "token": 0, "attempt": 1, "valid_for_ms": 500} | fields
         self.add_call("dequeue", {"queue": QUEUE}, {"messages": [message]})
 
+    def take_next_message(self, receipt: str) -> None:
+        """Delivers `body` in the `next` of another message's ack."""
+        self.dequeue_message(receipt)
+        response = {"results": [{"ok": True}], "next": self.attempts.pop().response}
+        self.add_call("ack", {"queue": QUEUE, "receipts": ["other"], "next": {}}, response)
+
     def use_receipt(self, operation: str, receipt: str, ok: bool = True, **result: object) -> None:
         result |= {"ok": True} if ok else {"ok": False, "error": {"code": "FENCED"}}
         self.add_call(operation, {"queue": QUEUE, "receipts": [receipt]}, {"results": [result]})

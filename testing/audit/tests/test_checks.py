@@ -206,6 +206,33 @@ def forge_ignored_sequence(history: ForgedHistory, is_violated: bool) -> None:
     history.put_state("b", 2, sequence=1 if is_violated else 3)
 
 
+@register_scenario(state.check_preconditions)
+def forge_repeated_sequence(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    history.put_state("a", 1, sequence=2)
+    history.put_state("b", 2, sequence=2 if is_violated else 3)
+
+
+@register_scenario(state.check_unordered_writes)
+def forge_second_unordered_write(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    history.put_state("a", 1 if is_violated else 2, sequence=2)
+    history.put_state("b", 2 if is_violated else 1)
+
+
+@register_scenario(state.check_unordered_writes)
+def forge_refused_first_write(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    history.put_state("a", 1, "UNAVAILABLE" if is_violated else "OUTCOME_UNKNOWN")
+    history.put_state("b", 2, "INVALID_ARGUMENT")
+
+
+@register_scenario(outcomes.check_error_replies)
+def forge_invalid_ordered_write(history: ForgedHistory, is_violated: bool) -> None:
+    fields = {"sequence": 2} if is_violated else {}
+    history.put_state("a", 1, "INVALID_ARGUMENT", **fields)
+
+
 @register_scenario(queues.check_message_origin)
 def forge_unsent_message(history: ForgedHistory, is_violated: bool) -> None:
     history.enqueue_message()
@@ -235,6 +262,19 @@ def forge_lost_extension(history: ForgedHistory, is_violated: bool) -> None:
     history.dequeue_message("first")
     history.use_receipt("extend", "first", valid_for_ms=5000 if is_violated else 500)
     history.dequeue_message("second")
+
+
+@register_scenario(queues.check_visibility)
+def forge_hidden_message_in_next(history: ForgedHistory, is_violated: bool) -> None:
+    history.dequeue_message("first", valid_for_ms=5000 if is_violated else 500)
+    history.take_next_message("second")
+
+
+@register_scenario(outcomes.check_replays)
+def forge_replay_with_another_next(history: ForgedHistory, is_violated: bool) -> None:
+    history.take_next_message("first")
+    history.take_next_message("second" if is_violated else "first")
+    history.make_last_a_retry()
 
 
 @register_scenario(queues.check_visibility)

@@ -21,6 +21,7 @@ ROUTES = {
         name: ("POST", "queues/{}/" + name)
         for name in ("enqueue", "dequeue", "ack", "nack", "extend", "complete", "redrive", "purge")
     },
+    "get_time": ("GET", "time"),
     "get_lease": ("GET", "leases"),
     "put_state": ("PUT", "state"),
     "get_state": ("GET", "state"),
@@ -113,6 +114,9 @@ class Client:
         timeout = random.uniform(0.001, 0.05) if is_unreliable and random.random() < 0.1 else None
         attempt = self.send_attempt(request, next(endpoints), timeout)
         while not attempt.is_settled and time.monotonic() < start + CALL_TIMEOUT_SECONDS:
+            # The server has refused the time in a generated ID, which a retry must keep.
+            if "cluster_time_ms" in attempt.response:
+                break
             time.sleep(attempt.response.get("retry_after_ms", 0) / 1000 + random.uniform(0, 0.1))
             attempt = self.send_attempt(request, next(endpoints))
         # An empty dequeue is not committed, so its replay would be a new dequeue.
@@ -139,6 +143,13 @@ class Client:
         # A later replay could arrive outside the deduplication window.
         if time.monotonic() < due_time + 5:
             self.send_attempt(request, random.choice(self.endpoints), ATTEMPT_TIMEOUT_SECONDS)
+
+    def generate_request_id(self) -> str | None:
+        """Returns an ID with the cluster time, or None if a random server does not report it."""
+        _, code, response = self._exchange_messages(
+            self.create_request("get_time"), random.choice(self.endpoints), ATTEMPT_TIMEOUT_SECONDS
+        )
+        return f"wl1-{int(response['time_ms']):016x}-{uuid.uuid4().hex}" if code == "OK" else None
 
     def create_request(self, operation: str, **fields: object) -> Request:
         if ROUTES[operation][0] != "GET":

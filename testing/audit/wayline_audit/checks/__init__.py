@@ -25,6 +25,7 @@ CHECKS = (
     state.check_freshness,
     state.check_write_order,
     state.check_preconditions,
+    state.check_unordered_writes,
     queues.check_message_origin,
     queues.check_message_identity,
     queues.check_visibility,

@@ -91,6 +91,12 @@ def is_release(call: Call) -> bool:
     return call.operation in ("release", "ack", "nack", "complete") or "release" in call.request
 
 
+def is_unordered_write(call: Call) -> bool:
+    return call.operation in ("put_state", "delete_state") and call.request.keys().isdisjoint(
+        ("sequence", "expected_version", "stage")
+    )
+
+
 def split_by_receipt(call: Call) -> Iterator[Call]:
     """Turns a call with `receipts` into one call for each, since they succeed or fail singly."""
     for index, receipt in enumerate(call.request["receipts"]):
@@ -105,6 +111,23 @@ def split_by_receipt(call: Call) -> Iterator[Call]:
         yield Call(attempts)
 
 
+def split_next(call: Call) -> Iterator[Call]:
+    """Turns a call with `next` into itself and a dequeue with the same outcome."""
+    yield call
+    if "next" in call.request:
+        request = {"queue": call.request["queue"]} | call.request["next"]
+        attempts = [
+            replace(
+                attempt,
+                operation="dequeue",
+                request=request,
+                response={"messages": []} | attempt.response.get("next", {}),
+            )
+            for attempt in call.attempts
+        ]
+        yield Call(attempts)
+
+
 class Model:
     """Every message body and state value is unique, so its SHA-256 identifies it."""
 
@@ -113,7 +136,8 @@ class Model:
         self.http_calls = calls
         self.calls = [
             part
-            for call in calls
+            for http_call in calls
+            for call in split_next(http_call)
             for part in (split_by_receipt(call) if "receipts" in call.request else [call])
         ]
         self.grants = list(self._find_grants())

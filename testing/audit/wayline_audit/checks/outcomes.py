@@ -3,11 +3,12 @@
 from collections.abc import Iterator
 
 from ..history import Attempt, group_by
-from .model import Model, Violation
+from .model import Model, Violation, is_unordered_write
 
 # The codes that this load can legitimately get. DATA_CORRUPTED is absent: no fault alters bytes.
 HTTP_STATUSES = {
     "OK": 200,
+    "INVALID_ARGUMENT": 400,
     "NOT_FOUND": 404,
     "LEASE_HELD": 409,
     "FENCED": 409,
@@ -19,7 +20,7 @@ HTTP_STATUSES = {
     "OUTCOME_UNKNOWN": 504,
 }
 # A replay computes these anew. The checks of leases, state and queues cover them.
-RECOMPUTED_FIELDS = ("valid_for_ms", "state", "messages", "hint_partition")
+RECOMPUTED_FIELDS = ("valid_for_ms", "state", "messages", "hint_partition", "next", "partition_count")
 REQUIRED_OPERATIONS = ("acquire", "put_state", "get_state", "enqueue", "ack", "complete")
 
 
@@ -66,6 +67,7 @@ def check_error_replies(model: Model) -> Iterator[Violation]:
             if status and (
                 HTTP_STATUSES.get(code) != status
                 or (code == "NOT_FOUND" and call.operation != "get_state")
+                or (code == "INVALID_ARGUMENT" and not is_unordered_write(call))
                 or (code != "OK" and attempt.response.get("outcome") != expected_outcome)
             ):
                 yield Violation(f"unexpected reply {status} {code} to {call.operation}", [call])

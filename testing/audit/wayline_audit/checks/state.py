@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 
 from ..history import group_by
-from .model import Model, RunningMaximum, Violation
+from .model import Model, RunningMaximum, Violation, is_unordered_write
 
 MAX_INLINE_STATE_BYTES = 65_536
 
@@ -114,5 +114,18 @@ def check_preconditions(model: Model) -> Iterator[Violation]:
         numbered = [by_version[each] for each in versions if "sequence" in by_version[each].request]
         for group in group_by(numbered, lambda call: call.request["token"]).values():
             for previous, call in itertools.pairwise(group):
-                if call.request["sequence"] < previous.request["sequence"]:
-                    yield Violation("a lower sequence replaced a higher one", [previous, call])
+                if call.request["sequence"] <= previous.request["sequence"]:
+                    yield Violation("a write did not raise the sequence", [previous, call])
+
+
+def check_unordered_writes(model: Model) -> Iterator[Violation]:
+    """Exactly the first write of a lease may omit both `sequence` and `expected_version`."""
+    for writes in group_by(model.writes, lambda write: (write.key, write.token)).values():
+        for write in (each for each in writes if is_unordered_write(each.call)):
+            evidence = [each.call for each in writes]
+            if any(0 < (other.version or 0) < (write.version or 0) for other in writes):
+                yield Violation("an unordered write followed a write of its lease", evidence)
+            if write.call.result.code == "INVALID_ARGUMENT" and not any(
+                other.may_be_applied and other.start < write.call.end for other in evidence
+            ):
+                yield Violation("the first write of a lease was refused as unordered", evidence)

@@ -46,6 +46,8 @@ class Context:
         time.sleep(ttl_ms / 1000 * random.uniform(0.8, 2) if is_paused else random.uniform(0, 0.02))
 
     def call_with_optional_retry(self, operation: str, **fields: object) -> Attempt:
+        if random.random() < 0.5 and (request_id := self.client.generate_request_id()):
+            fields["request_id"] = request_id
         if self.should_misbehave(0.2):
             return self.client.call_once(operation, **fields)
         return self.client.run_operation(operation, is_unreliable=True, **fields)

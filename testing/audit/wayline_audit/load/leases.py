@@ -29,7 +29,8 @@ def hold_lease(context: Context) -> None:
     if random.random() < 0.5:
         client.run_operation("release", **lease)
     else:
-        client.run_operation("put_state", **lease, data=create_state(), release=True)
+        # The sequence is above every one of `write_state`.
+        client.run_operation("put_state", **lease, data=create_state(), release=True, sequence=100)
     if context.should_misbehave(0.1):
         client.run_operation("put_state", **lease, data=create_state())
 

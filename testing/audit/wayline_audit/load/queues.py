@@ -5,10 +5,11 @@ import time
 import uuid
 
 from ..client import Request
-from ..history import Json
+from ..history import Attempt, Json
 from .context import Context, choose_ttl_ms, create_body, create_state
 
 MAX_BACKLOG = 60
+MESSAGE_STATES = ("ready", "blocked", "in_flight", "delayed", "dead", "outgoing")
 
 
 def create_message(context: Context, queue: str) -> Json:
@@ -20,7 +21,26 @@ def create_message(context: Context, queue: str) -> Json:
 
 def end_deliveries(context: Context, operation: str, queue: str, receipts: list[str]) -> None:
     fields = context.choose_delay_field() if operation == "nack" else {}
-    context.client.run_operation(operation, queue=queue, receipts=receipts, **fields)
+    if operation == "ack":
+        fields |= choose_next_field(context)
+    reply = context.client.run_operation(operation, queue=queue, receipts=receipts, **fields)
+    finish_next_messages(context, reply)
+
+
+def choose_next_field(context: Context) -> Json:
+    if context.draining.is_set() or random.random() < 0.6:
+        return {}
+    return {"next": {"max_messages": random.randint(1, 2), "visibility_ms": choose_ttl_ms()}}
+
+
+def finish_next_messages(context: Context, reply: Attempt) -> None:
+    queue = reply.request["queue"]
+    for message in reply.response.get("next", {}).get("messages", []):
+        context.pause_randomly(reply.request["next"]["visibility_ms"])
+        if queue in context.task_queues:
+            complete_task(context, queue, message)
+        else:
+            end_deliveries(context, "ack", queue, [message["receipt"]])
 
 
 def produce_messages(context: Context) -> None:
@@ -117,7 +137,8 @@ def complete_task(context: Context, queue: str, task: Json) -> None:
         if staged.code != "OK":
             return
         fields["staged_state"] = staged.response["staged_state"]
-    context.call_with_optional_retry("complete", queue=queue, receipt=task["receipt"], **fields)
+    fields |= {"queue": queue, "receipt": task["receipt"]} | choose_next_field(context)
+    finish_next_messages(context, context.call_with_optional_retry("complete", **fields))
 
 
 def clear_queue(context: Context) -> None:
@@ -187,4 +208,4 @@ def wait_until_drained(context: Context, timeout_seconds: float) -> None:
 
 
 def count_messages(status: Json) -> int:
-    return sum(count for name, count in status.items() if name.endswith("_count"))
+    return sum(status.get(f"{state}_count", 0) for state in MESSAGE_STATES)
