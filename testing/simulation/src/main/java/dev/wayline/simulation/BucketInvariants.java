@@ -87,7 +87,10 @@ final class BucketInvariants implements Persistence {
     String name = ((NamedBody) deleted).name();
     scheduler.traceEvent("store", "deletes", name);
     scheduler.incrementCounter("object deleted");
-    verify(immutableObjects.remove(name) != null || name.startsWith(PROCESS_PREFIX), "Mutable object %s was deleted", name);
+    verify(
+        immutableObjects.remove(name) != null || name.startsWith(PROCESS_PREFIX),
+        "Mutable object %s was deleted",
+        name);
     referencesByRoot.forEach(
         (root, references) ->
             verify(

@@ -138,7 +138,13 @@ final class FaultInjector {
       case LOOP_STALL -> process.pauseLoops(List.of(process.drawLoop()), durationMillis);
       case LONG_DELAY -> {
         enabledFaults.remove(fault);
-        runLongDelay(process);
+        if (random.drawBoolean(0.2)) {
+          // The clients and the other servers keep working.
+          process.pauseForMillis(BEYOND_WINDOW_MILLIS);
+          lastRecoveryMillis = scheduler.getMillis() + BEYOND_WINDOW_MILLIS;
+        } else {
+          runLongDelay(process);
+        }
       }
       case ONE_WAY_PARTITION -> blockLink(process, cluster.drawProcess(), durationMillis);
       case PEER_ISOLATION -> isolateFromPeers(process, random.nextInt(MAX_FAULT_MILLIS));

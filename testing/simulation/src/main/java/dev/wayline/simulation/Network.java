@@ -5,8 +5,8 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.wayline.core.objectstore.RootId;
-import org.jspecify.annotations.Nullable;
 import dev.wayline.core.proto.Command;
+import org.jspecify.annotations.Nullable;
 
 /** The delays, losses and partitions between clients and servers, and among servers. */
 final class Network {
@@ -99,8 +99,9 @@ final class Network {
 
   /** Verifies that the servers do not multiply a request. */
   void countForward(Command command) {
-    RootId root = command.hasPurge() || command.hasRedrive() ? RootId.fromRef(command.getRoot()) : null;
-ForwardId id = new ForwardId(command.getRequest().getHigh(), root);
+    RootId root =
+        command.hasPurge() || command.hasRedrive() ? RootId.fromRef(command.getRoot()) : null;
+    ForwardId id = new ForwardId(command.getRequest().getHigh(), root);
     if (forwardWindow != scheduler.getMillis() / 1000) {
       forwardWindow = scheduler.getMillis() / 1000;
       forwardedRequests.clear();

@@ -74,7 +74,10 @@ final class StoreConnection implements ObjectStore {
           case IfMatch(String tag) -> new StoreRequest.IfMatch(tag);
         };
     verify(
-        !(precondition instanceof Unconditional) || ObjectNames.parseDataName(name) != null || name.equals(ObjectNames.CLOCKS) || name.startsWith(BucketInvariants.PROCESS_PREFIX),
+        !(precondition instanceof Unconditional)
+            || ObjectNames.parseDataName(name) != null
+            || name.equals(ObjectNames.CLOCKS)
+            || name.startsWith(BucketInvariants.PROCESS_PREFIX),
         "Mutable object %s was written without a precondition",
         name);
     submitRequest(

@@ -62,11 +62,13 @@ final class QueueFloodTest {
     IdleCost after = measureIdleCost();
     reporter.publishEntry(Map.of("before", before.toString(), "after", after.toString()));
     assertThat(after.totalWriteCount()).isLessThan(before.totalWriteCount() + 60);
-before.counts().forEach(
-        (counter, count) ->
-            assertThat(after.counts().get(counter))
-                .as("%s", counter)
-                .isLessThan(count * 11 / 10 + 20));
+    before
+        .counts()
+        .forEach(
+            (counter, count) ->
+                assertThat(after.counts().get(counter))
+                    .as("%s", counter)
+                    .isLessThan(count * 11 / 10 + 20));
     assertThat(script.getStatistics().getPartitionCount()).isEqualTo(1);
     assertThat(script.listFailures()).isEmpty();
     script.clients.checkFinalHistory();
@@ -88,7 +90,7 @@ before.counts().forEach(
     IdleCost after = measureIdleCost();
     reporter.publishEntry(Map.of("before", before.toString(), "after", after.toString()));
     // Each partition in the span costs four writes in this time, and 61 of them are empty.
-assertThat(after.totalWriteCount()).isLessThan(before.totalWriteCount() + 100);
+    assertThat(after.totalWriteCount()).isLessThan(before.totalWriteCount() + 100);
     assertThat(after.counts().get(Counter.STORE_WRITES))
         .isLessThan(requireNonNull(before.counts().get(Counter.STORE_WRITES)) * 11 / 10 + 20);
     script.scheduler.runForMillis(63_000);
@@ -145,9 +147,10 @@ assertThat(after.totalWriteCount()).isLessThan(before.totalWriteCount() + 100);
             this::sumCounter);
     long startWriteCount = script.cluster.sumCounter(Counter.STORE_WRITES);
     script.scheduler.runForMillis(240_000);
-    return new IdleCost(new TreeMap<>(
-        Maps.transformEntries(
-            start, (counter, count) -> sumCounter(counter) - count)), script.cluster.sumCounter(Counter.STORE_WRITES) - startWriteCount);
+    return new IdleCost(
+        new TreeMap<>(
+            Maps.transformEntries(start, (counter, count) -> sumCounter(counter) - count)),
+        script.cluster.sumCounter(Counter.STORE_WRITES) - startWriteCount);
   }
 
   /** Omits the witness writes, whose number depends on how the commits are spread over time. */
