@@ -19,8 +19,12 @@ final class RequestIdGenerator {
 
   void generateId(Consumer<String> onId, Consumer<Response> onFailure) {
     if (scheduler.getMillis() < validUntilMillis) {
+      // A few IDs are ahead of the cluster time, so their first attempts are refused.
+      long leadMillis =
+          scheduler.getRandom().drawBoolean(0.005) ? RequestIds.MAX_LEAD_MILLIS + 1_000 : 0;
       onId.accept(
-          RequestIds.generateId(scheduler.getMillis() + offsetMillis, scheduler.getRandom()));
+          RequestIds.generateId(
+              scheduler.getMillis() + offsetMillis + leadMillis, scheduler.getRandom()));
       return;
     }
     clients
