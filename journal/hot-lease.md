@@ -75,3 +75,9 @@ We changed nothing.
 Alternating with etcd 3.5.16, the final version gave 939, 795 and 809 hand-offs/s against 172, 152 and 158. The full `hot-lease-shared.json`
 had 14.8 grants/s when calm, all in order. The faults of `peak-failover.json` still reorder about 90 grants. Under the peak's load a hot lease
 gets only 10 (`objects`) or 6.5 (`packed`) grants/s; `packed` then spends two writes on each.
+
+## A hold of 20 ms in a busy shard
+
+Beside the peak, `packed` gave 5.7 to 6.4 grants/s. The holder works for 20 ms, so its release always missed a linger of 10 ms, and a busy shard
+then starts a write at once: two writes a hand-off. `HandOffTimer` adds the last observed hold to the linger, if that was at most 40 ms and
+shorter than a write. The shard's other calls pay for it with a longer commit interval.
