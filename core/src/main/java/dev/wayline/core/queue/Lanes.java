@@ -29,6 +29,7 @@ final class Lanes {
   private Lane dead;
   private Cancellable dueTimer = Cancellable.NONE;
   private long dueTimerWallMillis = Long.MAX_VALUE;
+  private boolean arePostponedRunsPaused;
 
   Lanes(Partition partition, Lane.Listener listener) {
     this.partition = partition;
@@ -49,7 +50,10 @@ final class Lanes {
 
   /** Stores a run, or a message that is not in flight. */
   void addEntry(Entry entry) {
-    LaneKind kind = MessageRules.selectLane(entry);
+    addEntry(entry, MessageRules.selectLane(entry));
+  }
+
+  private void addEntry(Entry entry, LaneKind kind) {
     long sequence = MessageRules.getLastSequence(entry);
     switch (kind) {
       case DEAD -> dead.addRow(getDeadPrefix().withLong(sequence), entry);
@@ -69,6 +73,9 @@ final class Lanes {
   /** Returns a lane's first entry if it is in memory and due. The listener is told when it is. */
   @Nullable Entry peekReady(LaneCursor cursor) {
     Entry first = cursor.lane.peekEntry();
+    if (arePostponedRunsPaused && cursor.equals(retried) && first != null && first.hasRun()) {
+      return null;
+    }
     long dueWallMillis = first == null ? 0 : MessageRules.getDueWallMillis(first);
     if (dueWallMillis == 0 || dueWallMillis <= partition.getWallMillis()) {
       return first;
@@ -104,12 +111,19 @@ final class Lanes {
   void postponeUnreadable(LaneCursor cursor) {
     Entry first = requireNonNull(cursor.lane.peekEntry());
     removeFirst(cursor, first);
+    // Not the delayed lane, where a jump of the wall clock could hide the run for days.
     addEntry(
-        first.toBuilder()
-            .setRun(
-                first.getRun().toBuilder()
-                    .setDueWallMs(partition.getWallMillis() + UNREADABLE_DELAY_MILLIS))
-            .build());
+        first.toBuilder().setRun(first.getRun().toBuilder().clearDueWallMs()).build(),
+        LaneKind.RETRIED);
+    if (!arePostponedRunsPaused) {
+      arePostponedRunsPaused = true;
+      partition.scope.scheduleTask(
+          UNREADABLE_DELAY_MILLIS,
+          () -> {
+            arePostponedRunsPaused = false;
+            listener.onMessagesReady();
+          });
+    }
   }
 
   /** Makes the dead letters ready without touching their rows, and returns their number. */
