@@ -79,7 +79,8 @@ final class LayerMerge {
                   table,
                   inputs,
                   start,
-                  limits.segmentBytes() / 16,
+                  // A page smaller than a block would read each block many times.
+                  Math.max(limits.segmentBytes() / 16, limits.blockBytes()),
                   this::acceptPage,
                   this::abortMerge));
     }
