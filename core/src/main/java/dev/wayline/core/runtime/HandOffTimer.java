@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * just misses a write halves the rate at which the key changes hands.
  */
 final class HandOffTimer {
-  private static final long MAX_HOLD_MILLIS = 40;
+  private static final long MAX_HOLD_MILLIS = 60;
 
   private final Loop loop;
   private @Nullable String grantedKey;
