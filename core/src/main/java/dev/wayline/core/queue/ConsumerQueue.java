@@ -104,7 +104,11 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
 
   /** Removes and returns a waiting call that has nothing else to take, or returns null. */
   @Nullable Call pollIdleWaiter() {
-    boolean isIdle = countIdle() > 0 && !backlog.hasReady() && getFirstWaiter().isLive();
+    boolean isIdle =
+        countIdle() > 0
+            && !backlog.hasReady()
+            && getFirstWaiter().isLive()
+            && !getFirstWaiter().getCommand().getDequeue().getIsNext();
     return isIdle ? pollWaiter() : null;
   }
 
@@ -170,8 +174,8 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
 
   private void addWaiter(Call call) {
     Command command = call.getCommand();
-    // A consumer that gets its next messages with its reply saves a call.
-    if (command.getDequeue().getIsNext()) {
+    // It saves a call. Without a shared commit, it would also delay the reply by a whole delivery.
+    if (command.getDequeue().hasAfterRequest()) {
       waiters.putFirst(getRequestHash(call), call);
     } else {
       waiters.put(getRequestHash(call), call);

@@ -80,7 +80,9 @@ final class MatchingRules {
               + (index < activeCount && idleCount < meanCount / 2 ? meanCount - idleCount : 0);
       while (neededCount > 0 && source < loads.size()) {
         int reservedCount =
-            Math.min(loads.get(source).getDequeuesPerSecond() / RESERVE_DIVISOR, fairCount / 2);
+            Math.min(
+                loads.get(source).getWorkPerSecond() / batchSize / RESERVE_DIVISOR,
+                fairCount * 3 / 4);
         int count = Math.min(neededCount, idleCounts[source] - Math.max(meanCount, reservedCount));
         if (count <= 0) {
           source++;
