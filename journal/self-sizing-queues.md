@@ -57,3 +57,18 @@ I had meant to try the matching before fixing the format. It stores nothing but 
 
 With 64 sources, a relay after each commit would be two commands a cycle (calculated). Keeping all follow-ups in their shard would make
 the nine consumers of the smallest queue visit 64 partitions, and a visit is a client's call. A source now relays to each root at most every 300 ms.
+
+## What 100,000 seeds found
+
+Five of the first 100,100 failed, none with a wrong answer.
+
+- Three queues did not drain. A run that could not be read was put in the delayed lane for a second of wall time, on a server whose clock was days ahead.
+  It now goes to the end of the retried lane, and a monotonic timer pauses it.
+- Two left orphans: the output of a merge that was still running. With tiny segments a merge page was 64 bytes, so each block was read dozens of times.
+  Both seeds passed when I gave a copy of the audit ten times the cleanup intervals, which showed that it was slow and not stuck. A page is now at least a block.
+
+## `next` took tasks from idle workers
+
+In `objects`, `complete` had a p50 of 133 ms but a p90 of 406. A `next` went to the front of the waiters, and for the millisecond until its wait ended, any
+new task was given to it, although 11,000 workers were idle. The completion's reply then waited for an item, a key and a partition write. Only a `next`
+that shares its call's commit goes first now.

@@ -42,8 +42,9 @@ server did so about every second, because loading roots made the new owners slow
 
 **Consumers sloshed.** The busiest follow-up queue had 50,000 ready messages and 2,400 waiting consumers at once. My first guess was that the poll limit
 hid them from the coordinator; raising it gained little. Follow-ups arrive every 300 ms, and between two relays nearly all of a partition's consumers are idle.
-The coordinator gave them all to whichever partition was behind, which put the others behind. A transfer is now at most a fair share, and a busy source keeps half of one.
-The cap and the reserve were measured together.
+The coordinator gave them all to whichever partition was behind, which put the others behind. A transfer is now at most a fair share, and a busy source keeps a reserve.
+The cap and the reserve were measured together. With a reserve of half a share, three runs had a delivery p99 of 738, 2,462 and 1,987 ms: the oscillation could sustain itself.
+The reserve is now up to three quarters, and follows the arrival rate, which does not fall when a partition has been stripped.
 
 ## Rejected without a trial
 

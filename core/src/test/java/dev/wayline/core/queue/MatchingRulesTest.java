@@ -9,6 +9,21 @@ import org.junit.jupiter.api.Test;
 
 class MatchingRulesTest {
   @Test
+  void backlogTakesOnlyAFairShareOfBusyPartitionsConsumers() {
+    PartitionLoad busy =
+        PartitionLoad.newBuilder()
+            .setIdleConsumerCount(300)
+            .setWorkPerSecond(5000)
+            .setBatchSize(10)
+            .build();
+    PartitionLoad behind = PartitionLoad.newBuilder().setUnservedCount(50_000).build();
+
+    assertThat(MatchingRules.moveIdleConsumers(List.of(busy, busy, behind), 3))
+        .hasSize(2)
+        .allMatch(move -> move.transfer().getConsumerCount() <= 175);
+  }
+
+  @Test
   void onlyConsumerGoesToTheOldestMessages() {
     List<Move> moves =
         MatchingRules.moveIdleConsumers(
