@@ -119,8 +119,9 @@ class Client:
                 break
             time.sleep(attempt.response.get("retry_after_ms", 0) / 1000 + random.uniform(0, 0.1))
             attempt = self.send_attempt(request, next(endpoints))
-        # An empty dequeue is not committed, so its replay would be a new dequeue.
-        is_replayable = "request_id" in request.fields and attempt.response.get("messages") != []
+        # An empty dequeue or `next` is not committed, so its replay would be a new dequeue.
+        messages = attempt.response.get("next", attempt.response).get("messages")
+        is_replayable = "request_id" in request.fields and messages != []
         if is_unreliable and is_replayable and attempt.is_settled and random.random() < 0.1:
             with self._lock:
                 delay = MAX_REPLAY_DELAY_SECONDS * random.random() ** 8
