@@ -88,3 +88,83 @@ dropped only the store's packets to one server. Those runs have no fault log, so
 On 5b6d1de, one partition was between only two servers, and two more between servers were one-way. One server's wall clock was an
 hour ahead for 120 s, and another's an hour behind for 150 s. All of that commit's runs in the table had wrong clocks, so they did
 not use `delay_ms`.
+
+## A second check, after the rewrite of the core
+
+A model that wrote none of the code made this check. Unlike the first, it read the servers' source, and so the additions to
+the audit below were not written blind.
+
+### Promises and their checks
+
+| Promise | `checker` | `audit` | Not checked in a recorded history |
+|---|---|---|---|
+| P1, exclusive leases | `OVERLAPPING_LEASES`, `TOKEN_REUSED`, `STALE_TOKEN` | `exclusion`, `token_order`, `fencing`, `write_order` | Revocation at the peak |
+| P2, fresh and intact state | `STALE_READ`, `WRONG_CONTENT`, `VERSION_ORDER` | `freshness`, `state_contents`, `preconditions`, `unordered_writes` | Cleanup of a value that nobody reads again |
+| P3, no lost messages | `MESSAGE_LOST`, `DELIVERED_AFTER_ACK`, those of P1 | `no_loss`, `visibility`, `removal` | The audit's load is too low to grow a queue |
+| P4, retries and outcomes | `APPLIED_TWICE`, `UNEXPLAINED_EFFECT` | `replays`, `request_id_conflicts`, `error_replies` | A generated ID after 5 minutes, outside the simulation |
+| P5, no guesses | `FENCED_WHILE_VALID` | `validity`, `store_outages` | Deadlines, outside the simulation |
+| P6, atomic tasks | `COMPLETED_TWICE`, `PARTIAL_COMPLETION`, `APPLIED_TWICE` | `atomic_completion`, `completion_counts`, `unknown_completions` | |
+| No legal calls crash a server, or store what it cannot load | None | None | Only `crashed_servers` and the bench's final restart. `docs/guarantees.md` omits this promise |
+| Waiters are first in, first out | None | `waiter_order`, after the faults | `fifo_violations` never fails a bench run |
+| Purges, dead letters, delays, expiry | `DELIVERED_AFTER_PURGE` | `purges`, `dead_letters`, `delays`, `expiry` | All of them at the peak |
+
+### Faults at the peak
+
+One run each, for the whole duration, with `--server-cores 4 --audit-fraction 0.1`. No run had a violation, a crashed server, an
+unreadable key or an undrained queue, in 209 million events. Other jobs shared the 32 cores, so the times are pessimistic. The last
+column is the machine's median number of runnable threads; where it is 60 or more, the times say little about the servers.
+
+| Workload | Layout | Commit | Failed calls | Lost leases | Wait p99, calm (ms) | Recovery (s) | Runnable |
+|---|---|---|---|---|---|---|---|
+| `total-crash` | `packed` | 53b1581 | 0 | 7,360 | 16,556, 2,734 | 24.6, 23.3, 16.5 | |
+| `total-crash` | `objects` | 9f7999f | 23,260 | 13,349 | A miss, 11,665 | None | 46 |
+| `peak-failover` | `packed` | 9f7999f | 0 | 0 | 1,678, 339 | 1.4, 3.1, 2.6 | 41 |
+| `peak-failover` | `objects` | ad5909c | 0 | 0 | 8,106, 6,779 | None | 60 |
+| `slow-server` | `packed` | ad5909c | 0 | 0 | 2,331, 400 | 4.1, 2.8, 3.6 | 22 |
+| `slow-server` | `objects` | fc0f94b | 4,111 | 2,909 | 23,003, 14,221 | None | 85 |
+| `rolling-restart` | `packed` | ad5909c | 0 | 0 | 1,061, 291 | 1.3 | 33 |
+| `rolling-restart` | `objects` | fc0f94b | 0 | 2,852 | 23,216, 13,599 | None | 76 |
+
+**After a total crash, servers are ready within 6 s, and then saturated.** In `objects`, the JIT compilers took a quarter to two
+fifths of their 12 cores for 18 s. Renewals wait as long as new work does: in `packed`, the p90 of `extend` was 10.3 s, and that of
+`enqueue` 9.4 s, against a TTL of 15 s. `RootHost.isOverloaded` considers memory and the store, but not a loop's delay.
+`faults[].lost_leases` counted only 1,563 of the 7,360, because its window ends 15 s after the fault.
+
+**A slow server regains roots while it is still slow.** Its share fell to 0 after 2 s, rose to 3/8 from 11 s on, and fell again
+after 21 s. Meanwhile the wait p99 of a second rose from 346 to 6,996 ms.
+
+**Waiters lose their order in a failover**, as the limits allow: 117 to 183 grants out of order in each `packed` run that kept two servers.
+
+### The audit
+
+It could no longer pass. It counted `partition_count` and `consumer_count` as messages, and did not know the rule for unordered
+writes. It now checks that rule in both directions, and uses `next` and generated IDs. Four runs of 120 s, two for each layout, had 121,257 calls
+and 92 faults. They found:
+
+- **A retried `ConfigureQueue` returned the queue's present settings**, four times in two runs. Nothing was applied twice. With a reply that is built from the
+  request, two more runs had no such case.
+- **A message became a dead letter after one delivery, with `max_attempts` 2**, once. While replies between servers were held, a dequeue with a visibility
+  of 150 ms took 830 ms, and its only attempt returned no message. The next delivery had `attempt` 2. The likely cause, not reproduced: the server sent
+  the command again, and `Claimer.replayDequeue` omits a delivery that has ended. The check is unchanged.
+- A retried enqueue has the present `partition_count`. That is a routing hint, and is now documented.
+- A retry of an empty `next` delivered a task, as that of an empty dequeue may. The load replays neither.
+
+### Changed fault tests
+
+| Change since 38c9446 | As strict? | Now |
+|---|---|---|
+| `handOffCostsOneSmallWrite` omits witness writes | For a hand-off: 2,548 writes against 2,600. The 200 witness writes have a limit of 225 | Kept |
+| `pingOvertakesBacklogOfUnsentRequests` counts requests | Yes: a failover would send the caller's requests | Kept |
+| `QueueFloodTest` allowed 60 and 100 more writes | No: any kind of write could use that | The earlier limit also holds, without witness writes |
+| 300 forwards a second for each request and root | No | For each request, except a purge or a redrive |
+| Seeds with little memory get more for the audit | No | Servers of the same size must first load every root |
+| The long delay replaced the long pause | No: clients were idle | A fifth are the earlier pause |
+| Only roots were protected from deletion and unconditional writes | No: the format and the member list had been too | Exceptions are listed by name |
+| Directed simulations had a cache of 256 MiB | No | 1 MiB again |
+| `BenchSmokeTest` lost `objects` with tasks over gRPC on `smoke.json` | No | Restored |
+
+The drain still needs the larger memory. With 24 to 128 KiB in every seed and no increase, 10 of 200 seeds made no progress. Six, all
+under 41 KiB, still made none after their request records had expired. A partition with a root of its own counts as 7 KB, so such a budget
+probably cannot hold the workload's partitions. Whether a real budget can reach that state was not tested.
+
+Restoring the long pause changed the random draws, and the 400 seeds then never had an ID ahead of the cluster time. Clients now send a few on purpose.

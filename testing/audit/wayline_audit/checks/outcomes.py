@@ -20,7 +20,14 @@ HTTP_STATUSES = {
     "OUTCOME_UNKNOWN": 504,
 }
 # A replay computes these anew. The checks of leases, state and queues cover them.
-RECOMPUTED_FIELDS = ("valid_for_ms", "state", "messages", "hint_partition", "next", "partition_count")
+RECOMPUTED_FIELDS = (
+    "valid_for_ms",
+    "state",
+    "messages",
+    "hint_partition",
+    "next",
+    "partition_count",
+)
 REQUIRED_OPERATIONS = ("acquire", "put_state", "get_state", "enqueue", "ack", "complete")
 
 
