@@ -53,7 +53,15 @@ final class QueueAdministration {
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(settings),
         Command.newBuilder().setUpdateQueue(EMPTY),
-        (queue, _) -> Response.newBuilder().setConfigureQueue(describeQueue(queue)));
+        (queue, _) -> {
+          // After a retry, the entry can have a later request's settings.
+          QueueSettings.Builder applied = settings.toBuilder();
+          if (settings.getPartitions() == 0) {
+            applied.setPartitions(queue.getSettings().getPartitions());
+          }
+          return Response.newBuilder()
+              .setConfigureQueue(describeQueue(queue).toBuilder().setSettings(applied));
+        });
   }
 
   void getQueue(Attempt attempt, GetQueueRequest request) {
