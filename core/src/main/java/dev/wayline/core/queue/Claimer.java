@@ -281,6 +281,7 @@ final class Claimer {
       return;
     }
     DequeueReply reply = new DequeueReply(partition, keys, call);
+    boolean isEmpty = true;
     for (Candidate candidate : candidates) {
       if (candidate.grant.reply().hasFailure()) {
         call.sendFailure(candidate.grant.reply().getFailure());
@@ -291,8 +292,16 @@ final class Claimer {
               candidate.message.getSequence(), candidate.message.entry().getMessage().getAttempt());
       if (message != null && candidate.isGranted()) {
         reply.addDelivery(message, null, candidate.grant);
+        isEmpty = false;
       }
     }
-    reply.sendAfterCommit();
+    // A server has repeated it. The client knows of no earlier attempt, and would take it for a
+    // call without effect.
+    if (isEmpty && call.getCommand().getRequest().getFirstAttempt()) {
+      call.sendFailure(
+          FailureCode.OUTCOME_UNKNOWN, "took messages whose visibility ended before the reply");
+    } else {
+      reply.sendAfterCommit();
+    }
   }
 }
