@@ -79,8 +79,8 @@ final class LayerMerge {
                   table,
                   inputs,
                   start,
-                  // A page smaller than a block would read each block many times.
-                  Math.max(limits.segmentBytes() / 16, limits.blockBytes()),
+                  // A page of several blocks reads them together, and each only once.
+                  Math.max(limits.segmentBytes() / 16, 8 * limits.blockBytes()),
                   this::acceptPage,
                   this::abortMerge));
     }
