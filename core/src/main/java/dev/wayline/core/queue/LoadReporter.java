@@ -39,6 +39,7 @@ final class LoadReporter {
   private long dequeueCount;
   private long lastDequeueMillis = -RETURN_MILLIS;
   private long nextWakeMillis;
+  private long announcedVersion;
   private int batchSize;
   private boolean isCheckScheduled;
 
@@ -117,8 +118,32 @@ final class LoadReporter {
     return workCount + dequeueCount + rates.getWorkPerSecond() + rates.getDequeuesPerSecond() > 0;
   }
 
+  /**
+   * Has partition 0 commit an entry whose span covers this partition's messages. Consumers start
+   * there, and after a restart its entry and their cached ones could all be older.
+   */
+  void announceMessages() {
+    long version = partition.getQueue().getVersion();
+    if (partition.getIndex() == 0
+        || version == announcedVersion
+        || consumers.backlog.countStored() == 0) {
+      return;
+    }
+    announcedVersion = version;
+    partition.sendCommand(
+        partition.getRoutes().getRoot(0),
+        Command.newBuilder().setUpdateQueue(Command.Empty.getDefaultInstance()),
+        reply -> {
+          if (reply.hasFailure()) {
+            announcedVersion = 0;
+            partition.scope.scheduleTask(WAKE_INTERVAL_MILLIS, this::announceMessages);
+          }
+        });
+  }
+
   private void checkLoad() {
     isCheckScheduled = false;
+    announceMessages();
     PartitionLoad load = measureLoad();
     long nowMillis = root.getClockMillis();
     boolean needsCoordinator =

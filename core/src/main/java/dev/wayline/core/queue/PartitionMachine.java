@@ -72,6 +72,7 @@ final class PartitionMachine {
   void start() {
     cleaner.startIfNeeded();
     settlement.recoverTasks(_ -> true);
+    load.announceMessages();
     notifyCoordinator();
     if (!root.isConfirmed()) {
       root.afterCommit(consumers::onMessagesReady);
