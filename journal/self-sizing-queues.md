@@ -72,3 +72,12 @@ Five of the first 100,100 failed, none with a wrong answer.
 In `objects`, `complete` had a p50 of 133 ms but a p90 of 406. A `next` went to the front of the waiters, and for the millisecond until its wait ended, any
 new task was given to it, although 11,000 workers were idle. The completion's reply then waited for an item, a key and a partition write. Only a `next`
 that shares its call's commit goes first now.
+
+## The next 100,000 seeds
+
+Two failed. One was a slow merge again, so a page is now eight blocks. In the other a follow-up was stored in partition 2 and never delivered. The queue had just
+grown when its only server stopped, and partition 0 had not committed the new entry. After the restart, relay replies put its old entry into every loop's cache,
+so nobody asked the catalog, and no coordinator ran. A partition that has messages now makes partition 0 commit its entry.
+
+The independent audit found a dead letter after one visible delivery of two allowed. Probably a server had repeated a dequeue whose 150 ms of visibility had
+ended, and the replay was an empty success. Such a first attempt now ends as `OUTCOME_UNKNOWN`. I did not reproduce the case.
