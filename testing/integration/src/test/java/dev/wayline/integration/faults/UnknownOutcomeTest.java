@@ -9,6 +9,7 @@ import static dev.wayline.integration.support.Requests.createGetQueue;
 import static dev.wayline.integration.support.Requests.createPutState;
 import static dev.wayline.integration.support.Requests.createRelease;
 import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
+import static dev.wayline.integration.support.Requests.setSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -26,8 +27,10 @@ import dev.wayline.simulator.model.TagKind;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class UnknownOutcomeTest extends ClusterFixture {
   private static final int WORKER_COUNT = 24;
@@ -70,6 +73,41 @@ class UnknownOutcomeTest extends ClusterFixture {
     assertThat(unknownReplyCount).hasPositiveValue();
     ledger.assertDeliveries(client);
     Waits.runConcurrently(WORKER_COUNT, index -> assertFinalState("worker-" + index));
+  }
+
+  /** The write gets a 412 for its own success, and no read can tell the server that it applied. */
+  @ParameterizedTest
+  @EnumSource
+  void repeatedWriteIsNotReportedAsNotApplied(Layout layout) {
+    startCluster(createOptions(layout).setServerCount(1));
+    long token = client.acquireToken("key");
+    client.runRequest(createPutState("key", token, "first"));
+    client.runRequest(createEnqueue("queue", "first"));
+
+    assertRepeatedWriteIsUnknown(
+        createEnqueue("queue", "second"),
+        () -> client.runRequest(createGetQueue("queue")).getGetQueue().getReadyCount());
+    assertRepeatedWriteIsUnknown(
+        setSequence(createPutState("key", token, "second"), 2),
+        () -> client.readState("key").getVersion());
+  }
+
+  private void assertRepeatedWriteIsUnknown(Request request, LongSupplier effectCount) {
+    long initialCount = effectCount.getAsLong();
+    // On a slow machine, an attempt can reach its timeout before its write is sent.
+    Response response =
+        Waits.pollUntil(
+            () -> {
+              cluster.getStore().setFaults(Faults.NONE.withRepeatedWrites(1).withReadErrors(1));
+              Response attempt = client.sendAttempt(request.toBuilder().setTimeoutMs(1000).build());
+              cluster.getStore().setFaults(Faults.NONE);
+              return attempt;
+            },
+            _ -> effectCount.getAsLong() > initialCount);
+    assertThat(response.getFailure().getCode())
+        .as("the response to an applied %s: %s", request.getOperationCase(), response)
+        .isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    assertThat(effectCount.getAsLong()).isEqualTo(initialCount + 1);
   }
 
   /** A second effect would skip a token or a version, refuse a replay, or leave a message. */
