@@ -25,6 +25,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueuedMessage;
@@ -32,10 +33,12 @@ import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.V1Segment;
 import dev.wayline.integration.support.Waits;
+import dev.wayline.simulator.model.ObjectSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -46,8 +49,13 @@ class LargeSegmentTest extends ClusterFixture {
 
   private static final List<String> HELD_KEYS = List.of("a".repeat(1000), "b".repeat(1000));
   private static final int TASK_COUNT = 80_000;
+  private static final int FORMAT_1_TASK_COUNT = 270_000;
   private static final int BATCH_SIZE = 2000;
-  private static final int MAX_OBJECT_BYTES = 40 << 20;
+
+  /** A flush holds 16 MiB of rows, and these tests leave few request records. */
+  private static final int MAX_OBJECT_BYTES = 24 << 20;
+
+  private static final int FORMAT_VERSION_OFFSET = 4;
 
   @ParameterizedTest
   @EnumSource
@@ -64,13 +72,17 @@ class LargeSegmentTest extends ClusterFixture {
     }
     client.runRequest(createEnqueue(QUEUE, NewMessage.newBuilder().setKey(QUEUE)));
 
-    verifyQueue();
+    acknowledgeFreeTask();
+    assertThat(getMaxObjectBytes()).isLessThanOrEqualTo(MAX_OBJECT_BYTES);
+    verifyQueue(TASK_COUNT);
   }
 
   @ParameterizedTest
   @EnumSource
+  @Tag("slow")
   void largeSegmentOfFormat1IsReplacedByBoundedObjects(Layout layout) throws Exception {
-    startCluster(createOptions(layout).setServerCount(0));
+    // The upgrade holds the whole segment and its entries in memory.
+    startCluster(createOptions(layout).setServerCount(0).setServerHeapMebibytes(1536));
     BucketArchive.restoreBucket(
         Path.of("src/test/buckets", layout + "-0.1.0.zip"), cluster.getStoreAccess());
     addFormat1Segment();
@@ -78,12 +90,13 @@ class LargeSegmentTest extends ClusterFixture {
     client = TestClient.connectTo(cluster.getEndpoints());
     HELD_KEYS.forEach(client::acquireToken);
 
-    verifyQueue();
+    acknowledgeFreeTask();
+    verifyQueue(FORMAT_1_TASK_COUNT);
   }
 
   private void addFormat1Segment() throws IOException, InterruptedException {
     V1Segment.Builder segment = V1Segment.newBuilder();
-    for (int index = 0; index < TASK_COUNT; index++) {
+    for (int index = 0; index < FORMAT_1_TASK_COUNT; index++) {
       segment.addEntries(
           Entry.newBuilder()
               .setV1Kind(Entry.MESSAGE_FIELD_NUMBER)
@@ -91,6 +104,7 @@ class LargeSegmentTest extends ClusterFixture {
               .setMessage(QueuedMessage.newBuilder().setKey(HELD_KEYS.get(index % 2))));
     }
     ByteString body = Envelope.encodeObject(Envelope.Kind.SEGMENT, segment.build());
+    assertThat(body.size()).isGreaterThan(ObjectStore.MAX_OBJECT_BYTES);
     DataObject object = DataObject.newBuilder().setNonce(1).setSize(body.size()).build();
     Digest digest = Digests.hashText(QUEUE);
     RootId root = new RootId(RootRef.Kind.QUEUE, digest.high(), digest.low(), 0);
@@ -100,31 +114,39 @@ class LargeSegmentTest extends ClusterFixture {
             object, Envelope.HEADER_BYTES, body.substring(Envelope.HEADER_BYTES)));
     Iterables.find(version.getV1EntriesBuilderList(), Entry.Builder::hasPartition)
         .getPartitionBuilder()
-        .setLastSequence(1 + TASK_COUNT);
+        .setLastSequence(1 + FORMAT_1_TASK_COUNT);
     BucketArchive.putObjects(
         Map.of(
             ObjectNames.getDataName(root, object),
-            body.toByteArray(),
+            convertToFormat1(body),
             ObjectNames.getRootName(root),
-            Envelope.encodeObject(Envelope.Kind.ROOT, version.build()).toByteArray()),
+            convertToFormat1(Envelope.encodeObject(Envelope.Kind.ROOT, version.build()))),
         cluster.getStoreAccess());
   }
 
-  private void verifyQueue() {
+  /** The envelope's checksum does not cover its format version. */
+  private static byte[] convertToFormat1(ByteString envelope) {
+    byte[] bytes = envelope.toByteArray();
+    bytes[FORMAT_VERSION_OFFSET] = 1;
+    return bytes;
+  }
+
+  private void acknowledgeFreeTask() {
     Delivery freeTask = client.receiveMessage(QUEUE, LONG_TTL_MILLIS);
     assertThat(freeTask.getKey()).isEqualTo(QUEUE);
     client.runRequest(createAck(QUEUE, freeTask));
+  }
+
+  private void verifyQueue(int taskCount) {
     Waits.waitUntil(
         "every task to be blocked",
         () -> {
           assertThat(
                   client.runRequest(createDequeue(QUEUE, 1, 0, 500)).getDequeue().getMessagesList())
               .isEmpty();
-          return getQueue().getBlockedCount() == TASK_COUNT;
+          return getQueue().getBlockedCount() == taskCount;
         });
-    Waits.pollUntil(
-        () -> cluster.getStore().listObjects(""),
-        objects -> objects.stream().allMatch(object -> object.size() <= MAX_OBJECT_BYTES));
+    Waits.pollUntil(this::getMaxObjectBytes, byteCount -> byteCount <= MAX_OBJECT_BYTES);
 
     cluster.restartServer(0);
     client.runRequest(createRelease(HELD_KEYS.getFirst(), 1));
@@ -134,12 +156,19 @@ class LargeSegmentTest extends ClusterFixture {
     Waits.pollUntil(this::getQueue, queue -> queue.getInFlightCount() == 0);
     var purge = Request.newBuilder().setPurgeQueue(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
     assertThat(client.runRequest(purge.build()).getPurgeQueue().getMessageCount())
-        .isEqualTo(TASK_COUNT - 1);
+        .isEqualTo(taskCount - 1);
     client.runRequest(
         Request.newBuilder()
             .setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue(QUEUE))
             .build());
     client.assertRefused(createGetQueue(QUEUE), FailureCode.NOT_FOUND);
+  }
+
+  private long getMaxObjectBytes() {
+    return cluster.getStore().listObjects("").stream()
+        .mapToLong(ObjectSummary::size)
+        .max()
+        .orElseThrow();
   }
 
   private GetQueueResponse getQueue() {
