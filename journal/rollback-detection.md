@@ -50,3 +50,8 @@ The store monitor used to test a silent store by creating `format` if absent, wh
 
 Every 25th simulation seed is a `RollbackRun`. The planted bugs `rollback-*` each remove one of the rules above. `RollbackTest`
 runs the old disk, the emptied bucket and `recover` on MinIO, whose `If-Match` the simulator does not have.
+
+## MinIO restarts in less than 500 ms
+
+`RollbackTest` failed once in CI: a server granted a lease on an emptied bucket. MinIO is ready 466 to 494 ms after its start, below the silence that counted as an
+interruption. The limit is now five times the duration of the last check, from 100 to 500 ms.

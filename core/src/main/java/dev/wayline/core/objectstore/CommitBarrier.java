@@ -16,8 +16,10 @@ import java.util.function.Consumer;
  * <p>Every loop may call it. The checks and the waiters belong to {@code mainLoop}.
  */
 final class CommitBarrier {
-  /** Less than a store needs to restart on another disk. */
+  // A silence of a few checks is an interruption. A fast store, such as MinIO, also restarts fast.
+  private static final long MIN_SILENCE_MILLIS = 100;
   private static final long MAX_SILENCE_MILLIS = 500;
+  private static final int CHECKS_PER_SILENCE = 5;
 
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 16;
 
@@ -33,6 +35,7 @@ final class CommitBarrier {
   private final AtomicBoolean hasUncheckedCommit = new AtomicBoolean();
   private volatile long checkedInterruptionCount;
   private volatile long silenceStartMillis;
+  private volatile long silenceLimitMillis = MIN_SILENCE_MILLIS;
 
   private List<Waiter> waiters = new ArrayList<>();
   private Cancellable checkTimer = Cancellable.NONE;
@@ -52,7 +55,7 @@ final class CommitBarrier {
 
   /** Starts the check that a commit will need, so that the two overlap. */
   void prepareCommit(long nowMillis) {
-    if (nowMillis - silenceStartMillis > MAX_SILENCE_MILLIS) {
+    if (nowMillis - silenceStartMillis > silenceLimitMillis) {
       endSilence(nowMillis);
     }
     if (!isOpen()) {
@@ -95,7 +98,7 @@ final class CommitBarrier {
 
   private void endSilence(long nowMillis) {
     long silenceMillis = nowMillis - silenceStartMillis;
-    if (silenceMillis > MAX_SILENCE_MILLIS) {
+    if (silenceMillis > silenceLimitMillis) {
       // First, so that a loop that sees the new start also sees the interruption.
       interruptionCount.incrementAndGet();
     }
@@ -120,6 +123,7 @@ final class CommitBarrier {
 
   private void runCheck(int attemptCount) {
     long coveredCount = interruptionCount.get();
+    long startMillis = mainLoop.getMonotonicMillis();
     checkTimer.cancel();
     hasUncheckedCommit.set(false);
     checker.accept(
@@ -130,6 +134,14 @@ final class CommitBarrier {
                 Math.min(attemptCount, MAX_BACKOFF_COUNT),
                 () -> runCheck(attemptCount + 1));
           } else {
+            // The first check is slow on any store, because its code is cold.
+            if (checkedInterruptionCount > 0) {
+              silenceLimitMillis =
+                  Math.clamp(
+                      CHECKS_PER_SILENCE * (mainLoop.getMonotonicMillis() - startMillis),
+                      MIN_SILENCE_MILLIS,
+                      MAX_SILENCE_MILLIS);
+            }
             finishCheck(coveredCount);
           }
         });
