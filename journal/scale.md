@@ -1,6 +1,6 @@
 # Scale and long runs
 
-[Performance](../docs/performance.md) has the current curve for 3 to 12 servers. The runs here are from builds before steps 12 to 16 of
+[Performance](../docs/performance.md) has the current curve. The runs here are from builds before steps 12 to 16 of
 [server speed](server-speed.md). They were too expensive to repeat.
 
 ## More servers

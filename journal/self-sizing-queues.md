@@ -71,7 +71,7 @@ Five of the first 100,100 failed, none with a wrong answer.
 
 In `objects`, `complete` had a p50 of 133 ms but a p90 of 406. A `next` went to the front of the waiters, and for the millisecond until its wait ended, any
 new task was given to it, although 11,000 workers were idle. The completion's reply then waited for an item, a key and a partition write. Only a `next`
-that shares its call's commit goes first now.
+that shares its call's commit goes first now. The p90 fell to 146 ms, and the cycle from 457 / 900 to 377 / 713 ms, for 0.45 more calls a cycle (one run each).
 
 ## The next 100,000 seeds
 

@@ -57,3 +57,5 @@ The reserve is now up to three quarters, and follows the arrival rate, which doe
 - A moderately slow server keeps all its roots or none. A share in proportion to its speed would suit machines that differ by a third.
 - An HTTP enqueue with a request ID and no `partition_count` always passes partition 0, and no limit protects that.
 - `consumer_count` omits the polls that wait in `PollLimiter`.
+- The oscillation of consumers is not gone: with the larger reserve, three runs had a delivery p99 of 752, 947 and 2,578 ms. My next suspect is a partition whose
+  backlog must be read from the store: it keeps attracting consumers that it cannot serve.
