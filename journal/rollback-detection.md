@@ -54,4 +54,5 @@ runs the old disk, the emptied bucket and `recover` on MinIO, whose `If-Match` t
 ## MinIO restarts in less than 500 ms
 
 `RollbackTest` failed once in CI: a server granted a lease on an emptied bucket. MinIO is ready 466 to 494 ms after its start, below the silence that counted as an
-interruption. The limit is now five times the duration of the last check, from 100 to 500 ms.
+interruption. The limit is now 200 ms for any endpoint but Amazon's. I first tried five times the duration of the last check, from 100 to 500 ms;
+that multiplied the witness writes of a hot lease, which `HotLeaseTest` caught.

@@ -50,12 +50,14 @@ final class S3ObjectStore implements ObjectStore {
   private final String storePrefix;
   private final List<Header> encryptionHeaders;
   private final List<ConnectionPool> pools;
+  private final boolean hasCustomEndpoint;
 
   S3ObjectStore(EventLoop loop, StoreConfig config, List<ConnectionPool> pools) {
     this.loop = loop;
     this.storePrefix = config.prefix();
     this.encryptionHeaders = config.encryption().listHeaders();
     this.pools = pools;
+    this.hasCustomEndpoint = !config.endpoints().isEmpty();
   }
 
   @Override
@@ -208,6 +210,12 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public int getEndpointCount() {
     return pools.size();
+  }
+
+  // MinIO is ready 470 ms after its start, even on a busy machine.
+  @Override
+  public long getMinRestartMillis() {
+    return hasCustomEndpoint ? 200 : ObjectStore.super.getMinRestartMillis();
   }
 
   private String encodeKey(String name) {

@@ -36,7 +36,7 @@ final class RollbackGuard {
     getDetector()
         .start(
             storage,
-            store.getEndpointCount(),
+            store,
             format.getGeneration(),
             // The bucket may have been emptied or replaced before it had the witnesses.
             () ->

@@ -16,10 +16,6 @@ import java.util.function.Consumer;
  * <p>Every loop may call it. The checks and the waiters belong to {@code mainLoop}.
  */
 final class CommitBarrier {
-  // A silence of a few checks is an interruption. A fast store, such as MinIO, also restarts fast.
-  private static final long MIN_SILENCE_MILLIS = 100;
-  private static final long MAX_SILENCE_MILLIS = 500;
-  private static final int CHECKS_PER_SILENCE = 5;
 
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 16;
 
@@ -29,13 +25,13 @@ final class CommitBarrier {
   private static final int MAX_BACKOFF_COUNT = 4;
 
   private final Loop mainLoop;
+  private final long maxSilenceMillis;
   private final Consumer<Consumer<Witness.Verdict>> checker;
   private final AtomicLong interruptionCount = new AtomicLong(1);
   private final AtomicInteger consecutiveFailureCount = new AtomicInteger();
   private final AtomicBoolean hasUncheckedCommit = new AtomicBoolean();
   private volatile long checkedInterruptionCount;
   private volatile long silenceStartMillis;
-  private volatile long silenceLimitMillis = MIN_SILENCE_MILLIS;
 
   private List<Waiter> waiters = new ArrayList<>();
   private Cancellable checkTimer = Cancellable.NONE;
@@ -43,7 +39,8 @@ final class CommitBarrier {
 
   private record Waiter(long interruptionCount, Loop loop, Runnable task) {}
 
-  CommitBarrier(Loop mainLoop, Consumer<Consumer<Witness.Verdict>> checker) {
+  CommitBarrier(Loop mainLoop, long maxSilenceMillis, Consumer<Consumer<Witness.Verdict>> checker) {
+    this.maxSilenceMillis = maxSilenceMillis;
     this.mainLoop = mainLoop;
     this.checker = checker;
     this.silenceStartMillis = mainLoop.getMonotonicMillis();
@@ -55,7 +52,7 @@ final class CommitBarrier {
 
   /** Starts the check that a commit will need, so that the two overlap. */
   void prepareCommit(long nowMillis) {
-    if (nowMillis - silenceStartMillis > silenceLimitMillis) {
+    if (nowMillis - silenceStartMillis > maxSilenceMillis) {
       endSilence(nowMillis);
     }
     if (!isOpen()) {
@@ -98,7 +95,7 @@ final class CommitBarrier {
 
   private void endSilence(long nowMillis) {
     long silenceMillis = nowMillis - silenceStartMillis;
-    if (silenceMillis > silenceLimitMillis) {
+    if (silenceMillis > maxSilenceMillis) {
       // First, so that a loop that sees the new start also sees the interruption.
       interruptionCount.incrementAndGet();
     }
@@ -123,7 +120,6 @@ final class CommitBarrier {
 
   private void runCheck(int attemptCount) {
     long coveredCount = interruptionCount.get();
-    long startMillis = mainLoop.getMonotonicMillis();
     checkTimer.cancel();
     hasUncheckedCommit.set(false);
     checker.accept(
@@ -134,14 +130,6 @@ final class CommitBarrier {
                 Math.min(attemptCount, MAX_BACKOFF_COUNT),
                 () -> runCheck(attemptCount + 1));
           } else {
-            // The first check is slow on any store, because its code is cold.
-            if (checkedInterruptionCount > 0) {
-              silenceLimitMillis =
-                  Math.clamp(
-                      CHECKS_PER_SILENCE * (mainLoop.getMonotonicMillis() - startMillis),
-                      MIN_SILENCE_MILLIS,
-                      MAX_SILENCE_MILLIS);
-            }
             finishCheck(coveredCount);
           }
         });

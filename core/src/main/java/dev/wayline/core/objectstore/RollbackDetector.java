@@ -3,6 +3,7 @@ package dev.wayline.core.objectstore;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,14 +37,18 @@ public final class RollbackDetector {
    * {@code onAlarm} has run. Both run at most once, on the loop of {@code storage}.
    */
   public void start(
-      Storage storage, int endpointCount, int generation, Runnable onStarted, Runnable onAlarm) {
+      Storage storage, ObjectStore store, int generation, Runnable onStarted, Runnable onAlarm) {
+    int endpointCount = store.getEndpointCount();
     Checker checker = new Checker(storage, generation, onAlarm);
     List<CommitBarrier> created = new ArrayList<>();
     for (int index = 0; index < endpointCount; index++) {
       String name = ObjectNames.getWitnessName(index, storage.processClocks().getLocalProcessId());
       Witness witness = new Witness(storage.store(), name, storage.config().hasMd5Tags());
       created.add(
-          new CommitBarrier(storage.loop(), onVerdict -> checker.runCheck(witness, onVerdict)));
+          new CommitBarrier(
+              storage.loop(),
+              store.getMinRestartMillis(),
+              onVerdict -> checker.runCheck(witness, onVerdict)));
     }
     barriers = List.copyOf(created);
     Runnable onStep =

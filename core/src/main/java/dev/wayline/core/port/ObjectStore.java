@@ -34,6 +34,11 @@ public interface ObjectStore {
     return 1;
   }
 
+  /** Returns less time than the store needs to restart on another disk. */
+  default long getMinRestartMillis() {
+    return 500;
+  }
+
   /** A byte range; {@code length} is positive. */
   record Range(long offset, int length) {}
 
