@@ -81,3 +81,7 @@ so nobody asked the catalog, and no coordinator ran. A partition that has messag
 
 The independent audit found a dead letter after one visible delivery of two allowed. Probably a server had repeated a dequeue whose 150 ms of visibility had
 ended, and the replay was an empty success. Such a first attempt now ends as `OUTCOME_UNKNOWN`. I did not reproduce the case.
+
+With those fixes, seeds 0 to 100,099 pass (6b76202). **One failure is open.** At 1ffe288, whose timing differs, seed 15832 exceeds the event limit. Thousands of
+`await_release` polls for one key are open, and each is forwarded again every 20 ms while two views disagree. They probably come from discarded loads of one shard,
+which do not cancel their polls.
