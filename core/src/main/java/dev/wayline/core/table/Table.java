@@ -109,6 +109,7 @@ public final class Table {
       putPinned(key, entry);
     }
     changeCount += previous == null && entry == null ? 0 : 1;
+    countPayloads(previous, entry);
     storeRow(paged, key, previous, entry);
   }
 
@@ -200,17 +201,22 @@ public final class Table {
     fetcher.cache.removeSegment(segment);
   }
 
-  private void storeRow(Tree tree, RowKey key, @Nullable Entry previous, @Nullable Entry entry) {
-    if (previous == null && entry == null) {
-      return;
-    }
+  /** Runs with each change of a row, because cleanup may consult the space map in any task. */
+  private void countPayloads(@Nullable Entry previous, @Nullable Entry entry) {
     space.replacePayload(
         requireNonNullElse(previous, NO_ENTRY).getPayload(),
         requireNonNullElse(entry, NO_ENTRY).getPayload());
+  }
+
+  private static void storeRow(
+      Tree tree, RowKey key, @Nullable Entry previous, @Nullable Entry entry) {
+    if (previous == null && entry == null) {
+      return;
+    }
     tree.putRow(entry == null ? Row.createTombstone(key) : new Row(key, entry), previous != null);
   }
 
-  /** Brings the tree and the space map up to date with the resident rows. */
+  /** Brings the tree up to date with the resident rows. */
   void saveResident() {
     for (ResidentRow row : changedRows) {
       storeRow(resident, row.key, row.savedEntry, row.entry);
@@ -236,6 +242,7 @@ public final class Table {
   private void changeResident(ResidentRow row, @Nullable Entry entry) {
     Entry previous = row.entry;
     row.entry = entry;
+    countPayloads(previous, entry);
     expiries.updateRow(row, previous);
     changeCount++;
     if (!row.isChanged) {

@@ -1,5 +1,7 @@
 package dev.wayline.core.table;
 
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.DataObject;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,6 +101,18 @@ class RootContentTest {
     commitVersion();
     store.runForMillis(10_000);
     assertThat(storage.stateMemory().isUnderPressure()).isFalse();
+  }
+
+  /** After the upgrade from format 1, no other count covers the objects of resident rows. */
+  @Test
+  void objectOfAnUnsavedResidentRowIsNoOrphan() {
+    loadVersion(RootVersion.getDefaultInstance());
+    DataObject object = DataObject.newBuilder().setNonce(7).setSize(100).build();
+    Payload payload = Payload.newBuilder().setObject(object).setLength(10).build();
+
+    content.getTable().putResident(RowKey.MIN, Entry.newBuilder().setPayload(payload).build());
+
+    assertThat(content.getStager().tryFenceOrphan(object.getEpoch(), object.getNonce())).isFalse();
   }
 
   @Test
