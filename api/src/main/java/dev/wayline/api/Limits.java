@@ -9,6 +9,9 @@ public final class Limits {
 
   public static final int MAX_MESSAGE_BYTES = 1 << 20;
 
+  /** Applies to the {@code error} of a nack. */
+  public static final int MAX_ERROR_BYTES = 4096;
+
   /** Applies to the messages, receipts or follow-ups of one request. */
   public static final int MAX_BATCH_COUNT = 10_000;
 

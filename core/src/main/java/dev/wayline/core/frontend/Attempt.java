@@ -78,6 +78,11 @@ final class Attempt implements Cancellable {
     return (int) (digest.low() >>> Integer.SIZE);
   }
 
+  /** Validates {@code queue}, scopes the request ID to it, and returns the ID's hash. */
+  int identifyQueueRequest(String queue, String requestId, boolean isFirstAttempt) {
+    return identifyRequest("queue/" + Validation.checkQueue(queue), requestId, isFirstAttempt);
+  }
+
   void setWait(int requestedMillis) {
     Validation.checkRange("wait_ms", requestedMillis, 0, Limits.MAX_WAIT_MILLIS);
     waitMillis =

@@ -14,6 +14,7 @@ import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.runtime.CommandSender;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** The entry point of public requests on one loop. Its methods are those of {@link Service}. */
 public final class Frontend {
@@ -35,7 +36,9 @@ public final class Frontend {
   private final Storage storage;
   private final CommandSender sender;
   private final StateOperations state;
-  private final MessageOperations messages;
+  private final EnqueueOperation enqueue;
+  private final DequeueOperation dequeue;
+  private final CompleteOperation complete;
   private final ReceiptOperations receipts;
   private final QueueAdministration queues;
 
@@ -48,7 +51,13 @@ public final class Frontend {
     this.storage = storage;
     this.sender = sender;
     this.state = new StateOperations(storage, sender, memory, chunks);
-    this.messages = new MessageOperations(directory, state, sender, storage.config().limits());
+    // The limit of open calls on one partition, for one loop of each server together. A partition
+    // answers the calls of all loops in about a second.
+    int totalCount = Math.ceilDiv(2 * storage.config().limits().partitionWorkPerSecond(), 3);
+    IntSupplier maxOpenCount = () -> Math.ceilDiv(totalCount, Math.max(1, sender.getServerCount()));
+    this.enqueue = new EnqueueOperation(directory, maxOpenCount);
+    this.dequeue = new DequeueOperation(directory, new PollLimiter(maxOpenCount, totalCount / 4));
+    this.complete = new CompleteOperation(directory, state);
     this.receipts = new ReceiptOperations(directory);
     this.queues = new QueueAdministration(directory);
   }
@@ -67,9 +76,9 @@ public final class Frontend {
         case PUT_STATE -> state.putState(attempt, request.getPutState());
         case GET_STATE -> state.getState(attempt, request.getGetState());
         case DELETE_STATE -> state.deleteState(attempt, request.getDeleteState());
-        case ENQUEUE -> messages.enqueueMessages(attempt, request.getEnqueue());
-        case DEQUEUE -> messages.dequeueMessages(attempt, request.getDequeue());
-        case COMPLETE -> messages.completeTask(attempt, request.getComplete());
+        case ENQUEUE -> enqueue.enqueueMessages(attempt, request.getEnqueue());
+        case DEQUEUE -> dequeue.dequeueMessages(attempt, request.getDequeue());
+        case COMPLETE -> complete.completeTask(attempt, request.getComplete());
         case ACK -> receipts.ackMessages(attempt, request.getAck());
         case NACK -> receipts.nackMessages(attempt, request.getNack());
         case EXTEND -> receipts.extendVisibility(attempt, request.getExtend());

@@ -29,6 +29,11 @@ final class PartitionCaller {
     this.directory = directory;
   }
 
+  /** Finds or creates the queue {@code name}. A failure ends {@code attempt}. */
+  void openQueue(Attempt attempt, String name, Consumer<QueueRoutes> onOpen) {
+    directory.openQueue(name, attempt::getRemainingMillis, onOpen, attempt::sendFailure);
+  }
+
   /** Sends a command to one partition, and returns the key of its record. */
   static RequestKey sendCommand(
       Attempt attempt,

@@ -42,8 +42,8 @@ final class QueueAdministration {
   }
 
   void configureQueue(Attempt attempt, ConfigureQueueRequest request) {
-    MessageOperations.identifyRequest(
-        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    attempt.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     QueueSettings settings = request.getSettings();
     Validation.checkRange("partitions", settings.getPartitions(), 0, Limits.MAX_PARTITION_COUNT);
     Validation.checkRange("max_attempts", settings.getMaxAttempts(), 0, Integer.MAX_VALUE);
@@ -99,8 +99,8 @@ final class QueueAdministration {
   }
 
   void purgeQueue(Attempt attempt, PurgeQueueRequest request) {
-    MessageOperations.identifyRequest(
-        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    attempt.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
@@ -109,8 +109,8 @@ final class QueueAdministration {
   }
 
   void redriveQueue(Attempt attempt, RedriveQueueRequest request) {
-    MessageOperations.identifyRequest(
-        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    attempt.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
@@ -119,8 +119,8 @@ final class QueueAdministration {
   }
 
   void deleteQueue(Attempt attempt, DeleteQueueRequest request) {
-    MessageOperations.identifyRequest(
-        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    attempt.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setDeleteQueue(EMPTY),

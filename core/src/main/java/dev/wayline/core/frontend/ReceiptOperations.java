@@ -57,8 +57,8 @@ final class ReceiptOperations {
       Function<Holder, Command.Builder> forTask) {}
 
   void ackMessages(Attempt attempt, AckRequest request) {
-    MessageOperations.identifyRequest(
-        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    attempt.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Operation operation =
         new Operation(
             settle -> Command.newBuilder().setAck(settle),
@@ -74,8 +74,8 @@ final class ReceiptOperations {
   }
 
   void nackMessages(Attempt attempt, NackRequest request) {
-    MessageOperations.identifyRequest(
-        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    attempt.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     int delayMillis = Validation.checkDelay(request.getDelayMs());
     Operation operation =
         new Operation(
@@ -94,8 +94,8 @@ final class ReceiptOperations {
   }
 
   void extendVisibility(Attempt attempt, ExtendRequest request) {
-    MessageOperations.identifyRequest(
-        attempt, request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    attempt.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     int visibilityMillis = Validation.checkTtl("visibility_ms", request.getVisibilityMs());
     Operation operation =
         new Operation(

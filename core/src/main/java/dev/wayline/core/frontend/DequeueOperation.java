@@ -1,0 +1,89 @@
+package dev.wayline.core.frontend;
+
+import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Reply;
+import java.util.function.Consumer;
+
+/** The public operation that delivers messages. */
+final class DequeueOperation {
+  private final QueueDirectory directory;
+  private final PartitionCaller caller;
+  private final PollLimiter pollLimiter;
+
+  DequeueOperation(QueueDirectory directory, PollLimiter pollLimiter) {
+    this.directory = directory;
+    this.caller = new PartitionCaller(directory);
+    this.pollLimiter = pollLimiter;
+  }
+
+  void dequeueMessages(Attempt attempt, DequeueRequest request) {
+    int requestHash =
+        attempt.identifyQueueRequest(
+            request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    attempt.setWait(request.getWaitMs());
+    int selector = request.hasPartition() ? request.getPartition() : requestHash;
+    Command.Builder command =
+        Command.newBuilder()
+            .setDequeue(
+                Validation.checkDequeue(
+                        request.getMaxMessages(), request.getVisibilityMs(), request.getOwner())
+                    .setSelector(selector)
+                    .setFollowsRedirects(!request.hasPartition()));
+
+    caller.openQueue(
+        attempt,
+        request.getQueue(),
+        queue -> {
+          int count =
+              request.hasPartition()
+                  ? queue.getMaxCount()
+                  : queue.entry().getInitialPartitionCount();
+          int index = queue.selectIndex(count, selector, "");
+          pollLimiter.submitPoll(
+              attempt, queue, index, createPoll(attempt, queue, index, command, requestHash));
+        });
+  }
+
+  private PollLimiter.Poll createPoll(
+      Attempt attempt, QueueRoutes queue, int index, Command.Builder command, int requestHash) {
+    Consumer<Reply> respond =
+        attempt.respondWith(
+            (response, reply) -> response.setDequeue(PartitionCaller.toDequeueResponse(reply)));
+    return new PollLimiter.Poll() {
+      @Override
+      public void sendDequeue(Runnable onEnd) {
+        caller.followRedirects(
+            attempt,
+            queue,
+            index,
+            command,
+            (_, _, reply) -> {
+              respond.accept(reply);
+              onEnd.run();
+            });
+      }
+
+      @Override
+      public boolean tryRedirect() {
+        int count = directory.getRoutes(queue.entry().getName()).entry().getPartitionCount();
+        int targetIndex = queue.selectIndex(count, requestHash, "");
+        // Without one of these reasons, consumers would circle among full partitions.
+        boolean isRedirected =
+            (index == 0 || count != queue.entry().getPartitionCount())
+                && targetIndex != index
+                && !command.getDequeue().getFollowsRedirects();
+        if (isRedirected) {
+          attempt.sendResponse(
+              Response.newBuilder()
+                  .setDequeue(DequeueResponse.newBuilder().setHintPartition(targetIndex)));
+        }
+        return isRedirected;
+      }
+    };
+  }
+}
