@@ -166,7 +166,7 @@ final class Cluster {
     this.nodeFactory = nodeFactory;
   }
 
-  Node createNode(NodeConfig config, List<Node.LoopResources> resources) {
+  WaylineNode createNode(NodeConfig config, List<Node.LoopResources> resources) {
     WaylineNode node = nodeFactory.apply(config, resources);
     serverCounters.add(node.getCounters());
     return node;

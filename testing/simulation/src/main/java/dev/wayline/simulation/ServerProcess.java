@@ -3,6 +3,7 @@ package dev.wayline.simulation;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.Message;
+import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
@@ -29,12 +30,13 @@ final class ServerProcess {
   private final Set<Runnable> connectionResets = new LinkedHashSet<>();
   private final double clockRate;
   private final long clockOriginMillis;
-  private final Node node;
+  private final WaylineNode node;
   private Runnable clockReadListener = () -> {};
   private long taskResumeMicros;
   private boolean isHostDown;
   private long pausedUntilMicros;
   private long totalPauseMicros;
+  private double countedCpuMicros;
   private boolean isAlive = true;
   private @Nullable VirtualLoop runningLoop;
 
@@ -49,7 +51,9 @@ final class ServerProcess {
     this.clockRate = 1 + MAX_CLOCK_RATE_ERROR * random.nextInt(-1, 2);
     this.clockOriginMillis = random.nextLong(1L << 32);
     List<Node.LoopResources> resources = new ArrayList<>();
-    for (int count = random.nextInt(2, 4); count > 0; count--) {
+    CpuModel cpuModel = scheduler.getCpuModel();
+    int loopCount = cpuModel == null ? random.nextInt(2, 4) : cpuModel.coreCount() + 1;
+    while (loops.size() < loopCount) {
       VirtualLoop loop = new VirtualLoop(scheduler, this, loops.size());
       loops.add(loop);
       resources.add(cluster.createResources(loop));
@@ -163,10 +167,19 @@ final class ServerProcess {
     runningLoop = loop;
     task.run();
     runningLoop = null;
+    if (scheduler.getCpuModel() != null) {
+      double totalMicros = CpuModel.computeTotalMicros(node.getCounters());
+      loop.chargeCpuTime(CpuModel.TASK_MICROS + totalMicros - countedCpuMicros);
+      countedCpuMicros = totalMicros;
+    }
   }
 
   boolean isRunning(VirtualLoop loop) {
     return loop.equals(runningLoop);
+  }
+
+  List<VirtualLoop> getLoops() {
+    return loops;
   }
 
   /** Returns any loop but the control loop. */

@@ -42,7 +42,11 @@ final class Simulation {
   }
 
   Simulation(RandomSource random, Scenario scenario, @Nullable Consumer<String> traceSink) {
-    this.scheduler = new VirtualScheduler(random, traceSink);
+    this(new VirtualScheduler(random, traceSink, null), scenario);
+  }
+
+  Simulation(VirtualScheduler scheduler, Scenario scenario) {
+    this.scheduler = scheduler;
     this.cluster = new Cluster(scheduler, scenario);
     this.clients = new Clients(scheduler, cluster);
     this.audit = new Audit(scheduler, cluster, clients);

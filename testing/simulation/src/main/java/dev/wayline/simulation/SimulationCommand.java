@@ -1,9 +1,6 @@
 package dev.wayline.simulation;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
@@ -44,7 +41,7 @@ public final class SimulationCommand implements Callable<Integer> {
   private boolean printsCounters;
 
   private final AtomicLong startedCount = new AtomicLong();
-  private final Multiset<String> counters = ConcurrentHashMultiset.create();
+  private final Map<String, Long> counters = new ConcurrentSkipListMap<>();
   private final Map<Long, Simulation.Result> failuresBySeed = new ConcurrentSkipListMap<>();
 
   public static void main(String[] arguments) {
@@ -62,8 +59,7 @@ public final class SimulationCommand implements Callable<Integer> {
       }
     }
     if (printsCounters) {
-      TreeMultiset.create(counters)
-          .forEachEntry((name, count) -> System.out.printf("%12d %s%n", count, name));
+      counters.forEach((name, count) -> System.out.printf("%12d %s%n", count, name));
     }
     for (Simulation.Result result : failuresBySeed.values()) {
       if (isTraced) {
@@ -83,7 +79,9 @@ public final class SimulationCommand implements Callable<Integer> {
         && (index = startedCount.getAndIncrement()) < seedCount) {
       Simulation.Result result =
           Simulation.runSeed(firstSeed + index, isTraced ? System.out::println : null);
-      counters.addAll(result.counters());
+      result
+          .counters()
+          .forEachEntry((name, count) -> counters.merge(name, (long) count, Long::sum));
       if (result.failure() != null) {
         failuresBySeed.put(result.seed(), result);
       }

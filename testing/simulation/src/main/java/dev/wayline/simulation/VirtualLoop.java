@@ -1,6 +1,7 @@
 package dev.wayline.simulation;
 
 import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.Limits;
 import dev.wayline.core.port.Cancellable;
@@ -27,6 +28,8 @@ final class VirtualLoop implements Loop {
   private final Set<ClientConnection> clientConnections = new LinkedHashSet<>();
   private long pauseStartMicros;
   private long pausedUntilMicros;
+  private double busyUntilMicros;
+  private double totalCpuMicros;
   private boolean defersTimers;
 
   VirtualLoop(VirtualScheduler scheduler, ServerProcess process, int index) {
@@ -70,8 +73,20 @@ final class VirtualLoop implements Loop {
     return Math.max(0, pausedUntilMicros - scheduler.getMicros());
   }
 
+  /** Delays the next task by {@code micros} of the scheduler's {@link CpuModel}. */
+  void chargeCpuTime(double micros) {
+    double scaledMicros = micros * requireNonNull(scheduler.getCpuModel()).slowdown();
+    busyUntilMicros = Math.max(busyUntilMicros, (double) scheduler.getMicros()) + scaledMicros;
+    totalCpuMicros += scaledMicros;
+  }
+
+  double getTotalCpuMicros() {
+    return totalCpuMicros;
+  }
+
   private void scheduleNextTask() {
-    long delayMicros = scheduler.drawTaskDelayMicros();
+    long delayMicros =
+        Math.max(scheduler.drawTaskDelayMicros(), (long) busyUntilMicros - scheduler.getMicros());
     scheduler.schedule(getRemainingPauseMicros() + delayMicros, this::runNextTask);
   }
 

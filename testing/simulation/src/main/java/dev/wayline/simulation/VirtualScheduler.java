@@ -21,9 +21,9 @@ final class VirtualScheduler implements Scheduler {
   private final Multiset<String> counters = HashMultiset.create();
   private final RandomSource random;
   private final @Nullable Consumer<String> traceSink;
+  private final @Nullable CpuModel cpuModel;
   private long nowMicros;
   private long eventCount;
-  private boolean hasCpuLimits = true;
 
   private record Event(long dueMicros, long number, Runnable task) implements Comparable<Event> {
     @Override
@@ -34,18 +34,20 @@ final class VirtualScheduler implements Scheduler {
     }
   }
 
-  VirtualScheduler(RandomSource random, @Nullable Consumer<String> traceSink) {
+  /** Without a {@code cpuModel}, tasks take random times, which varies their interleaving. */
+  VirtualScheduler(
+      RandomSource random, @Nullable Consumer<String> traceSink, @Nullable CpuModel cpuModel) {
     this.random = random;
     this.traceSink = traceSink;
+    this.cpuModel = cpuModel;
   }
 
-  /** Lets the loops run any number of tasks, in no time. */
-  void removeCpuLimits() {
-    hasCpuLimits = false;
+  @Nullable CpuModel getCpuModel() {
+    return cpuModel;
   }
 
   long drawTaskDelayMicros() {
-    return hasCpuLimits ? random.nextInt(MAX_TASK_DELAY_MICROS) : 0;
+    return cpuModel == null ? random.nextInt(MAX_TASK_DELAY_MICROS) : 0;
   }
 
   RandomSource getRandom() {
@@ -64,7 +66,7 @@ final class VirtualScheduler implements Scheduler {
   @Override
   public void schedule(long delayMicros, Runnable task) {
     verify(
-        ++eventCount < MAX_EVENT_COUNT || !hasCpuLimits,
+        ++eventCount < MAX_EVENT_COUNT || cpuModel != null,
         "Livelock: more than %s events",
         MAX_EVENT_COUNT);
     events.add(new Event(nowMicros + delayMicros, eventCount, task));

@@ -22,8 +22,17 @@ final class JobCycleModelTest {
 
   private static Map<String, Double> measureCluster(int serverCount) {
     JobCycleModel model =
-        new JobCycleModel(Layout.PACKED, serverCount, 2 * serverCount, 150 * serverCount, 3.75);
+        startModel(
+            Layout.PACKED,
+            "--cores 2 --servers %d --shards %d --rate %d"
+                .formatted(serverCount, 2 * serverCount, 150 * serverCount));
     model.measureFigures(4);
     return model.measureFigures(3);
+  }
+
+  private static JobCycleModel startModel(Layout layout, String arguments) {
+    ModelOptions options = ModelOptions.parseArguments(arguments.split(" "));
+    options.layout = layout;
+    return new JobCycleModel(options);
   }
 }

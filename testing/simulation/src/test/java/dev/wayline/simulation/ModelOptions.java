@@ -1,0 +1,59 @@
+package dev.wayline.simulation;
+
+import dev.wayline.core.port.Layout;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The cluster and the load of a {@link JobCycleModel}. The defaults are the peak's. */
+final class ModelOptions {
+  @Option(names = "--layout")
+  Layout layout = Layout.OBJECTS;
+
+  @Option(names = "--servers")
+  int serverCount = 3;
+
+  @Option(names = "--cores", description = "Of each server.")
+  int coreCount = 4;
+
+  @Option(names = "--slowdown", description = "Multiplies CPU costs; with 0, CPU time is free.")
+  double slowdown = 1;
+
+  @Option(names = "--shards")
+  int shardCount = 64;
+
+  @Option(names = "--rate", description = "The cycles a second that size the clients and keys.")
+  int cyclesPerSecond = 8000;
+
+  @Option(names = "--rate-factor", description = "Tasks arrive at this multiple of --rate.")
+  double rateFactor = 1;
+
+  @Option(names = "--workers", description = "For each cycle a second.")
+  double workersPerCycle = 3.75;
+
+  @Option(names = "--consumers", description = "Of follow-ups, for each cycle a second.")
+  double consumersPerCycle = 0.1875;
+
+  @Option(names = "--enqueue-batch", description = "Above 1, each call is a new client's first.")
+  int enqueueBatchSize = 1;
+
+  @Option(names = "--fan-out", description = "Each batch arrives as one completion's follow-ups.")
+  boolean isFanOut;
+
+  @Option(names = "--initial-tasks", description = "Stored before a restart and the first worker.")
+  int initialTaskCount;
+
+  @Option(names = "--seconds")
+  int durationSeconds = 30;
+
+  @Option(names = "--seed")
+  long seed = 1;
+
+  static ModelOptions parseArguments(String... arguments) {
+    ModelOptions options = new ModelOptions();
+    new CommandLine(options)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true)
+        .parseArgs(arguments);
+    return options;
+  }
+}
