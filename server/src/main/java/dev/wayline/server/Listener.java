@@ -68,7 +68,10 @@ final class Listener extends ChannelInitializer<Channel> {
             // One read empties the backlog, so no connection outlasts a stall in it.
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1 << 16))
+                new ServerChannelRecvByteBufAllocator()
+                    // Netty's epoll transport would otherwise stop after one connection.
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(1 << 16))
             .handler(new StallFilter())
             .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(this)

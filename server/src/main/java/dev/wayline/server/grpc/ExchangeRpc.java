@@ -63,6 +63,8 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
     // An empty batch is a client's ping.
     if (decoder.finishBatch() == 0) {
       openBatch();
+      // Behind the loop's queued tasks, the answer could exceed the client's ping timeout.
+      sendBatch();
     }
   }
 
