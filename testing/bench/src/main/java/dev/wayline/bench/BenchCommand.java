@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import dev.wayline.bench.group.GeneratorGroup;
 import dev.wayline.bench.group.Supervisor;
+import dev.wayline.bench.load.ConnectionPlan;
 import dev.wayline.bench.target.Credentials;
 import dev.wayline.bench.target.LocalOptions;
 import dev.wayline.bench.target.LocalTarget;
@@ -141,7 +142,9 @@ public final class BenchCommand implements Callable<Integer> {
       int processCount =
           generatorCount > 0
               ? generatorCount
-              : LocalGenerators.computeProcessCount(runOptions.getConnectionCount(workload));
+              : runOptions
+                  .planConnections(workload)
+                  .countProcesses(target.getEndpoints().size(), ConnectionPlan.getSocketLimit());
       if (addresses.isEmpty() && processCount > 1) {
         addresses =
             children.startProcesses(

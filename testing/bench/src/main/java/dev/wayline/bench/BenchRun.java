@@ -10,7 +10,7 @@ import dev.wayline.bench.group.Supervisor;
 import dev.wayline.bench.load.BulkPhases;
 import dev.wayline.bench.load.ConnectionPool;
 import dev.wayline.bench.load.Generator;
-import dev.wayline.bench.load.Protocol;
+import dev.wayline.bench.load.InitialTasks;
 import dev.wayline.bench.load.Topology;
 import dev.wayline.bench.measure.IntervalCounters;
 import dev.wayline.bench.measure.Timeline;
@@ -111,6 +111,9 @@ final class BenchRun {
       try (BulkPhases preload = new BulkPhases(generator, endpoints, counters)) {
         preload.runPreload();
       }
+      if (workload.initialTasks() > 0) {
+        enqueueInitialTasks();
+      }
       trial = runTrials();
       audit = runAudit();
     }
@@ -141,19 +144,27 @@ final class BenchRun {
     return startMicros;
   }
 
+  private void enqueueInitialTasks() {
+    restartServers(target::restartForTrials);
+    setPhaseFromNow("enqueue");
+    long startMicros = clock.getMicros();
+    InitialTasks.enqueueTasks(generator, endpoints, counters);
+    report.put("initial_tasks_enqueue_ms", (clock.getMicros() - startMicros) / 1000);
+  }
+
   /** Starts the servers cold, and returns the trial to report in the coordinator. */
   private @Nullable TrialReport runTrials() throws InterruptedException {
     long coldStartMicros = restartServers(target::restartForTrials);
     report.put("cold_start_ms", (clock.getMicros() - coldStartMicros) / 1000);
-    int connectionCount = Math.max(1, group.countOwned(options.getConnectionCount(workload)));
     try (ConnectionPool connections =
-        new ConnectionPool(generator, endpoints, options.protocol, connectionCount)) {
+        new ConnectionPool(
+            generator, endpoints, options.planConnections(workload).selectShare(group))) {
       var runner =
           new TrialRunner(generator, environment, connections, target, timeline, coldStartMicros);
       return options.findsMaximum
           ? runner.findMaximum(
               workload, new RateSearch(options.expectedRateFactor), report.putArray("search"))
-          : runner.runTrial(workload);
+          : runner.runTrial(workload, /* rampSeconds= */ 0);
     }
   }
 
@@ -202,9 +213,8 @@ final class BenchRun {
     json.put("seed", workload.seed());
     target.describeCluster(json);
     json.put("generators", group.getSize());
-    json.put(
-        "connections",
-        options.protocol == Protocol.HTTP ? null : options.getConnectionCount(workload));
+    int connectionCount = options.planConnections(workload).connectionCount();
+    json.put("connections", connectionCount == 0 ? null : connectionCount);
     json.put("task_queues", topology.taskQueues().size());
     json.put("task_partitions", Topology.countPartitions(topology.taskQueues()));
     json.put("follow_up_partitions", Topology.countPartitions(topology.followUpQueues()));

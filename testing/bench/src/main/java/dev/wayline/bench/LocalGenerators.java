@@ -2,13 +2,10 @@ package dev.wayline.bench;
 
 import com.google.common.base.Joiner;
 import com.google.common.net.HostAndPort;
-import com.google.common.primitives.Ints;
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wayline.bench.group.Supervisor;
 import dev.wayline.bench.target.Credentials;
 import dev.wayline.cluster.Ports;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,21 +13,7 @@ import java.util.stream.Stream;
 
 /** The generator processes that the coordinator starts on its own machine. */
 final class LocalGenerators implements AutoCloseable {
-  /** A client holds a second connection while it fails over. */
-  private static final int FILES_PER_CONNECTION = 2;
-
   private final List<Process> processes = new ArrayList<>();
-
-  /** Returns how many processes the open-file limit requires. */
-  static int computeProcessCount(int connectionCount) {
-    return (int) Math.ceilDiv((long) connectionCount * FILES_PER_CONNECTION, getOpenFileLimit());
-  }
-
-  static int getOpenFileLimit() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? Ints.saturatedCast(unix.getMaxFileDescriptorCount())
-        : Integer.MAX_VALUE;
-  }
 
   /** Starts generators 1 and up, and returns the addresses of all, including this process's. */
   List<HostAndPort> startProcesses(

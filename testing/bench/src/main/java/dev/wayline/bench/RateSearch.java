@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
  * bisection; only a trial of the full duration gives the result.
  */
 final class RateSearch {
-  static final Step FIRST_STEP = new Step(Kind.COLD_PROBE, 1);
   static final double RESOLUTION = 1.06;
   static final double MAX_FACTOR = 1024;
 
@@ -16,8 +15,11 @@ final class RateSearch {
 
   private static final double MIN_FACTOR = 1.0 / 64;
 
+  /** The part of their warm capacity that servers sustain while their code is compiled. */
+  private static final double COLD_CAPACITY_FRACTION = 0.6;
+
   enum Kind {
-    /** Has the workload's whole warm-up. Its failure is no bound for warm servers. */
+    /** Warms the servers, with the workload's whole warm-up. Its failure is no bound. */
     COLD_PROBE,
     PROBE,
     FULL
@@ -36,6 +38,11 @@ final class RateSearch {
   RateSearch(double expectedFactor) {
     this.expectedFactor = expectedFactor;
     growth = expectedFactor > 0 ? Math.pow(MAX_GROWTH, 1.0 / 8) : MAX_GROWTH;
+  }
+
+  Step getFirstStep() {
+    return new Step(
+        Kind.COLD_PROBE, expectedFactor > 0 ? expectedFactor * COLD_CAPACITY_FRACTION : 1);
   }
 
   /** Records the result of {@code step}. Returns null when the search has ended. */

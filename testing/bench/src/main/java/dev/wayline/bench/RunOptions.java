@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.wayline.api.Limits;
 import dev.wayline.bench.load.Api;
+import dev.wayline.bench.load.ConnectionPlan;
 import dev.wayline.bench.load.Generator;
 import dev.wayline.bench.load.Protocol;
 import dev.wayline.bench.workload.Workload;
@@ -121,9 +122,6 @@ final class RunOptions {
         rateFactor);
     checkArgument(
         taskQueueCount >= 1, "--task-queues is %s; it must be at least 1", taskQueueCount);
-    checkArgument(
-        protocol == Protocol.GRPC || connectionCount == 0,
-        "--protocol http takes a socket for each open call, so it excludes --connections");
     Workload file = WorkloadReader.readWorkload(workloadFile);
     checkArgument(
         !findsMaximum || file.getPeakCyclesPerSecond() + file.queues().enqueuesPerSecond() > 0,
@@ -149,20 +147,18 @@ final class RunOptions {
   }
 
   Generator.CallSettings getCallSettings() {
-    // When a trial starts, every worker is idle. Their polls must leave sockets for the other
-    // calls.
-    int maxPollingCount =
-        protocol == Protocol.HTTP ? LocalGenerators.getOpenFileLimit() / 3 : Integer.MAX_VALUE;
-    return new Generator.CallSettings(api, enqueueBatchSize, maxPollingCount);
+    return new Generator.CallSettings(api, enqueueBatchSize);
   }
 
-  /** For HTTP, returns an estimate. */
-  int getConnectionCount(Workload workload) {
-    if (protocol == Protocol.HTTP) {
-      return workload.workers()
-          + workload.queues().consumers()
-          + workload.hotLeases().stream().mapToInt(Workload.HotLease::contenders).sum();
-    }
-    return connectionCount > 0 ? connectionCount : workload.connections();
+  /** Returns the plan for all generators together. */
+  ConnectionPlan planConnections(Workload workload) {
+    int otherClientCount =
+        workload.queues().consumers()
+            + workload.hotLeases().stream().mapToInt(Workload.HotLease::contenders).sum();
+    return new ConnectionPlan(
+        protocol,
+        connectionCount > 0 || protocol == Protocol.HTTP ? connectionCount : workload.connections(),
+        workload.workers(),
+        otherClientCount);
   }
 }

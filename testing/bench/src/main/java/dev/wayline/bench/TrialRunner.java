@@ -32,9 +32,9 @@ final class TrialRunner {
   /** The time in which the logical clients start, before the warm-up. */
   private static final int START_DELAY_SECONDS = 2;
 
-  private static final int PROBE_WARMUP_SECONDS = 5;
+  private static final int PROBE_WARMUP_SECONDS = 10;
   private static final int PROBE_SECONDS = 8;
-  private static final int FULL_TRIAL_WARMUP_SECONDS = 10;
+  private static final int FULL_TRIAL_WARMUP_SECONDS = 20;
 
   private final Generator generator;
   private final Generator.Environment environment;
@@ -69,10 +69,12 @@ final class TrialRunner {
       throws InterruptedException {
     TrialReport trial = null;
     long seed = workload.seed();
-    RateSearch.Step step = RateSearch.FIRST_STEP;
+    RateSearch.Step step = search.getFirstStep();
     while (step != null) {
       boolean isFull = step.kind() == RateSearch.Kind.FULL;
-      trial = runTrial(scaleLoad(scheduleStep(workload, step.kind(), seed++), step.factor()));
+      Workload scaled = scaleLoad(scheduleStep(workload, step.kind(), seed++), step.factor());
+      // A step from idle to nearly the capacity would leave a backlog for the measured time.
+      trial = runTrial(scaled, /* rampSeconds= */ scaled.warmupSeconds() / 2);
       if (trial != null) {
         ObjectNode summary = summaries.addObject();
         summary.put("kind", step.kind().name().toLowerCase(Locale.ROOT));
@@ -89,7 +91,7 @@ final class TrialRunner {
     return trial;
   }
 
-  @Nullable TrialReport runTrial(Workload workload) throws InterruptedException {
+  @Nullable TrialReport runTrial(Workload workload, int rampSeconds) throws InterruptedException {
     group.awaitBarrier();
     int warmupSecond = (int) group.broadcastValue(clock.getSecond() + (long) START_DELAY_SECONDS);
     Window window =
@@ -105,7 +107,8 @@ final class TrialRunner {
       }
     }
     Measurements measurements = new Measurements(window, environment.counters());
-    new Trial(generator, workload, connections, measurements, coldStartMicros).runTrial();
+    new Trial(generator, workload, connections, measurements, coldStartMicros)
+        .runTrial(rampSeconds);
     Supervisor.joinThreads(faults);
     List<byte[]> frames = group.gatherFrames(measurements.takeSnapshot().encodeFrame());
     return timeline == null

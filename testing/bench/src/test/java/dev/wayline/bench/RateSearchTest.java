@@ -48,7 +48,7 @@ class RateSearchTest {
 
   /** Returns the factor of the last step, which must be a full trial. */
   private static double runSearch(RateSearch search, BiPredicate<Step, Integer> passes) {
-    Step step = RateSearch.FIRST_STEP;
+    Step step = search.getFirstStep();
     for (int index = 0; index < 30; index++) {
       Step next = search.chooseNextStep(step, passes.test(step, index));
       if (next == null) {

@@ -18,13 +18,13 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -41,11 +41,10 @@ public final class HttpChannel extends ManagedChannel {
   private final SocketPool sockets;
   private volatile boolean isShutdown;
 
-  public HttpChannel(
-      String address, EventLoop loop, @Nullable SslContext tls, @Nullable String bearerToken) {
+  public HttpChannel(String address, EventLoop loop, SocketSettings settings) {
     this.address = address;
     this.loop = loop;
-    sockets = new SocketPool(address, loop, tls, bearerToken);
+    sockets = new SocketPool(address, loop, settings);
   }
 
   @Override
@@ -101,11 +100,16 @@ public final class HttpChannel extends ManagedChannel {
   }
 
   private Response readResponse(Request request, Future<FullHttpResponse> http) {
-    return http.isSuccess()
-        ? HttpCodec.decodeResponse(request, http.getNow())
-        : Response.newBuilder()
-            .setFailure(Failures.create(FailureCode.OUTCOME_UNKNOWN, address + ": " + http.cause()))
-            .build();
+    if (http.isSuccess()) {
+      return HttpCodec.decodeResponse(request, http.getNow());
+    }
+    FailureCode code =
+        http.cause() instanceof RejectedExecutionException
+            ? FailureCode.OVERLOADED
+            : FailureCode.OUTCOME_UNKNOWN;
+    return Response.newBuilder()
+        .setFailure(Failures.create(code, address + ": " + http.cause()))
+        .build();
   }
 
   /** A call without flow control, which ends with its channel. */
@@ -148,6 +152,11 @@ public final class HttpChannel extends ManagedChannel {
     }
 
     private void sendPing() {
+      // HTTP/1.1 has no ping, so only its timeout ends an open request, as in the Python library.
+      if (!openRequests.isEmpty()) {
+        listener.onMessage(ResponseBatch.getDefaultInstance());
+        return;
+      }
       sockets
           .sendRequest(HttpCodec.createPing())
           .addListener(

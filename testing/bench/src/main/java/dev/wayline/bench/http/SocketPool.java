@@ -27,19 +27,31 @@ import io.netty.util.concurrent.Promise;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Keep-alive HTTP/1.1 sockets to one server, one for each open request. Confined to the loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's futures return themselves, for chaining.
 final class SocketPool {
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final EventLoop loop;
+  private final Semaphore permits;
   private final Bootstrap bootstrap;
   private final HttpHeaders commonHeaders = new DefaultHttpHeaders();
   private final ChannelGroup sockets;
-  private final Deque<Channel> idleSockets = new ArrayDeque<>();
 
-  SocketPool(
-      String address, EventLoop loop, @Nullable SslContext tls, @Nullable String bearerToken) {
+  /** The most recently used one is first. */
+  private final Deque<IdleSocket> idleSockets = new ArrayDeque<>();
+
+  private record IdleSocket(Channel channel, long sinceNanos) {}
+
+  SocketPool(String address, EventLoop loop, SocketSettings settings) {
+    SslContext tls = settings.tls();
+    String bearerToken = settings.bearerToken();
+    permits = settings.permits();
     this.loop = loop;
     sockets = new DefaultChannelGroup(loop, /* stayClosed= */ true);
     commonHeaders.set(HttpHeaderNames.HOST, address);
@@ -72,11 +84,19 @@ final class SocketPool {
         });
   }
 
-  /** The response is valid only inside the future's listeners. Cancelling closes the socket. */
+  /**
+   * The response is valid only inside the future's listeners. Cancelling closes the socket. Without
+   * a permit for a socket, the request is not sent and fails with {@link
+   * RejectedExecutionException}.
+   */
   Future<FullHttpResponse> sendRequest(FullHttpRequest request) {
+    ChannelFuture connection = acquireSocket();
+    if (connection == null) {
+      return loop.newFailedFuture(
+          new RejectedExecutionException("the generator has reached its open-file limit"));
+    }
     request.headers().add(commonHeaders);
     Promise<FullHttpResponse> response = loop.newPromise();
-    ChannelFuture connection = acquireSocket();
     Channel socket = connection.channel();
     connection.addListener(
         _ -> {
@@ -90,7 +110,7 @@ final class SocketPool {
     return response.addListener(
         _ -> {
           if (response.isSuccess() && HttpUtil.isKeepAlive(response.getNow())) {
-            idleSockets.push(socket);
+            releaseSocket(socket);
           } else {
             socket.close();
           }
@@ -101,13 +121,27 @@ final class SocketPool {
     sockets.close();
   }
 
-  private ChannelFuture acquireSocket() {
-    for (Channel socket; (socket = idleSockets.poll()) != null; ) {
-      if (socket.isActive()) {
-        return socket.newSucceededFuture();
+  private @Nullable ChannelFuture acquireSocket() {
+    for (IdleSocket idle; (idle = idleSockets.poll()) != null; ) {
+      if (idle.channel.isActive()) {
+        return idle.channel.newSucceededFuture();
       }
     }
-    return bootstrap.connect();
+    if (!permits.tryAcquire()) {
+      return null;
+    }
+    ChannelFuture connection = bootstrap.connect();
+    connection.channel().closeFuture().addListener(_ -> permits.release());
+    return connection;
+  }
+
+  /** Keeps {@code socket} for the next request, and closes those that only a past burst needed. */
+  private void releaseSocket(Channel socket) {
+    long nowNanos = System.nanoTime();
+    idleSockets.push(new IdleSocket(socket, nowNanos));
+    while (nowNanos - idleSockets.getLast().sinceNanos > IDLE_TIMEOUT_NANOS) {
+      idleSockets.removeLast().channel.close();
+    }
   }
 
   private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {

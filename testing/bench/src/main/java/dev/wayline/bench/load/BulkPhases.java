@@ -49,7 +49,10 @@ public final class BulkPhases implements AutoCloseable {
     workload = generator.workload;
     connections =
         new ConnectionPool(
-            generator, endpoints, Protocol.GRPC, CONNECTIONS_PER_SERVER * endpoints.size());
+            generator,
+            endpoints,
+            new ConnectionPlan(
+                Protocol.GRPC, CONNECTIONS_PER_SERVER * endpoints.size(), KEY_CONCURRENCY, 0));
     sessions = connections.createSessions(new Measurements(Window.EMPTY, counters));
   }
 

@@ -3,44 +3,37 @@ package dev.wayline.bench.load;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.bench.http.HttpChannel;
+import dev.wayline.bench.http.SocketSettings;
 import dev.wayline.bench.measure.Measurements;
 import dev.wayline.client.ClientOptions;
 import dev.wayline.client.ExchangeClient;
-import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 
 /**
- * Open connections, spread evenly over the servers. Where several workers share each, a client has
- * one to every server and calls owners, as a busy client does by default.
+ * The library clients of a {@link ConnectionPlan}, connected and spread evenly over the servers.
  */
 public final class ConnectionPool implements AutoCloseable {
   private static final int CONNECT_CONCURRENCY = 64;
-  private static final int MIN_WORKERS_PER_ROUTED_CONNECTION = 3;
-
-  /** A client opens a socket for each of its HTTP calls, so more clients only add idle sockets. */
-  private static final int HTTP_CLIENTS_PER_SERVER = 8;
 
   private final Generator generator;
   private final List<ExchangeClient> clients = new ArrayList<>();
 
-  public ConnectionPool(
-      Generator generator, List<String> endpoints, Protocol protocol, int connectionCount) {
+  public ConnectionPool(Generator generator, List<String> endpoints, ConnectionPlan plan) {
     this.generator = generator;
     ClientOptions.Builder options =
         generator.credentials.createClientOptions(endpoints).setEventLoops(generator.eventLoops);
-    int clientCount = connectionCount;
-    int routingClientCount = 0;
-    if (protocol == Protocol.HTTP) {
-      clientCount = HTTP_CLIENTS_PER_SERVER * endpoints.size();
-      SslContext tls = generator.credentials.createTlsContext().orElse(null);
-      String token = generator.credentials.readBearerToken().orElse(null);
-      options.setChannelFactory((address, loop) -> new HttpChannel(address, loop, tls, token));
-    } else if (generator.group.countOwned(generator.workload.workers())
-        >= (long) MIN_WORKERS_PER_ROUTED_CONNECTION * connectionCount) {
-      routingClientCount = connectionCount / endpoints.size();
-      clientCount = routingClientCount + connectionCount % endpoints.size();
+    int clientCount = plan.countClients(endpoints.size());
+    int routingClientCount = plan.countRoutingClients(endpoints.size());
+    if (plan.protocol() == Protocol.HTTP) {
+      var settings =
+          new SocketSettings(
+              generator.credentials.createTlsContext().orElse(null),
+              generator.credentials.readBearerToken().orElse(null),
+              new Semaphore(ConnectionPlan.getSocketLimit()));
+      options.setChannelFactory((address, loop) -> new HttpChannel(address, loop, settings));
     }
     for (int index = 0; index < clientCount; index++) {
       if (index == clientCount - routingClientCount) {

@@ -2,6 +2,7 @@ package dev.wayline.bench.load;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.bench.group.GeneratorGroup;
 import dev.wayline.bench.group.RunClock;
 import dev.wayline.bench.group.SharedHistory;
@@ -19,7 +20,6 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -32,7 +32,6 @@ public final class Generator implements AutoCloseable {
   final Workload workload;
   final Api api;
   final int enqueueBatchSize;
-  final Semaphore workerPollPermits;
   final Topology topology;
   final GeneratorGroup group;
   final RunClock clock;
@@ -70,19 +69,14 @@ public final class Generator implements AutoCloseable {
       Credentials credentials,
       PrintWriter log) {}
 
-  /**
-   * How the clients make their calls.
-   *
-   * @param maxPollingWorkerCount the most workers that may have a dequeue open at a time
-   */
-  public record CallSettings(Api api, int enqueueBatchSize, int maxPollingWorkerCount) {}
+  /** How the clients make their calls. */
+  public record CallSettings(Api api, int enqueueBatchSize) {}
 
   public Generator(
       Workload workload, CallSettings calls, Topology topology, Environment environment) {
     this.workload = workload;
     api = calls.api;
     enqueueBatchSize = calls.enqueueBatchSize;
-    workerPollPermits = new Semaphore(calls.maxPollingWorkerCount);
     this.topology = topology;
     group = environment.group;
     clock = environment.clock;
@@ -108,6 +102,24 @@ public final class Generator implements AutoCloseable {
 
   String drawFollowUpQueue(RandomGenerator random) {
     return topology.followUpQueues().get(queueDistribution.drawIndex(random)).name();
+  }
+
+  /** Every generator must draw the key of every task, so that all number the new keys alike. */
+  int drawTaskKey(RandomGenerator random) {
+    return random.nextDouble() < workload.keys().newFraction()
+        ? keyCount.getAndIncrement()
+        : keyDistribution.drawIndex(random);
+  }
+
+  String drawTaskQueue(RandomGenerator random) {
+    return topology.taskQueues().get(random.nextInt(topology.taskQueues().size())).name();
+  }
+
+  NewMessage createTask(Payloads.Header header, RandomGenerator random) {
+    return NewMessage.newBuilder()
+        .setBody(payloads.createMessage(header, workload.queues().messageBytes().drawValue(random)))
+        .setKey(api == Api.TASKS ? topology.formatJobKey(header.keyIndex()) : "")
+        .build();
   }
 
   /** Creates the body of a message that is not a task. */

@@ -52,6 +52,7 @@ abstract class JobAttempt {
   private final Measurements measurements;
   private final Workload.Job job;
   private final int keyIndex;
+  private final boolean isInitialTask;
   private final List<Renewer> renewers = new ArrayList<>(2);
   private long callMicros;
   private long sleptMicros;
@@ -68,6 +69,7 @@ abstract class JobAttempt {
       TaskEventExchange events,
       Session session,
       QueueReader reader,
+      long coldStartMicros,
       Consumer<JobAttempt> crashListener) {}
 
   JobAttempt(Worker worker, Delivery task) {
@@ -81,6 +83,7 @@ abstract class JobAttempt {
     taskId = header.id();
     attemptId = generator.payloads.createId();
     keyIndex = header.keyIndex();
+    isInitialTask = header.scheduledMicros() == Payloads.UNSCHEDULED;
     key = generator.topology.formatJobKey(keyIndex);
     random = new SplittableRandom(taskId + task.getAttempt());
   }
@@ -95,6 +98,9 @@ abstract class JobAttempt {
         new TaskEvent.Delivered(
             startMicros, attemptId, taskId, keyIndex, !task.getKey().isEmpty(), idleSinceMicros));
     measurements.addCount(Counter.ATTEMPTS_STARTED, 1);
+    if (isInitialTask && task.getAttempt() == 1) {
+      measurements.recordBacklogDelivery(startMicros - worker.coldStartMicros);
+    }
     planSteps(dequeueReply);
     boolean isFinished = runSteps(startMicros < measurements.getWindow().getEndMicros());
     recordResult(isFinished);
@@ -120,17 +126,50 @@ abstract class JobAttempt {
         }
         sleepMicros(job.pauseMillis() * 1000L);
       }
-      for (Renewer renewer : renewers) {
-        if (renewer.hasLapsed()) {
-          recordLostLease();
-        }
-      }
-      hasSucceeded = steps.get(index).getAsBoolean();
+      hasSucceeded = awaitLeases() > 0 && steps.get(index).getAsBoolean();
       if (!hasSucceeded && !isDisrupted) {
         return false;
       }
     }
     return hasSucceeded;
+  }
+
+  /**
+   * Blocks while a lease is suspended, which is part of the wait. Returns the microseconds for
+   * which the worker may then act, or 0 if a lease is lost. A paused worker ignores its leases.
+   */
+  private long awaitLeases() {
+    long validNanos;
+    // One lease may lapse while the worker waits for the other.
+    do {
+      long startNanos = System.nanoTime();
+      validNanos = Long.MAX_VALUE;
+      for (Renewer renewer : renewers) {
+        if (renewer.hasLapsed()) {
+          recordLostLease();
+        }
+        validNanos = Math.min(validNanos, timeCall(renewer::awaitValidity));
+        if (validNanos == 0) {
+          recordLostLease();
+          return 0;
+        }
+      }
+      validNanos -= System.nanoTime() - startNanos;
+    } while (validNanos <= 0);
+    return Math.ceilDiv(validNanos, 1000);
+  }
+
+  /** Works only while the leases are valid. Returns false if one is lost. */
+  private boolean runWork(long durationMicros) {
+    for (long remainingMicros = durationMicros; remainingMicros > 0; ) {
+      long sliceMicros = Math.min(remainingMicros, awaitLeases());
+      if (sliceMicros == 0) {
+        return false;
+      }
+      sleepMicros(sliceMicros);
+      remainingMicros -= sliceMicros;
+    }
+    return true;
   }
 
   private void recordResult(boolean isFinished) {
@@ -194,7 +233,7 @@ abstract class JobAttempt {
 
   /** Call this before the request that releases the key is sent. */
   final void recordRelease(Renewer keyRenewer) {
-    keyRenewer.stopRenewing();
+    keyRenewer.beginEnding();
     if (!isDisrupted && !hasLostLease) {
       setKeyHeldUntil(generator.clock.getMicros());
     }
@@ -204,11 +243,7 @@ abstract class JobAttempt {
   final boolean addWorkSteps() {
     int checkpointCount = job.checkpointsPerCycle().drawValue(random);
     long sliceMicros = job.workMillis().drawValue(random) * 1000L / Math.max(1, checkpointCount);
-    BooleanSupplier work =
-        () -> {
-          sleepMicros(sliceMicros);
-          return true;
-        };
+    BooleanSupplier work = () -> runWork(sliceMicros);
     steps.add(work);
     for (int count = 1; count < checkpointCount; count++) {
       steps.add(this::writeCheckpoint);

@@ -4,7 +4,6 @@ import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.EnqueueRequest;
-import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
 import dev.wayline.bench.measure.Measurements;
 import dev.wayline.bench.measure.TaskEvent;
@@ -31,20 +30,19 @@ final class OpenLoop {
   private final IntFunction<Session> sessions;
   private final AtomicLong openCallCount = new AtomicLong();
   private final TaskEventExchange events;
-
-  /** Confined to the task producer's thread. */
-  private final List<Arrival> unsentTasks = new ArrayList<>();
+  private final int rampSeconds;
 
   /** {@code seed} determines everything else about the arrival. */
   private record Arrival(long scheduledMicros, int keyIndex, long seed, Session session) {}
 
-  /** No function blocks. {@code finish} runs after the last arrival. */
+  /** {@code start} makes one call for up to {@code batchSize} arrivals, and must not block. */
   private record Source(
-      ToIntFunction<RandomGenerator> drawKey, Consumer<Arrival> start, Runnable finish) {}
+      ToIntFunction<RandomGenerator> drawKey, int batchSize, Consumer<List<Arrival>> start) {}
 
   OpenLoop(
       Generator generator,
       Workload workload,
+      int rampSeconds,
       Measurements measurements,
       TaskEventExchange events,
       IntFunction<Session> sessions) {
@@ -53,6 +51,7 @@ final class OpenLoop {
     this.measurements = measurements;
     this.sessions = sessions;
     this.events = events;
+    this.rampSeconds = rampSeconds;
   }
 
   /** Returns threads that end when the schedule has ended and all its calls have returned. */
@@ -63,17 +62,17 @@ final class OpenLoop {
             "task-producer",
             workload.rate(),
             random.split(),
-            new Source(this::drawTaskKey, this::addTask, this::enqueueTasks)),
+            new Source(generator::drawTaskKey, generator.enqueueBatchSize, this::enqueueTasks)),
         startSchedule(
             "message-producer",
             createConstantRate(workload.queues().enqueuesPerSecond()),
             random.split(),
-            new Source(drawOldKey, this::enqueueMessage, () -> {})),
+            new Source(drawOldKey, 1, batch -> enqueueMessage(batch.getFirst()))),
         startSchedule(
             "state-reader",
             createConstantRate(workload.stateReadsPerSecond()),
             random.split(),
-            new Source(drawOldKey, this::readState, () -> {})));
+            new Source(drawOldKey, 1, batch -> readState(batch.getFirst()))));
   }
 
   private static List<Workload.RateStep> createConstantRate(double perSecond) {
@@ -82,7 +81,9 @@ final class OpenLoop {
 
   private Thread startSchedule(
       String name, List<Workload.RateStep> rate, RandomGenerator random, Source source) {
-    var schedule = new ArrivalSchedule(rate, workload.warmupSeconds(), workload.durationSeconds());
+    var schedule =
+        new ArrivalSchedule(
+            rate, rampSeconds, workload.warmupSeconds(), workload.durationSeconds());
     return generator.supervisor.startPlatformThread(
         name, () -> runSchedule(schedule, random, source));
   }
@@ -90,71 +91,52 @@ final class OpenLoop {
   private void runSchedule(ArrivalSchedule schedule, RandomGenerator random, Source source) {
     long originMicros =
         measurements.getWindow().getStartMicros() - workload.warmupSeconds() * MICROS_PER_SECOND;
+    List<Arrival> batch = new ArrayList<>();
     for (long index = 0; ; index++) {
       double seconds = schedule.computeArrivalSeconds(index);
       if (Double.isInfinite(seconds)) {
         break;
       }
-      Arrival arrival =
+      batch.add(
           new Arrival(
               originMicros + (long) (seconds * MICROS_PER_SECOND),
               source.drawKey.applyAsInt(random),
               random.nextLong(),
-              sessions.apply(random.nextInt()));
-      if (!generator.group.ownsIndex(arrival.keyIndex)) {
-        continue;
+              sessions.apply(random.nextInt())));
+      if (batch.size() == source.batchSize) {
+        startBatch(source, batch);
+        batch.clear();
       }
-      // Rounded up, so that one wake-up starts a millisecond's arrivals.
-      generator.clock.sleepUntil(Math.ceilDiv(arrival.scheduledMicros, 1000) * 1000);
-
-      measurements.recordScheduleLag(arrival.scheduledMicros, generator.clock.getMicros());
-      source.start.accept(arrival);
     }
-    source.finish.run();
+    if (!batch.isEmpty()) {
+      startBatch(source, batch);
+    }
     while (openCallCount.get() > 0) {
       generator.clock.sleepMillis(10);
     }
   }
 
-  private int drawTaskKey(RandomGenerator random) {
-    return random.nextDouble() < workload.keys().newFraction()
-        ? generator.keyCount.getAndIncrement()
-        : generator.keyDistribution.drawIndex(random);
-  }
-
-  private void addTask(Arrival arrival) {
-    unsentTasks.add(arrival);
-    if (unsentTasks.size() == generator.enqueueBatchSize) {
-      enqueueTasks();
+  /** The last arrival of {@code batch} determines the call's generator, time and session. */
+  private void startBatch(Source source, List<Arrival> batch) {
+    Arrival last = batch.getLast();
+    if (generator.group.ownsIndex(last.keyIndex)) {
+      // Rounded up, so that one wake-up starts a millisecond's arrivals.
+      generator.clock.sleepUntil(Math.ceilDiv(last.scheduledMicros, 1000) * 1000);
+      measurements.recordScheduleLag(last.scheduledMicros, generator.clock.getMicros());
+      source.start.accept(List.copyOf(batch));
     }
   }
 
-  /** Sends the unsent tasks in one call, which is scheduled with the last of them. */
-  private void enqueueTasks() {
-    if (unsentTasks.isEmpty()) {
-      return;
-    }
-    List<Arrival> tasks = List.copyOf(unsentTasks);
-    unsentTasks.clear();
+  private void enqueueTasks(List<Arrival> tasks) {
     Arrival last = tasks.getLast();
     RandomGenerator random = new SplittableRandom(last.seed);
-    List<Topology.QueueSpec> queues = generator.topology.taskQueues();
-    var enqueue =
-        EnqueueRequest.newBuilder().setQueue(queues.get(random.nextInt(queues.size())).name());
+    var enqueue = EnqueueRequest.newBuilder().setQueue(generator.drawTaskQueue(random));
     long sentMicros = generator.clock.getMicros();
     for (Arrival task : tasks) {
       var header =
           new Payloads.Header(
               Payloads.deriveTaskId(task.seed), last.scheduledMicros, task.keyIndex);
-      enqueue.addMessages(
-          NewMessage.newBuilder()
-              .setBody(
-                  generator.payloads.createMessage(
-                      header, workload.queues().messageBytes().drawValue(random)))
-              .setKey(
-                  generator.api == Api.TASKS
-                      ? generator.topology.formatJobKey(task.keyIndex)
-                      : ""));
+      enqueue.addMessages(generator.createTask(header, random));
       events.addEvent(
           task.keyIndex, new TaskEvent.EnqueueSent(sentMicros, header.id(), last.scheduledMicros));
     }

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Incompressible payloads: a unique header, then a random slice of one random buffer. */
 final class Payloads {
-  /** The {@code scheduledMicros} of a message of the initial backlog. */
+  /** The {@code scheduledMicros} of an initial task, or of a message of the initial backlog. */
   static final long UNSCHEDULED = -1;
 
   private static final int MESSAGE_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;

@@ -28,7 +28,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** One connection. Every call is recorded and measured. */
 final class Session {
@@ -68,7 +70,22 @@ final class Session {
     }
 
     Reply runCall() {
-      return endCall(client.send(request).join(), /* isCancelled= */ false);
+      return endCall(
+          settleCall(sent -> client.send(sent).join(), () -> false), /* isCancelled= */ false);
+    }
+
+    /** Repeats a dequeue or a completion with an unknown outcome, as the libraries' workers do. */
+    Reply settleCall(Function<Request, Reply> send, BooleanSupplier isCancelled) {
+      long deadlineMicros = startMicros + Renewer.RESUME_TIMEOUT.toMillis() * 1000;
+      Reply reply = send.apply(request);
+      while ((request.hasDequeue() || request.hasComplete())
+          && reply.response().getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN
+          && !isCancelled.getAsBoolean()
+          && generator.clock.getMicros() < deadlineMicros) {
+        generator.backOffIfFailed(reply);
+        reply = send.apply(Requests.createRepetition(request, reply.requestId()));
+      }
+      return reply;
     }
 
     Reply endCall(Reply reply, boolean isCancelled) {
@@ -118,12 +135,17 @@ final class Session {
 
   Reply runLongPoll(Request request, StopSignal stop) {
     RecordedCall recorded = new RecordedCall(request, recorder.begin(request));
+    Reply reply = recorded.settleCall(sent -> sendUntilStopped(sent, stop), stop::isRaised);
+    return recorded.endCall(reply, stop.isRaised());
+  }
+
+  private Reply sendUntilStopped(Request request, StopSignal stop) {
     CompletableFuture<Reply> future = new CompletableFuture<>();
     Call call = client.send(request, future::complete);
     stop.addCall(call);
     Reply reply = future.join();
     stop.removeCall(call);
-    return recorded.endCall(reply, stop.isRaised());
+    return reply;
   }
 
   Reply writeState(PutStateRequest.Builder put, ByteString data) {

@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** This generator's share of one warm-up, measured window and drain. */
 public final class Trial {
@@ -70,13 +69,13 @@ public final class Trial {
   }
 
   /** Returns when the queues of all generators are drained, or have stopped shrinking. */
-  public void runTrial() {
+  public void runTrial(int rampSeconds) {
     Thread exchanger = generator.supervisor.startPlatformThread("task-ledger", events::runRounds);
     ClientGroup consumers = startConsumers();
     ClientGroup workers = startWorkers();
     ClientGroup contenders = startContenders();
     List<Thread> schedules =
-        new OpenLoop(generator, workload, measurements, events, sessions)
+        new OpenLoop(generator, workload, rampSeconds, measurements, events, sessions)
             .startSchedules(new SplittableRandom(workload.seed()));
     generator.clock.sleepUntil(measurements.getWindow().getEndMicros());
     contenders.stopClients();
@@ -141,13 +140,11 @@ public final class Trial {
   private void runWorker(Session session, Topology.QueueSpec queue, int index, StopSignal stop) {
     QueueReader reader = new QueueReader(generator, session, queue, index, 1, stop);
     var worker =
-        new JobAttempt.Worker(generator, measurements, events, session, reader, this::recordCrash);
+        new JobAttempt.Worker(
+            generator, measurements, events, session, reader, coldStartMicros, this::recordCrash);
     long idleSinceMicros = generator.clock.getMicros();
     while (reader.isOpen()) {
-      QueueReader.Batch batch = receiveTasks(reader);
-      if (batch == null) {
-        return;
-      }
+      QueueReader.Batch batch = reader.receiveMessages(Requests.LONG_POLL_MILLIS);
       for (Delivery task : batch.messages()) {
         JobAttempt attempt =
             generator.api == Api.TASKS
@@ -157,21 +154,6 @@ public final class Trial {
         attempt.runAttempt(batch.reply(), Math.min(idleSinceMicros, batch.startMicros()));
         idleSinceMicros = generator.clock.getMicros();
       }
-    }
-  }
-
-  /**
-   * Returns null if the worker was stopped while it waited for a permit, which is part of its wait.
-   */
-  private QueueReader.@Nullable Batch receiveTasks(QueueReader reader) {
-    if (reader.hasMessages()) {
-      return reader.receiveMessages(0);
-    }
-    generator.workerPollPermits.acquireUninterruptibly();
-    try {
-      return reader.isOpen() ? reader.receiveMessages(Requests.LONG_POLL_MILLIS) : null;
-    } finally {
-      generator.workerPollPermits.release();
     }
   }
 

@@ -6,7 +6,6 @@ import static dev.wayline.bench.measure.Measurements.BUCKETS_PER_SECOND;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.wayline.bench.workload.Fault;
-import java.util.stream.IntStream;
 
 /** The effect of each fault on calls, leases and store requests. */
 record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain, int serverCount) {
@@ -20,11 +19,16 @@ record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain, int ser
     Rows rows = rowsWithDrain.selectRange(0, window.durationSeconds());
     double healthyRate = rows.selectSeconds(window::isCalmSecond).getStoreRequestRate();
     double worstRate =
-        IntStream.rangeClosed(0, window.durationSeconds() - RATE_WINDOW_SECONDS)
-            .mapToObj(second -> rows.selectRange(second, second + RATE_WINDOW_SECONDS))
+        rows.streamWindows(RATE_WINDOW_SECONDS)
             .mapToDouble(Rows::getStoreRequestRate)
             .max()
             .orElse(Double.NaN);
+    double worstCycleRate =
+        rows.streamWindows(RATE_WINDOW_SECONDS)
+            .mapToDouble(selected -> selected.getMean(Counter.CYCLES))
+            .min()
+            .orElse(Double.NaN);
+    putFigure(report, "worst_5s_cycles_per_second", worstCycleRate);
     putFigure(report, "healthy_store_requests_per_second", healthyRate);
     putFigure(report, "worst_5s_store_requests_per_second", worstRate);
     putFigure(report, "worst_5s_store_request_ratio", worstRate / healthyRate);
@@ -40,6 +44,10 @@ record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain, int ser
     putFigure(report, "recovery_after_end_ms", computeRecoveryMillis(fault.getEndSecond()));
 
     int settledSecond = fault.getEndSecond() + Fault.SETTLING_SECONDS;
+    putFigure(
+        report,
+        "unhealthy_after_end_ms",
+        computeUnhealthyMillis(fault.getEndSecond(), settledSecond));
     double lostCount =
         rowsWithDrain.selectRange(fault.atSecond(), settledSecond).getSum(Counter.LOST_LEASES);
     int recoveredSecond =
@@ -51,7 +59,12 @@ record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain, int ser
             + rowsWithDrain
                 .selectRange(fault.atSecond(), recoveredSecond)
                 .getSum(Counter.ATTEMPTS_STARTED);
-    putFigure(report, "lost_leases", lostCount);
+    putFigure(
+        report,
+        "lost_leases",
+        rowsWithDrain
+            .selectRange(fault.atSecond(), findNextFaultSecond(fault))
+            .getSum(Counter.LOST_LEASES));
     putFigure(report, "lost_lease_fraction", lostCount / holderCount);
 
     Rows settling =
@@ -71,13 +84,7 @@ record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain, int ser
     for (int bucket = firstBucket;
         bucket < window.durationSeconds() * BUCKETS_PER_SECOND;
         bucket++) {
-      long disturbedCount = snapshot.sumSeries(Measurements.DISTURBED_CALLS, bucket, bucket + 1);
-      long callCount =
-          disturbedCount + snapshot.sumSeries(Measurements.HEALTHY_CALLS, bucket, bucket + 1);
-      // A bucket without calls continues the state before it: every client may be blocked.
-      if (callCount > 0) {
-        isBlocked = disturbedCount > MAX_DISTURBED_FRACTION * callCount / serverCount;
-      }
+      isBlocked = isBucketUnhealthy(bucket, isBlocked);
       if (isBlocked) {
         recoveredBucket = bucket + 1;
       } else if (bucket + 1 - recoveredBucket >= RECOVERED_BUCKET_COUNT) {
@@ -85,5 +92,42 @@ record FaultReport(Window window, Snapshot snapshot, Rows rowsWithDrain, int ser
       }
     }
     return Double.NaN;
+  }
+
+  /**
+   * Returns the total time of the unhealthy buckets, or NaN if the window ends before {@code
+   * toSecond}.
+   */
+  private double computeUnhealthyMillis(int fromSecond, int toSecond) {
+    if (toSecond > window.durationSeconds()) {
+      return Double.NaN;
+    }
+    int unhealthyCount = 0;
+    boolean isUnhealthy = false;
+    for (int bucket = 0; bucket < toSecond * BUCKETS_PER_SECOND; bucket++) {
+      isUnhealthy = isBucketUnhealthy(bucket, isUnhealthy);
+      if (isUnhealthy && bucket >= fromSecond * BUCKETS_PER_SECOND) {
+        unhealthyCount++;
+      }
+    }
+    return unhealthyCount * 1000.0 / BUCKETS_PER_SECOND;
+  }
+
+  /** A bucket without calls continues the state before it: every client may be blocked. */
+  private boolean isBucketUnhealthy(int bucket, boolean wasUnhealthy) {
+    long disturbedCount = snapshot.sumSeries(Measurements.DISTURBED_CALLS, bucket, bucket + 1);
+    long callCount =
+        disturbedCount + snapshot.sumSeries(Measurements.HEALTHY_CALLS, bucket, bucket + 1);
+    return callCount == 0
+        ? wasUnhealthy
+        : disturbedCount > MAX_DISTURBED_FRACTION * callCount / serverCount;
+  }
+
+  private int findNextFaultSecond(Fault fault) {
+    return window.faults().stream()
+        .mapToInt(Fault::atSecond)
+        .filter(second -> second > fault.atSecond())
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Some seconds of the timeline. A figure is NaN when it has no data. */
 public record Rows(List<Map<String, Double>> rows) {
@@ -20,6 +21,12 @@ public record Rows(List<Map<String, Double>> rows) {
   Rows selectRange(int fromSecond, int toSecond) {
     int endIndex = Math.clamp(toSecond, 0, rows.size());
     return new Rows(rows.subList(Math.clamp(fromSecond, 0, endIndex), endIndex));
+  }
+
+  /** Returns every run of {@code seconds} consecutive rows. */
+  Stream<Rows> streamWindows(int seconds) {
+    return IntStream.rangeClosed(0, rows.size() - seconds)
+        .mapToObj(second -> selectRange(second, second + seconds));
   }
 
   double getValue(String column, int second) {

@@ -46,6 +46,7 @@ public final class TimelineSampler {
       if (destination != null) {
         Usage usage = destination.usage.get();
         try {
+          MachineCpu.sampleTicks(usage);
           destination.timeline.addRow(
               Snapshot.mergeFrames(group.receiveFromAll(Topic.TIMELINE)), usage);
         } catch (IOException e) {

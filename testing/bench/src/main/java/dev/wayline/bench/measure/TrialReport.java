@@ -99,6 +99,7 @@ public final class TrialReport {
             Counter.FENCED_PAUSED_CALLS)) {
       putFigure(report, counter.getColumnName(), rowsWithDrain.getSum(counter));
     }
+    putFigure(report, "interrupted_jobs", rowsWithDrain.getSum(Counter.MISSED_ATTEMPTS));
     putPercentile(report, "slowest_50mb_write_ms", Measurements.LARGE_WRITE, 100);
     putPercentile(report, "slowest_50mb_read_ms", Measurements.LARGE_READ, 100);
     putPercentile(report, "generator_lag_max_ms", Measurements.SCHEDULE_LAG, 100);
@@ -127,6 +128,7 @@ public final class TrialReport {
             "backlog_trend_per_second",
             "store_cpu_cores",
             "generator_cpu_cores",
+            "steal_fraction",
             "generator_lag_max_ms");
   }
 
@@ -185,6 +187,10 @@ public final class TrialReport {
     putFigure(report, "server_cpu_cores", rows.getMean(Usage.SERVER_CPU_MS) / 1000);
     putFigure(report, "store_cpu_cores", rows.getMean(Usage.STORE_CPU_MS) / 1000);
     putFigure(report, "generator_cpu_cores", rows.getMean(Timeline.GENERATOR_CPU_MS) / 1000);
+    putFigure(
+        report,
+        "steal_fraction",
+        rows.getSum(MachineCpu.STEAL_TICKS) / rows.getSum(MachineCpu.TOTAL_TICKS));
     putFigure(report, Usage.SERVER_RSS_BYTES, rows.getMaximum(Usage.SERVER_RSS_BYTES));
     putFigure(report, Usage.SERVER_HEAP_BYTES, rows.getMaximum(Usage.SERVER_HEAP_BYTES));
     putFigure(

@@ -21,6 +21,7 @@ public record Workload(
     int workers,
     int connections,
     List<RateStep> rate,
+    @OptionalField int initialTasks,
     Keys keys,
     List<HotLease> hotLeases,
     Job job,
@@ -36,7 +37,9 @@ public record Workload(
   public Workload {
     checkRange("warmup_seconds", warmupSeconds, 0, MAX_SECONDS);
     checkRange("duration_seconds", durationSeconds, 1, MAX_SECONDS);
-    boolean hasTasks = rate.stream().anyMatch(step -> step.cyclesPerSecond() > 0);
+    checkRange("initial_tasks", initialTasks, 0, Integer.MAX_VALUE);
+    boolean hasTasks =
+        initialTasks > 0 || rate.stream().anyMatch(step -> step.cyclesPerSecond() > 0);
     checkRange("workers", workers, hasTasks ? 1 : 0, MAX_CLIENT_COUNT);
     checkRange("connections", connections, 1, MAX_CLIENT_COUNT);
     checkArgument(!rate.isEmpty(), "rate is empty; it needs at least one step");
@@ -182,6 +185,7 @@ public record Workload(
         workers,
         connections,
         rate,
+        initialTasks,
         keys,
         hotLeases,
         job,
@@ -196,7 +200,7 @@ public record Workload(
    *
    * @param loadFactor multiplies rates
    * @param clientFactor multiplies workers and consumers
-   * @param sizeFactor multiplies connections, keys and the initial backlog
+   * @param sizeFactor multiplies connections, keys, the initial tasks and the initial backlog
    */
   public Workload withScale(double loadFactor, double clientFactor, double sizeFactor) {
     return new Workload(
@@ -209,6 +213,7 @@ public record Workload(
         rate.stream()
             .map(step -> new RateStep(step.atSecond(), step.cyclesPerSecond() * loadFactor))
             .toList(),
+        scaleCount(initialTasks, sizeFactor),
         new Keys(
             scaleCount(keys.count(), sizeFactor),
             keys.zipfExponent(),

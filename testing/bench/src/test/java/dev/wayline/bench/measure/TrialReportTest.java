@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +34,7 @@ class TrialReportTest {
     assertThat(report.get("cycles_per_second").asDouble()).isEqualTo(100);
     assertThat(report.get("store_requests_per_cycle").asDouble()).isEqualTo(3.1);
     assertThat(report.get("usd_per_million_cycles").asDouble()).isEqualTo(10.9);
+    assertThat(report.get("steal_fraction").asDouble()).isEqualTo(0.03);
     assertThat(report.get("server_cpu_ms_per_cycle").isNull()).isTrue();
     assertThat(report.get("meets_limits").asBoolean()).isTrue();
   }
@@ -80,7 +82,36 @@ class TrialReportTest {
     assertThat(createReport(500).at("/faults/0/recovery_ms").asDouble()).isEqualTo(3000);
   }
 
+  @Test
+  void countsAStallThatBeginsLongAfterAFaultsEnd() throws Exception {
+    for (long micros = 10 * SECOND; micros < 50 * SECOND; micros += 1000) {
+      boolean hasFailed = micros >= 33 * SECOND && micros < 34_500_000;
+      measurements.recordCall("enqueue", micros, micros + 100, false, hasFailed);
+    }
+    JsonNode fault = createReport(500).at("/faults/0");
+    assertThat(fault.get("recovery_after_end_ms").asDouble()).isZero();
+    assertThat(fault.get("unhealthy_after_end_ms").asDouble()).isEqualTo(1500);
+  }
+
+  @Test
+  void reportsTheWorstRateAndLeasesLostAfterTheSettlingTime() throws Exception {
+    JsonNode report =
+        createReport(
+            500,
+            second -> {
+              counters.addCount(Counter.CYCLES, second == 30 || second == 34 ? -50 : 0);
+              counters.addCount(Counter.LOST_LEASES, second == 15 || second == 45 ? 1 : 0);
+            });
+    assertThat(report.get("worst_5s_cycles_per_second").asDouble()).isEqualTo(80);
+    assertThat(report.get("lost_leases").asDouble()).isEqualTo(2);
+    assertThat(report.at("/faults/0/lost_leases").asDouble()).isEqualTo(1);
+  }
+
   private JsonNode createReport(int acknowledgedPerSecond) throws Exception {
+    return createReport(acknowledgedPerSecond, _ -> {});
+  }
+
+  private JsonNode createReport(int acknowledgedPerSecond, IntConsumer addCounts) throws Exception {
     try (var timeline =
         new Timeline(directory.resolve("timeline.csv"), new PrintWriter(new StringWriter()))) {
       for (int second = 0; second < 50; second++) {
@@ -92,6 +123,9 @@ class TrialReportTest {
         usage.setTotal(Usage.STORE_READS, 100L * second);
         usage.setTotal(Usage.STORE_LISTS, 10L * second);
         usage.setTotal(Usage.STORE_DELETES, 0);
+        MachineCpu.parseTicks(
+            "cpu  %d 0 0 %d 0 0 0 %d 7 0".formatted(60 * second, 37 * second, 3 * second), usage);
+        addCounts.accept(second);
         timeline.addRow(counters.takeSnapshot(), usage);
       }
       Snapshot snapshot = Snapshot.mergeFrames(List.of(measurements.takeSnapshot().encodeFrame()));

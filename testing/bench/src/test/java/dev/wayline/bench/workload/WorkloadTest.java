@@ -86,9 +86,16 @@ class WorkloadTest {
             new Workload.RateStep(1, 0),
             new Workload.RateStep(3, 2),
             new Workload.RateStep(9, 5));
-    var schedule = new ArrivalSchedule(steps, 2, 4);
+    var schedule = new ArrivalSchedule(steps, 0, 2, 4);
     assertThat(LongStream.range(0, 6).mapToDouble(schedule::computeArrivalSeconds))
         .containsExactly(0.0, 1.0, 2.0, 5.0, 5.5, Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  void rampsTheRateDuringTheWarmUp() {
+    var schedule = new ArrivalSchedule(List.of(new Workload.RateStep(0, 2)), 4, 5, 1);
+    assertThat(LongStream.of(0, 1, 4, 5, 7, 8).mapToDouble(schedule::computeArrivalSeconds))
+        .containsExactly(0.0, 2.0, 4.0, 4.5, 5.5, Double.POSITIVE_INFINITY);
   }
 
   @Test

@@ -1,0 +1,29 @@
+# The bench as a fleet: 30,000 connections, stored tasks and suspended workers
+
+## Sockets
+
+`--protocol http` and `--connections 30000` failed with socket errors at an open-file limit of 20,000.
+
+| Cause | Change |
+|---|---|
+| The generator count allowed two files for each connection, and none for anything else. A client without a healthy endpoint connects to all three, which is what 30,000 clients do when handshakes are slow | One socket for each client and server, and 1,000 files in reserve: 5 generators, not 3 |
+| HTTP pools never closed a socket, so each kept its highest count on every server that it had used | A socket that was idle for 10 s is closed, except the last one used |
+| Scheduled enqueues open a socket each while the cluster stalls: up to 240,000 in one call timeout | A permit for each socket. Without one, the attempt is refused as `OVERLOADED` and retried, and the delay counts against the result |
+| Only a third of the file limit could poll at a time, which hid idle workers from the servers | Removed |
+| The library pings a silent connection. Over HTTP that takes a second socket and 13,000 requests/s for 10,000 idle workers, which no HTTP client sends | No ping while a request is open; its timeout ends it, as in the Python library |
+
+## Batches depended on the generator count
+
+Each generator filled its own batch from the keys that it owns. With three generators and `--enqueue-batch 1000`, three batches left at
+nearly the same time every 375 ms, and with five it would have been five. A batch is now 1,000 consecutive arrivals, one every 125 ms, for any count.
+Figures for the fleet from before this change are not comparable; run this bench with `--server-distribution` instead.
+
+## Stored tasks
+
+One new client sends `initial_tasks`, so its first batch states a partition count of 1. It keeps 8,000 tasks unacknowledged. Strictly sequential calls
+would add over 3 minutes to each run of `stored-night.json`.
+
+## A warm search
+
+Every trial of `--find-max` began with a step from idle to nearly the capacity, and the backlog of its first seconds failed it. The rate now rises
+during half of the warm-up. That corrects the figure and gains nothing: compare only with servers that were measured the same way.
