@@ -143,6 +143,12 @@ def test_batch_is_deduplicated_and_old_receipts_are_refused(queue):
     assert (refusal.message, type(refusal.error)) == (first, wayline.LeaseLostError)
 
 
+def test_configure_keeps_omitted_settings(queue):
+    queue.configure(max_attempts=5, max_messages_per_item=7)
+    assert queue.configure(partitions=4) == wayline.QueueSettings(4, 5, 7)
+    assert queue.configure(max_attempts=0) == wayline.QueueSettings(4, 0, 7)
+
+
 def test_administration(client, queue):
     settings = queue.configure(partitions=4, max_attempts=1)
     assert client.list_queues(queue.name) == {queue.name: settings}

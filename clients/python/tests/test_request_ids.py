@@ -62,3 +62,20 @@ def test_partition_count_is_pinned_to_the_request_id(fake, fake_client, queue):
     queue.enqueue(b"", request_id=fake.get_values("enqueue", "request_id")[0])
     queue.enqueue(b"", request_id="chosen-p3")
     assert fake.get_values("enqueue", "partition_count") == [1, 8, 1, None]
+
+
+def test_refused_enqueue_takes_the_new_partition_count_unless_it_may_have_been_applied(fake, queue):
+    first, second = (create_failure("OVERLOADED", partition_count=count) for count in (48, 96))
+    fake.set_replies("enqueue", first, DISCONNECT, second, ENQUEUED)
+    queue.enqueue(b"")
+    assert fake.get_values("enqueue", "partition_count") == [1, 48, 48, 48]
+    assert len(set(fake.get_values("enqueue", "request_id"))) == 2
+
+
+def test_partition_count_of_a_final_refusal_is_used_by_the_next_enqueue(fake, queue):
+    refusal = create_failure("OVERLOADED", retry_after_ms=3_600_000, partition_count=48)
+    fake.set_replies("enqueue", refusal, ENQUEUED)
+    with pytest.raises(wayline.UnavailableError):
+        queue.enqueue(b"")
+    queue.enqueue(b"")
+    assert fake.get_values("enqueue", "partition_count") == [1, 48]

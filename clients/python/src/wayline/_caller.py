@@ -16,7 +16,7 @@ from typing import Protocol, TypeVar
 from ._clock import read_clock
 from ._errors import InvalidRequestError, OutcomeUnknownError, UnavailableError, WaylineError
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
-from ._request_ids import ClusterClock, generate_request_id
+from ._request_ids import ClusterClock, PartitionCounts, generate_request_id
 from ._transport import CHUNK_BYTES, AttemptError, Endpoint, Response
 
 # Nothing is sent later than this after the start of an attempt whose outcome is unknown.
@@ -110,6 +110,7 @@ class Caller:
         self._timeout = timeout
         self._is_closed = False
         self._cluster_clock = ClusterClock()
+        self.partition_counts = PartitionCounts()
         self.reset_process_state()
         _all_callers.add(self)
 
@@ -152,6 +153,8 @@ class Caller:
                     raise ValueError("the client is closed")
                 if is_mutation and not fields["request_id"]:
                     timeout = max(min(attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
+                    if "partition_count" in fields:
+                        fields["partition_count"] = self.partition_counts.get_count(request.path)
                     fields["request_id"] = generate_request_id(
                         self._read_cluster_time(endpoint, timeout), fields.get("partition_count")
                     )
@@ -168,6 +171,8 @@ class Caller:
                 error, retry_after = failure.error, failure.retry_after
                 if cluster_time_ms := failure.cluster_time_ms:
                     self._cluster_clock.record_sample(cluster_time_ms, sent_at)
+                if failure.partition_count:
+                    self.partition_counts.record_count(request.path, failure.partition_count)
                 if isinstance(failure.__cause__, TimeoutError):
                     attempt_timeout = min(2 * attempt_timeout, MAX_ATTEMPT_TIMEOUT)
             except Exception as local_error:
@@ -182,8 +187,11 @@ class Caller:
                     deadline = min(deadline, unknown_since + MAX_RETRY_DURATION)
                     if cluster_time_ms:
                         break  # The ID is older than the servers' records, which is permanent.
-                elif cluster_time_ms and unknown_since == math.inf and not request.request_id:
-                    fields["request_id"] = None  # No attempt was applied, so a new ID is safe.
+                elif unknown_since == math.inf and not request.request_id:
+                    # No attempt was applied, so a new ID can have a newer time and partition count.
+                    count = self.partition_counts.get_count(request.path)
+                    if cluster_time_ms or fields.get("partition_count", count) != count:
+                        fields["request_id"] = None
             if not self._is_retryable(error, attempt_count):
                 break
             endpoint.failed_at = read_clock()

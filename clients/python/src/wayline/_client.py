@@ -68,7 +68,6 @@ class Client:
         settings = {"addresses": addresses, "tls": bool(context), "bearer_token": bearer_token}
         self._backup = Backup(None if isinstance(tls, ssl.SSLContext) else settings)
         self._owner = owner
-        self._partition_counts: dict[str, int] = {}
 
     def lease(self, key: str, *, ttl: float = DEFAULT_TTL, wait: float | None = None) -> Lease:
         """Acquires `key` and returns a lease that renews itself. Use it in a `with` block.
@@ -117,7 +116,7 @@ class Client:
 
     def get_queue(self, name: str) -> Queue:
         """Returns a handle for the queue `name`, without a request."""
-        return Queue(self._caller, name, self._get_owner, self._partition_counts, self._backup)
+        return Queue(self._caller, name, self._get_owner, self._backup)
 
     def list_queues(self, prefix: str = "") -> dict[str, QueueSettings]:
         """Returns the settings of each queue whose name starts with `prefix`."""

@@ -9,9 +9,7 @@ from collections.abc import Callable, Iterable
 from ._backup import Backup
 from ._caller import Caller, Request
 from ._consumer import Consumer
-from ._errors import (
-    create_error,
-)
+from ._errors import NotFoundError, create_error
 from ._models import (
     Message,
     NewMessage,
@@ -35,8 +33,6 @@ from ._request_ids import parse_partition_count
 from ._task import Task
 from ._worker import Worker
 
-_MAX_REMEMBERED_QUEUE_COUNT = 4096
-
 
 class Queue:
     """A named queue, which is created by its first use. Get one from `Client.get_queue`."""
@@ -46,7 +42,6 @@ class Queue:
         caller: Caller,
         name: str,
         get_owner: Callable[[], str],
-        partition_counts: dict[str, int],
         backup: Backup,
     ) -> None:
         if not name:
@@ -55,7 +50,6 @@ class Queue:
         self._caller = caller
         self._get_owner = get_owner
         self._path = f"/v1/queues/{urllib.parse.quote(name, safe='')}"
-        self._partition_counts = partition_counts
         self._backup = backup
         self._consumer = Consumer(caller, self._path, get_owner)
 
@@ -81,17 +75,12 @@ class Queue:
         fields: Json = {"messages": [encode_message(message) for message in messages]}
         if not fields["messages"]:
             return []
-        # The count routes the request, so every attempt with one ID must have the same.
-        fields["partition_count"] = (
-            parse_partition_count(request_id)
-            if request_id
-            else self._partition_counts.get(self.name, 1)
-        )
+        # The count routes the request, so it is part of the ID. `Caller` sets both for a new ID.
+        fields["partition_count"] = parse_partition_count(request_id or "")
         request = Request("POST", f"{self._path}/enqueue", fields, request_id=request_id)
         response = self._caller.call_json(request)
-        if len(self._partition_counts) >= _MAX_REMEMBERED_QUEUE_COUNT:
-            self._partition_counts.clear()
-        self._partition_counts[self.name] = response.get("partition_count") or 1
+        partition_count = response.get("partition_count") or 1
+        self._caller.partition_counts.record_count(request.path, partition_count)
         return list(response["message_ids"])
 
     def dequeue(
@@ -160,15 +149,23 @@ class Queue:
         self,
         *,
         partitions: int | None = None,
-        max_attempts: int = 0,
-        max_messages_per_item: int = 0,
+        max_attempts: int | None = None,
+        max_messages_per_item: int | None = None,
     ) -> QueueSettings:
-        """Creates the queue or replaces its settings. `partitions` is a minimum."""
-        settings = {
+        """Creates the queue, or changes the given settings and keeps the others.
+
+        `partitions` is a minimum, and 0 removes a limit. The settings are read and then written,
+        so a concurrent change can be overwritten.
+        """
+        settings: Json = {}
+        with contextlib.suppress(NotFoundError):
+            settings = self._caller.call_json(Request("GET", self._path)).get("settings", {})
+        changes = {
             "partitions": partitions or 0,
             "max_attempts": max_attempts,
             "max_messages_per_item": max_messages_per_item,
         }
+        settings |= {name: value for name, value in changes.items() if value is not None}
         request = Request("PUT", self._path, {"settings": settings})
         return parse_queue_settings(self._caller.call_json(request))
 

@@ -36,3 +36,20 @@ def generate_request_id(time_ms: int, partition_count: int | None) -> str:
 def parse_partition_count(request_id: str) -> int | None:
     match = _PINNED_ID.fullmatch(request_id)
     return int(match[1]) if match else None
+
+
+class PartitionCounts:
+    """The last `partition_count` that each queue reported, by the path of its enqueue."""
+
+    _MAX_QUEUE_COUNT = 4096
+
+    def __init__(self) -> None:
+        self._counts: dict[str, int] = {}
+
+    def get_count(self, path: str) -> int:
+        return self._counts.get(path, 1)
+
+    def record_count(self, path: str, partition_count: int) -> None:
+        if len(self._counts) >= self._MAX_QUEUE_COUNT:
+            self._counts.clear()
+        self._counts[path] = partition_count

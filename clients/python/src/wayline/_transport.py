@@ -42,14 +42,15 @@ os.register_at_fork(after_in_child=_close_inherited_sockets)
 class AttemptError(Exception):
     """The failure of one attempt, which says nothing about earlier attempts."""
 
-    def __init__(
-        self, error: WaylineError, retry_after: float = 0, cluster_time_ms: int = 0
-    ) -> None:
+    def __init__(self, error: WaylineError, body: Json | None = None) -> None:
         super().__init__(error)
+        body = body or {}
         self.error = error
-        self.retry_after = retry_after
+        self.retry_after: float = body.get("retry_after_ms", 0) / 1000
         # Not 0 if the server refused the time in the request ID.
-        self.cluster_time_ms = cluster_time_ms
+        self.cluster_time_ms = int(body.get("cluster_time_ms", 0))
+        # Not 0 if the queue of a refused enqueue has grown.
+        self.partition_count = int(body.get("partition_count", 0))
 
 
 @contextlib.contextmanager
@@ -90,9 +91,7 @@ class Response:
         body = self._parse_body() or {}
         if "code" in body and "outcome" in body:
             code = "OUTCOME_UNKNOWN" if body["outcome"] == "unknown" else body["code"]
-            error = create_error(body.get("message", ""), code)
-            retry_after = body.get("retry_after_ms", 0) / 1000
-            return AttemptError(error, retry_after, int(body.get("cluster_time_ms", 0)))
+            return AttemptError(create_error(body.get("message", ""), code), body)
         # A proxy can answer 5xx after it has forwarded the request.
         status = self._response.status
         default_code = "OUTCOME_UNKNOWN" if status >= 500 else "INVALID_ARGUMENT"

@@ -63,8 +63,8 @@ abstract class ClientCommand {
   }
 
   /** Like {@link Outcome#getOrThrow}, but says how to settle an unknown outcome. */
-  static Response getResponse(Outcome<Response> outcome) {
-    if (outcome instanceof Outcome.Unknown<Response>(Failure failure, String requestId)
+  static <T> T getResponse(Outcome<T> outcome) {
+    if (outcome instanceof Outcome.Unknown<T>(Failure failure, String requestId)
         && !requestId.isEmpty()) {
       String remedy = "; to learn the outcome, repeat the command now with --request-id=";
       throw new WaylineException(

@@ -2,20 +2,17 @@ package dev.wayline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
-import dev.wayline.api.v1.FailureCode;
-import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
-import dev.wayline.client.Outcome;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +29,7 @@ abstract class QueueAdministrationCommand extends ClientCommand {
       @Option(
               names = "--partitions",
               paramLabel = "N",
-              description = "Fixed when the queue is created. Default: 1.")
+              description = "The minimum number of partitions. Default: 1.")
           Optional<Integer> partitions,
       @Option(
               names = "--max-attempts",
@@ -50,20 +47,13 @@ abstract class QueueAdministrationCommand extends ClientCommand {
         .flatMap(Optional::stream)
         .forEach(
             value -> checkArgument(value >= 0, "a setting is %s; it must not be negative", value));
-    Outcome<GetQueueResponse> current = getClient().getQueue(queue).getStatus();
-    QueueSettings.Builder settings =
-        current.isRefusedWith(FailureCode.NOT_FOUND)
-            ? QueueSettings.newBuilder()
-            : current.getOrThrow().getSettings().toBuilder();
-    settings.setPartitions(partitions.orElse(0));
-    maxAttempts.ifPresent(settings::setMaxAttempts);
-    maxMessagesPerItem.ifPresent(settings::setMaxMessagesPerItem);
-    ConfigureQueueRequest.Builder request =
-        ConfigureQueueRequest.newBuilder()
-            .setQueue(queue)
-            .setSettings(settings)
-            .setRequestId(requestId.value);
-    printResult(sendRequest(Request.newBuilder().setConfigureQueue(request)).getConfigureQueue());
+    Consumer<QueueSettings.Builder> update =
+        settings -> {
+          partitions.ifPresent(settings::setPartitions);
+          maxAttempts.ifPresent(settings::setMaxAttempts);
+          maxMessagesPerItem.ifPresent(settings::setMaxMessagesPerItem);
+        };
+    printResult(getResponse(getClient().getQueue(queue).updateSettings(update, requestId.value)));
   }
 
   @Command(name = "get", description = "Prints a queue's settings and message counts.")

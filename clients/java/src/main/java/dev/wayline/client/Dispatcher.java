@@ -30,6 +30,7 @@ final class Dispatcher {
   static final int MIN_OPEN_CALLS_FOR_STANDBY = 3;
 
   private static final int MEAN_MAINTENANCE_TICKS = 16;
+  private static final long COLD_START_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   final ClientOptions options;
@@ -51,6 +52,7 @@ final class Dispatcher {
   private final AtomicLong idCounter = new AtomicLong();
   private final Future<?> ticker;
   private long lastCallId;
+  private long coldUntilNanos = System.nanoTime();
   private int peakOpenCallCount;
   private int ticksUntilMaintenance = drawMaintenanceTicks();
   private boolean closed;
@@ -165,6 +167,14 @@ final class Dispatcher {
 
   void removeConnection(Connection connection) {
     connections.remove(connection);
+  }
+
+  /** Returns whether every endpoint had failed within the last 20 s, as after a total crash. */
+  boolean isClusterCold(long nowNanos) {
+    if (endpoints.stream().allMatch(Endpoint::hasFailed)) {
+      coldUntilNanos = nowNanos + COLD_START_NANOS;
+    }
+    return nowNanos - coldUntilNanos < 0;
   }
 
   int countOpenCalls() {

@@ -53,7 +53,7 @@ final class Endpoint {
     return !hasFailed() && !isShed && !isEjected(nowNanos) && nowNanos - returnAtNanos >= 0;
   }
 
-  private boolean hasFailed() {
+  boolean hasFailed() {
     return disconnectionCount > 0 || (connection != null && connection.isHandshakeOverdue());
   }
 
@@ -76,10 +76,11 @@ final class Endpoint {
   }
 
   void recordConnection() {
-    if (disconnectionCount > 0) {
-      // Clients return gradually, because a restarted server's code is not compiled yet.
-      returnAtNanos =
-          System.nanoTime() + ThreadLocalRandom.current().nextLong(MAX_RETURN_DELAY_NANOS);
+    long nowNanos = System.nanoTime();
+    // Clients return gradually, because a restarted server's code is not compiled yet. Without a
+    // warm server to stay on, the delay would only turn direct calls into forwards.
+    if (disconnectionCount > 0 && !dispatcher.isClusterCold(nowNanos)) {
+      returnAtNanos = nowNanos + ThreadLocalRandom.current().nextLong(MAX_RETURN_DELAY_NANOS);
     }
     disconnectionCount = 0;
   }

@@ -7,10 +7,14 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads responses, and creates the failures that do not arrive in a {@code ResponseBatch}. */
 final class Responses {
+  /** grpc-java exposes the HTTP status of a response that is not gRPC only in this text. */
+  private static final Pattern HTTP_REFUSAL = Pattern.compile("HTTP status code (4\\d\\d)");
 
   private Responses() {}
 
@@ -27,12 +31,27 @@ final class Responses {
     };
   }
 
-  /** Converts the end of an RPC. Without the server's trailer, the outcome is unknown. */
+  /** Converts the end of an RPC. Unless a server or a proxy refused it, the outcome is unknown. */
   static Response fromStatus(Status status, @Nullable Metadata trailers) {
     Failure failure = trailers == null ? null : trailers.get(Failures.TRAILER);
-    return failure == null
-        ? createFailure(FailureCode.OUTCOME_UNKNOWN, describeStatus(status))
-        : Response.newBuilder().setFailure(failure).build();
+    if (failure != null) {
+      return Response.newBuilder().setFailure(failure).build();
+    }
+    String description = describeStatus(status);
+    Matcher refusal = HTTP_REFUSAL.matcher(description);
+    if (!refusal.lookingAt()) {
+      return createFailure(FailureCode.OUTCOME_UNKNOWN, description);
+    }
+    FailureCode code =
+        switch (refusal.group(1)) {
+          case "401" -> FailureCode.UNAUTHENTICATED;
+          case "403" -> FailureCode.PERMISSION_DENIED;
+          case "408", "499" -> FailureCode.OUTCOME_UNKNOWN;
+          case "413" -> FailureCode.TOO_LARGE;
+          case "429" -> FailureCode.OVERLOADED;
+          default -> FailureCode.INVALID_ARGUMENT;
+        };
+    return createFailure(code, "a proxy answered with " + refusal.group());
   }
 
   static String describeStatus(Status status) {

@@ -60,6 +60,7 @@ final class RetryingCall implements Call {
   private @Nullable Response lastFailure;
   private boolean maybeApplied;
   private boolean cancelled;
+  private boolean followsFailover;
 
   RetryingCall(
       Dispatcher dispatcher,
@@ -142,9 +143,12 @@ final class RetryingCall implements Call {
     return request;
   }
 
-  /** A retry is left to the servers' routing, and a transfer's data never passes the owner. */
+  /**
+   * A retry is left to the servers' routing, except the first one after a lost connection. A
+   * transfer's data never passes the owner.
+   */
   boolean isRoutable() {
-    return attemptCount == 0 && transfer == null;
+    return (attemptCount == 0 || (attemptCount == 1 && followsFailover)) && transfer == null;
   }
 
   /** Returns the request to transmit on {@code connection}. */
@@ -200,6 +204,7 @@ final class RetryingCall implements Call {
       return;
     }
     lastFailure = response;
+    followsFailover = isFailover;
     maybeApplied |= fields != null && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
     if (failure.hasClusterTimeMs()) {
       dispatcher.requestIds.recordSample(failure.getClusterTimeMs(), sentBootNanos);
@@ -246,10 +251,12 @@ final class RetryingCall implements Call {
       failCall(failure);
       return;
     }
+    // Renewals are outside the budget, so that the retries of other calls cannot cost a lease.
+    boolean isExempt = isFailover || request.hasRenew() || request.hasExtend();
     Runnable retry =
         () -> {
           dispatcher.removeUnsent(this);
-          if (isFailover || dispatcher.budget.tryAcquireRetry(System.nanoTime())) {
+          if (isExempt || dispatcher.budget.tryAcquireRetry(System.nanoTime())) {
             dispatcher.dispatchCall(this);
           } else {
             scheduleRetry(failure, INITIAL_JITTER_MILLIS, MAX_JITTER_MILLIS, false);

@@ -7,6 +7,7 @@ import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** A named queue. It is created by its first enqueue, or by {@link #configure}. Thread-safe. */
 public final class WorkQueue {
@@ -160,13 +162,36 @@ public final class WorkQueue {
     }
   }
 
-  /** Creates the queue, or replaces its settings. */
+  /**
+   * Creates the queue, or replaces all of its settings: a limit that {@code settings} omits is
+   * removed. {@link #updateSettings} keeps it.
+   */
   public Outcome<QueueDescription> configure(QueueSettings settings) throws InterruptedException {
-    ConfigureQueueRequest.Builder request =
-        ConfigureQueueRequest.newBuilder().setQueue(name).setSettings(settings);
-    return client
-        .call(Request.newBuilder().setConfigureQueue(request).build())
-        .map(Response::getConfigureQueue);
+    return sendSettings(settings, "");
+  }
+
+  /**
+   * Creates the queue, or applies {@code update} to its present settings. The read and the write
+   * are two calls, so a concurrent change can be overwritten.
+   */
+  public Outcome<QueueDescription> updateSettings(Consumer<QueueSettings.Builder> update)
+      throws InterruptedException {
+    return updateSettings(update, "");
+  }
+
+  /** Updates the settings under the caller's {@code requestId}. */
+  public Outcome<QueueDescription> updateSettings(
+      Consumer<QueueSettings.Builder> update, String requestId) throws InterruptedException {
+    Outcome<GetQueueResponse> status = getStatus();
+    QueueSettings.Builder settings = QueueSettings.newBuilder();
+    if (status instanceof Outcome.Applied) {
+      // The server keeps an omitted `partitions` by itself.
+      settings.mergeFrom(status.getOrThrow().getSettings()).clearPartitions();
+    } else if (!status.isRefusedWith(FailureCode.NOT_FOUND)) {
+      return status.map(unused -> QueueDescription.getDefaultInstance());
+    }
+    update.accept(settings);
+    return sendSettings(settings.build(), requestId);
   }
 
   /** Returns the settings and the message counts. */
@@ -207,6 +232,18 @@ public final class WorkQueue {
       throw new IllegalArgumentException("key is empty; a task needs a key");
     }
     return key;
+  }
+
+  private Outcome<QueueDescription> sendSettings(QueueSettings settings, String requestId)
+      throws InterruptedException {
+    ConfigureQueueRequest.Builder request =
+        ConfigureQueueRequest.newBuilder()
+            .setQueue(name)
+            .setSettings(settings)
+            .setRequestId(requestId);
+    return client
+        .call(Request.newBuilder().setConfigureQueue(request).build())
+        .map(Response::getConfigureQueue);
   }
 
   private static List<ReceiptResult> recordAcks(

@@ -22,6 +22,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -129,6 +130,28 @@ final class StateTransferTest extends ClientTestBase {
     server.getHandler = stream -> stream.onError(Status.NOT_FOUND.asException(trailers));
 
     assertThat(createClient().getState("key").isRefusedWith(FailureCode.NOT_FOUND)).isTrue();
+  }
+
+  @Test
+  void proxysHttpRefusalIsNotRetried() throws Exception {
+    AtomicInteger attemptCount = new AtomicInteger();
+    // The status that grpc-java gives to an HTTP error page.
+    Status refusal =
+        Status.UNKNOWN.withDescription("HTTP status code 413\ninvalid content-type: text/html");
+    server.putHandler =
+        stream -> {
+          attemptCount.incrementAndGet();
+          stream.onError(refusal.asException());
+          return receiveUpload(stream);
+        };
+
+    Reply reply =
+        createClient(createOptions().setCallTimeout(Duration.ofSeconds(10)))
+            .getExchangeClient()
+            .putState(PutStateRequest.getDefaultInstance(), StateSource.of(VALUE));
+
+    assertThat(reply.response().getFailure().getCode()).isEqualTo(FailureCode.TOO_LARGE);
+    assertThat(attemptCount).hasValue(1);
   }
 
   @Test
