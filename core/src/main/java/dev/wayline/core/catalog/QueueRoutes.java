@@ -80,6 +80,11 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
             format.getShardCount());
   }
 
+  /** Selects the partition that depends on nothing but a request's ID. */
+  public int selectHomeIndex(int requestHash) {
+    return selectIndex(entry.getInitialPartitionCount(), requestHash, "");
+  }
+
   /** Selects one of the first {@code count} partitions: by {@code key}, unless that is empty. */
   public int selectIndex(int count, int selector, String key) {
     if (key.isEmpty() || count == 1) {

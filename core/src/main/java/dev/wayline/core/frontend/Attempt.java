@@ -83,6 +83,11 @@ final class Attempt implements Cancellable {
     return identifyRequest("queue/" + Validation.checkQueue(queue), requestId, isFirstAttempt);
   }
 
+  /** Returns whether the request has an ID that no client library or server generated. */
+  boolean hasChosenId() {
+    return requestKey != null && requestKey.getTimeMs() == 0;
+  }
+
   void setWait(int requestedMillis) {
     Validation.checkRange("wait_ms", requestedMillis, 0, Limits.MAX_WAIT_MILLIS);
     waitMillis =
@@ -149,10 +154,14 @@ final class Attempt implements Cancellable {
           command.hasNewState()
               ? Digests.computeCrc32c(command.getNewState().getValue().getSha256())
               : 0;
+      // Without this, a reservation would pass for the record of an applied request.
+      int reservationFingerprint =
+          command.hasReserveIdForPartition() ? ~command.getReserveIdForPartition() : 0;
       command.setRequest(
           requestKey.toBuilder()
               .setHigh(requestKey.getHigh() ^ salt)
-              .setFingerprint(requestKey.getFingerprint() ^ valueFingerprint));
+              .setFingerprint(
+                  requestKey.getFingerprint() ^ valueFingerprint ^ reservationFingerprint));
     }
     if (!isFinished) {
       timer.cancel();

@@ -8,12 +8,14 @@ import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** The public operation that delivers messages. */
 final class DequeueOperation {
   private final QueueDirectory directory;
   private final PartitionCaller caller;
   private final PollLimiter pollLimiter;
+  private final NamedPartitions namedPartitions = new NamedPartitions();
 
   DequeueOperation(QueueDirectory directory, PollLimiter pollLimiter) {
     this.directory = directory;
@@ -39,13 +41,18 @@ final class DequeueOperation {
         attempt,
         request.getQueue(),
         queue -> {
-          int count =
-              request.hasPartition()
-                  ? queue.getMaxCount()
-                  : queue.entry().getInitialPartitionCount();
-          int index = queue.selectIndex(count, selector, "");
-          pollLimiter.submitPoll(
-              attempt, queue, index, createPoll(attempt, queue, index, command, requestHash));
+          IntConsumer submit =
+              index ->
+                  pollLimiter.submitPoll(
+                      attempt,
+                      queue,
+                      index,
+                      createPoll(attempt, queue, index, command, requestHash));
+          if (request.hasPartition()) {
+            namedPartitions.resolveIndex(attempt, queue, selector, submit);
+          } else {
+            submit.accept(queue.selectHomeIndex(requestHash));
+          }
         });
   }
 

@@ -1,10 +1,13 @@
 package dev.wayline.core.frontend;
 
+import com.google.common.primitives.UnsignedInts;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.Receipts;
 import dev.wayline.core.queue.Runs;
 import java.util.function.IntSupplier;
@@ -13,6 +16,7 @@ import java.util.function.IntSupplier;
 final class EnqueueOperation {
   private final PartitionCaller caller;
   private final EnqueueLimiter enqueueLimiter;
+  private final NamedPartitions namedPartitions = new NamedPartitions();
 
   /** {@code maxOpenCount} limits this loop's open enqueues on one partition. */
   EnqueueOperation(QueueDirectory directory, IntSupplier maxOpenCount) {
@@ -25,68 +29,108 @@ final class EnqueueOperation {
         attempt.identifyQueueRequest(
             request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Validation.checkMessages("messages", request.getMessagesList());
-    Command.Enqueue enqueue =
-        Command.Enqueue.newBuilder()
-            .addAllRuns(Runs.encodeMessages(request.getMessagesList()))
-            .setSelector(request.hasPartition() ? request.getPartition() : requestHash)
-            .setIsUnpinned(
-                !request.hasPartition()
-                    && request.getPartitionCount() == 0
-                    && !request.getRequestId().isEmpty())
-            .setCommonKey(
-                request.hasPartition() ? "" : Runs.findCommonKey(request.getMessagesList()))
-            .build();
-    int messageCount = request.getMessagesCount();
-    PartitionCaller.Callback respond =
-        (queue, index, reply) ->
-            attempt
-                .respondWith(
-                    (response, _) -> {
-                      EnqueueResponse.Builder result =
-                          EnqueueResponse.newBuilder()
-                              .setPartitionCount(queue.entry().getPartitionCount());
-                      for (int offset = 0; offset < messageCount; offset++) {
-                        result.addMessageIds(
-                            Receipts.formatMessageId(
-                                index, reply.getOutcome().getFirstSequence() + offset));
-                      }
-                      response.setEnqueue(result);
-                    })
-                .accept(reply);
-    caller.openQueue(
-        attempt,
-        request.getQueue(),
-        queue ->
-            enqueueLimiter.submitEnqueue(
-                attempt,
-                queue.entry(),
-                request.hasPartition() ? 0 : request.getPartitionCount(),
-                onEnd ->
-                    caller.followRedirects(
-                        attempt,
-                        queue,
-                        selectFirstPartition(queue, request, enqueue),
-                        Command.newBuilder().setEnqueue(enqueue),
-                        (newest, index, reply) -> {
-                          onEnd.run();
-                          respond.onReply(newest, index, reply);
-                        })));
+    EnqueueCall call = new EnqueueCall(attempt, request, requestHash);
+    caller.openQueue(attempt, request.getQueue(), call::routeRequest);
   }
 
-  /** Only a request without an ID, which nobody can repeat, may depend on the present count. */
-  private static int selectFirstPartition(
-      QueueRoutes queue, EnqueueRequest request, Command.Enqueue enqueue) {
-    if (enqueue.getIsUnpinned()) {
-      return queue.selectIndex(queue.entry().getInitialPartitionCount(), enqueue.getSelector(), "");
+  /** The steps of one attempt. */
+  private final class EnqueueCall {
+    private final Attempt attempt;
+    private final EnqueueRequest request;
+    private final int requestHash;
+    private final Command.Enqueue enqueue;
+
+    EnqueueCall(Attempt attempt, EnqueueRequest request, int requestHash) {
+      this.attempt = attempt;
+      this.request = request;
+      this.requestHash = requestHash;
+      enqueue =
+          Command.Enqueue.newBuilder()
+              .addAllRuns(Runs.encodeMessages(request.getMessagesList()))
+              .setSelector(request.hasPartition() ? request.getPartition() : requestHash)
+              .setIsUnpinned(!request.hasPartition())
+              .setCommonKey(
+                  request.hasPartition() ? "" : Runs.findCommonKey(request.getMessagesList()))
+              .build();
     }
-    int count =
-        request.hasPartition()
-            ? queue.getMaxCount()
-            : request.getPartitionCount() == 0
-                ? queue.entry().getPartitionCount()
-                : (int)
-                    Math.min(
-                        Integer.toUnsignedLong(request.getPartitionCount()), queue.getMaxCount());
-    return queue.selectIndex(count, enqueue.getSelector(), enqueue.getCommonKey());
+
+    void routeRequest(QueueRoutes queue) {
+      if (request.hasPartition()) {
+        namedPartitions.resolveIndex(
+            attempt,
+            queue,
+            request.getPartition(),
+            index -> reserveId(queue, index, this::sendResponse));
+        return;
+      }
+      enqueueLimiter.submitEnqueue(
+          attempt,
+          queue.entry(),
+          request.getPartitionCount(),
+          onEnd ->
+              reserveId(
+                  queue,
+                  selectFirstPartition(queue),
+                  (newest, index, reply) -> {
+                    onEnd.run();
+                    sendResponse(newest, index, reply);
+                  }));
+    }
+
+    /** Only a request without an ID, which nobody can repeat, may depend on the present count. */
+    private int selectFirstPartition(QueueRoutes queue) {
+      if (request.getPartitionCount() == 0 && !request.getRequestId().isEmpty()) {
+        return queue.selectHomeIndex(requestHash);
+      }
+      int count =
+          request.getPartitionCount() == 0
+              ? queue.entry().getPartitionCount()
+              : UnsignedInts.min(request.getPartitionCount(), queue.getMaxCount());
+      return queue.selectIndex(count, requestHash, enqueue.getCommonKey());
+    }
+
+    /**
+     * Two different requests with one chosen ID can select different partitions. So the ID's home
+     * partition records it first, and reports the conflict.
+     */
+    private void reserveId(QueueRoutes queue, int index, PartitionCaller.Callback callback) {
+      Runnable send =
+          () ->
+              caller.followRedirects(
+                  attempt, queue, index, Command.newBuilder().setEnqueue(enqueue), callback);
+      int homeIndex = queue.selectHomeIndex(requestHash);
+      if (!attempt.hasChosenId() || index == homeIndex) {
+        send.run();
+        return;
+      }
+      PartitionCaller.sendCommand(
+          attempt,
+          queue,
+          queue.getPartition(homeIndex),
+          Command.newBuilder()
+              .setUpdateQueue(Command.Empty.getDefaultInstance())
+              .setReserveIdForPartition(index),
+          reply -> {
+            if (reply.hasFailure()) {
+              callback.onReply(queue, homeIndex, reply);
+            } else {
+              send.run();
+            }
+          });
+    }
+
+    private void sendResponse(QueueRoutes queue, int index, Reply reply) {
+      if (reply.hasFailure()) {
+        attempt.sendFailure(reply.getFailure());
+        return;
+      }
+      EnqueueResponse.Builder result =
+          EnqueueResponse.newBuilder().setPartitionCount(queue.entry().getPartitionCount());
+      for (int offset = 0; offset < request.getMessagesCount(); offset++) {
+        result.addMessageIds(
+            Receipts.formatMessageId(index, reply.getOutcome().getFirstSequence() + offset));
+      }
+      attempt.sendResponse(Response.newBuilder().setEnqueue(result));
+    }
   }
 }

@@ -3,7 +3,6 @@ package dev.wayline.core.queue;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
-import com.google.protobuf.ByteString;
 import dev.wayline.core.table.RowKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +29,9 @@ final class DueCounter {
     this.partition = partition;
     this.lane = lane;
     lanePrefix = partition.getLanePrefix();
-    end = lanePrefix.withBytes(partition.state.getDueEnd());
-    count = partition.state.getDueCount();
+    end = lanePrefix;
+    // An earlier release stored counts that can be too high, so the first scan counts again.
+    partition.state.clearDueEnd().clearDueCount();
   }
 
   long getCount() {
@@ -44,13 +44,6 @@ final class DueCounter {
 
   void onRowChanged(RowKey key, long countChange) {
     count += key.isBefore(end) ? countChange : 0;
-  }
-
-  void saveState() {
-    partition
-        .state
-        .setDueCount(count)
-        .setDueEnd(count == 0 ? ByteString.EMPTY : end.getSuffixAfter(lanePrefix));
   }
 
   /** Runs {@code listener} once the count is up to date, or that has failed or takes too long. */

@@ -67,6 +67,7 @@ final class Lane {
   }
 
   LaneState toStored() {
+    checkState(messageCount >= 0, "the lane before %s counts %s messages", end, messageCount);
     return messageCount == 0
         ? LaneState.getDefaultInstance()
         : LaneState.newBuilder()

@@ -1,5 +1,6 @@
 package dev.wayline.core.queue;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.core.port.Cancellable;
@@ -96,8 +97,9 @@ final class Lanes {
 
   List<TakenMessage> takeMessages(LaneCursor cursor, Entry first, int maxCount) {
     RowKey key = cursor.lane.getStart();
+    long previousCount = cursor.lane.getMessageCount();
     List<TakenMessage> messages = cursor.takeMessages(first, maxCount);
-    countRemoval(cursor, key, messages.size());
+    countRemoval(cursor, key, previousCount - cursor.lane.getMessageCount());
     return messages;
   }
 
@@ -180,7 +182,11 @@ final class Lanes {
         .setDelayed(delayed.lane.toStored())
         .setRedriven(redriven.lane.toStored())
         .setDead(dead.toStored());
-    dueCounter.saveState();
+    checkState(
+        dueCounter.getCount() >= 0 && countDelayed() >= 0,
+        "%s of the %s messages in the delayed lane are counted as due",
+        dueCounter.getCount(),
+        delayed.lane.getMessageCount());
   }
 
   void close() {
@@ -188,7 +194,7 @@ final class Lanes {
     dueTimer.cancel();
   }
 
-  private void countRemoval(LaneCursor cursor, RowKey key, int count) {
+  private void countRemoval(LaneCursor cursor, RowKey key, long count) {
     if (cursor.equals(delayed)) {
       dueCounter.onRowChanged(key, -count);
     }

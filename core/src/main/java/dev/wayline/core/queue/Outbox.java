@@ -1,5 +1,6 @@
 package dev.wayline.core.queue;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -265,8 +266,10 @@ final class Outbox {
   }
 
   private void countMessages(Outgoing outgoing, long sign) {
-    messageCountsBySource.merge(
-        outgoing.getSourceQueue(), sign * outgoing.getMessageCount(), Long::sum);
+    long count =
+        messageCountsBySource.merge(
+            outgoing.getSourceQueue(), sign * outgoing.getMessageCount(), Long::sum);
+    checkState(count >= 0, "the outbox counts %s follow-ups of a queue", count);
     messageCountsBySource.remove(outgoing.getSourceQueue(), 0L);
   }
 

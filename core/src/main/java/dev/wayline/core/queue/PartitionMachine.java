@@ -1,5 +1,7 @@
 package dev.wayline.core.queue;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.primitives.Longs;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
@@ -117,7 +119,7 @@ final class PartitionMachine {
         call.sendReply(Reply.getDefaultInstance());
       }
       case CLOSE_PARTITION -> closeIfEmpty(call);
-      case UPDATE_QUEUE -> root.confirmReply(call, Reply.getDefaultInstance());
+      case UPDATE_QUEUE -> root.getDeduplicator().checkRequestId(call);
       default ->
           call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
     }
@@ -140,6 +142,14 @@ final class PartitionMachine {
   Entry saveState() {
     backlog.blocked.saveChanges();
     backlog.getLanes().saveState();
+    checkState(
+        partition.getInFlightCount() >= 0
+            && partition.getDeliveryCount() >= partition.getInFlightCount()
+            && backlog.blocked.getMessageCount() >= 0,
+        "the partition counts %s deliveries, %s of them in flight, and %s blocked tasks",
+        partition.getDeliveryCount(),
+        partition.getInFlightCount(),
+        backlog.blocked.getMessageCount());
     return Entry.newBuilder().setPartition(partition.state).build();
   }
 

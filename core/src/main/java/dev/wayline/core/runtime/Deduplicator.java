@@ -5,6 +5,7 @@ import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
@@ -79,6 +80,20 @@ public final class Deduplicator {
       records.addRecord(request, outcome, clock.getMillis());
     }
     return outcome;
+  }
+
+  /** Answers an {@code update_queue}, which may look for a request ID or reserve it. */
+  public void checkRequestId(Call call) {
+    Command command = call.getCommand();
+    Reply.Builder reply = Reply.newBuilder();
+    if (command.getFindV1Record()) {
+      reply
+          .setHasV1Record(records.hasFormat1Record(command.getRequest()))
+          .setHasAnyV1Record(records.hasAnyFormat1Record());
+    }
+    if (!command.hasReserveIdForPartition() || applyOnce(call, () -> Outcomes.ACCEPTED) != null) {
+      confirmReply.accept(call, reply.build());
+    }
   }
 
   private @Nullable Outcome replayOutcome(Call call, Outcome recorded) {

@@ -72,6 +72,10 @@ final class RecordGeneration {
     return maxRequestTimeMillis;
   }
 
+  boolean isFormat1() {
+    return !hasPublicFingerprints;
+  }
+
   boolean isFull(long clockMillis) {
     return clockMillis - firstClockMillis >= PERIOD_MILLIS
         || logBytes >= MAX_LOG_BYTES

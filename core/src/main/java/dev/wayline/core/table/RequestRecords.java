@@ -53,6 +53,15 @@ public final class RequestRecords {
     return null;
   }
 
+  public boolean hasFormat1Record(RequestKey request) {
+    return generations.stream()
+        .anyMatch(generation -> generation.isFormat1() && generation.findOutcome(request) != null);
+  }
+
+  public boolean hasAnyFormat1Record() {
+    return !generations.isEmpty() && generations.getFirst().isFormat1();
+  }
+
   public void addRecord(RequestKey request, Outcome outcome, long clockMillis) {
     if (generations.isEmpty() || generations.getLast().isFull(clockMillis)) {
       if (!generations.isEmpty()) {

@@ -1,7 +1,5 @@
 package dev.wayline.core.table;
 
-import dev.wayline.core.proto.Payload;
-import dev.wayline.core.proto.DataObject;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,8 +15,10 @@ import dev.wayline.core.objectstore.ScriptedStore;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.objectstore.TaskScope;
 import dev.wayline.core.port.CoreLimits;
+import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
 import java.util.List;
 import java.util.Map;

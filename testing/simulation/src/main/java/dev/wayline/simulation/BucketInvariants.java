@@ -100,6 +100,10 @@ final class BucketInvariants implements Persistence {
                 root));
   }
 
+  List<String> listRootNames() {
+    return List.copyOf(referencesByRoot.keySet());
+  }
+
   /** Returns the objects that no root references. */
   Set<String> findOrphans() {
     Set<String> orphans = new TreeSet<>(immutableObjects.keySet());

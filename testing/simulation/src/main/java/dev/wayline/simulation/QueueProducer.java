@@ -23,12 +23,15 @@ final class QueueProducer {
       case 1, 2 -> request.setPartitionCount(partitionCountsByQueue.getOrDefault(queue, 1));
       default -> {}
     }
+    // Only messages with equal delays share a run.
+    boolean hasCommonDelay = random.nextBoolean();
+    int commonDelayMillis = workload.drawDelayMillis();
     for (int count = random.drawLogUniform(1, 5); count > 0; count--) {
       request
           .addMessagesBuilder()
           .setBody(workload.drawMessageBody())
           .setKey(workload.drawMessageKey())
-          .setDelayMs(workload.drawDelayMillis());
+          .setDelayMs(hasCommonDelay ? commonDelayMillis : workload.drawDelayMillis());
     }
     workload
         .createCall(request)

@@ -4,16 +4,24 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.node.BucketFormat;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.StoredRows;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +65,50 @@ final class QueueStatisticsTest {
     assertThat(describeCountsAfter(2_500)).isEqualTo("ready_count: 1");
     script.createAck(QUEUE, List.of(dequeueMessage())).awaitSuccess();
     assertThat(describeCountsAfter(500)).isEmpty();
+  }
+
+  @Test
+  void batchThatLeavesTheDelayedLaneIsSubtractedWhole() {
+    List<NewMessage> messages =
+        IntStream.rangeClosed(0, 10)
+            .mapToObj(
+                index ->
+                    script.createMessage("").toBuilder()
+                        .setDelayMs(index < 10 ? 100 : 3_600_000)
+                        .build())
+            .toList();
+    script.createEnqueue(QUEUE, messages).awaitSuccess();
+    assertThat(describeCountsAfter(1_000)).isEqualTo("ready_count: 10 delayed_count: 1");
+
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(10));
+    script.createAck(QUEUE, deliveries).awaitSuccess();
+    assertThat(describeCountsAfter(0)).isEqualTo("delayed_count: 1");
+  }
+
+  @Test
+  void wrongDueCountOfAnEarlierReleaseIsRepaired() throws Exception {
+    script
+        .createEnqueue(
+            QUEUE, List.of(script.createMessage("").toBuilder().setDelayMs(3_600_000).build()))
+        .awaitSuccess();
+    List<RowKey> changedKeys = new ArrayList<>();
+    script.rewriteRoots(
+        version -> {
+          List<Row> rows = StoredRows.listInlineRows(version.getResident());
+          for (int index = 0; index < rows.size(); index++) {
+            if (rows.get(index).getEntry().getPartition().getDelayed().getMessageCount() > 0) {
+              Entry.Builder entry = rows.get(index).getEntry().toBuilder();
+              ByteString row = version.getResident().getRows(index);
+              ByteString key = row.substring(0, row.size() - entry.build().getSerializedSize());
+              entry.getPartitionBuilder().setDueCount(9);
+              version.getResidentBuilder().setRows(index, key.concat(entry.build().toByteString()));
+              changedKeys.add(rows.get(index).getKey());
+            }
+          }
+        });
+
+    assertThat(changedKeys).hasSize(1);
+    assertThat(describeCountsAfter(0)).isEqualTo("delayed_count: 1");
   }
 
   @Test

@@ -17,10 +17,16 @@ import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Three servers on their default limits, and the calls that directed tests share. */
@@ -153,6 +159,24 @@ final class ScriptedCluster {
           return createAck(QUEUE, deliveries);
         });
     return bodies;
+  }
+
+  /** Stops all servers, changes every stored root, and starts the servers again. */
+  void rewriteRoots(Consumer<RootVersion.Builder> change) throws CorruptObjectException {
+    cluster.killAllServers();
+    scheduler.runForMillis(5_000);
+    for (String name : cluster.getBucket().listRootNames()) {
+      ByteString stored = ByteString.copyFrom(cluster.getStore().readObject(name));
+      var version =
+          Envelope.decodeObject(stored, Envelope.Kind.ROOT, RootVersion.parser()).toBuilder();
+      change.accept(version);
+      byte[] body = Envelope.encodeObject(Envelope.Kind.ROOT, version.build()).toByteArray();
+      cluster
+          .getStore()
+          .restoreObject(new ObjectSummary(name, body.length, "rewritten", 0), Body.of(body), 0);
+    }
+    cluster.startAllServers();
+    scheduler.runForMillis(10_000);
   }
 
   long measureMillisUntil(BooleanSupplier condition) {

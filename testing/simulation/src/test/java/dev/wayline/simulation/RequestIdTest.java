@@ -1,0 +1,108 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.RecordLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Request IDs that callers chose, on a queue of four partitions. */
+final class RequestIdTest {
+  private static final int PARTITION_COUNT = 4;
+
+  @ParameterizedTest
+  @EnumSource
+  void enqueueWithAReusedIdConflictsWhateverItsPartition(Layout layout) {
+    ScriptedCluster script = createCluster(layout);
+    EnqueueRequest.Builder first = newEnqueue("key").setPartitionCount(PARTITION_COUNT);
+    Response firstResponse = sendEnqueue(script, first);
+    assertThat(firstResponse.getEnqueue().getMessageIdsList()).hasSize(1);
+
+    List<EnqueueRequest.Builder> others = new ArrayList<>(List.of(newEnqueue("other")));
+    for (int index = 0; index < 2 * PARTITION_COUNT; index++) {
+      others.add(newEnqueue("other" + index).setPartitionCount(PARTITION_COUNT));
+      others.add(newEnqueue("other").setPartition(index));
+    }
+    assertThat(others)
+        .map(other -> sendEnqueue(script, other).getFailure().getCode())
+        .containsOnly(FailureCode.REQUEST_ID_CONFLICT);
+    assertThat(sendEnqueue(script, first)).isEqualTo(firstResponse);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+  }
+
+  // Format 1 took `partition` modulo the count, so it stored the records of 6 in partition 2.
+  @ParameterizedTest
+  @ValueSource(ints = {PARTITION_COUNT, 2 * PARTITION_COUNT})
+  void retryWithAHighPartitionMeetsItsRecordOfFormat1(int laterCount) throws Exception {
+    ScriptedCluster script = createCluster(Layout.OBJECTS);
+    EnqueueResponse enqueued = sendEnqueue(script, newEnqueue("").setPartition(2)).getEnqueue();
+    DequeueRequest.Builder dequeue = newDequeue(QUEUE).setRequestId("dequeue");
+    assertThat(listDequeuedIds(script, dequeue.setPartition(2))).hasSize(1);
+    script.rewriteRoots(
+        version ->
+            version
+                .getRecordLogsBuilderList()
+                .forEach(RecordLog.Builder::clearHasPublicFingerprints));
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(laterCount));
+
+    assertThat(sendEnqueue(script, newEnqueue("").setPartition(6)).getEnqueue().getMessageIdsList())
+        .isEqualTo(enqueued.getMessageIdsList());
+    assertThat(listDequeuedIds(script, dequeue.setPartition(6)))
+        .isEqualTo(enqueued.getMessageIdsList());
+    assertThat(script.getStatistics().getReadyCount()).isZero();
+  }
+
+  private static ScriptedCluster createCluster(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(PARTITION_COUNT));
+    return script;
+  }
+
+  private static EnqueueRequest.Builder newEnqueue(String key) {
+    return EnqueueRequest.newBuilder()
+        .setQueue(QUEUE)
+        .setRequestId("enqueue")
+        .addMessages(NewMessage.newBuilder().setKey(key));
+  }
+
+  private static Response sendEnqueue(ScriptedCluster script, EnqueueRequest.Builder enqueue) {
+    return sendRequest(script, Request.newBuilder().setEnqueue(enqueue));
+  }
+
+  private static List<String> listDequeuedIds(
+      ScriptedCluster script, DequeueRequest.Builder dequeue) {
+    Response response = sendRequest(script, Request.newBuilder().setDequeue(dequeue));
+    return Lists.transform(response.getDequeue().getMessagesList(), Delivery::getMessageId);
+  }
+
+  /** Bypasses {@link ClientCall}, which gives every request an ID of its own. */
+  private static Response sendRequest(ScriptedCluster script, Request.Builder request) {
+    List<Response> responses = new ArrayList<>();
+    new ClientConnection(
+            script.scheduler,
+            script.cluster,
+            request.build(),
+            false,
+            false,
+            (response, _) -> responses.add(response))
+        .sendRequest("client", Network.Traffic.OTHER);
+    script.measureMillisUntil(() -> !responses.isEmpty());
+    return responses.getFirst();
+  }
+}
