@@ -48,7 +48,7 @@ class GrpcTest {
   private static final AcquireRequest WAITING_ACQUIRE =
       AcquireRequest.newBuilder().setKey("k").setWaitMs(60_000).build();
   private static final PutStateRequest PUT_HEADER =
-      PutStateRequest.newBuilder().setKey("k").setToken(1).build();
+      PutStateRequest.newBuilder().setKey("k").setToken(1).setSize(0).build();
   private static final GetStateRequest GET_STATE = GetStateRequest.newBuilder().setKey("k").build();
 
   @AutoClose private final TestServer server;
@@ -218,6 +218,20 @@ class GrpcTest {
     assertThat(node.states).isEmpty();
   }
 
+  /** grpc-js cancels a stream by ending it, and resets it only afterwards. */
+  @Test
+  void uploadWithoutSizeOrSha256IsNotPublished() throws Exception {
+    var firstPart =
+        PutStateRequest.newBuilder().setKey("k").setToken(1).setData(createRandomBytes(10));
+    Failure failure =
+        new GrpcCall<>(channel, WaylineGrpc.getPutStateMethod())
+            .sendLast(firstPart.build())
+            .awaitFailure();
+    assertThat(failure.getCode()).isEqualTo(FailureCode.INVALID_ARGUMENT);
+    assertThat(failure.getMessage()).contains("sha256", "size");
+    assertThat(node.states).isEmpty();
+  }
+
   @Test
   void uploadReportsAnEarlyFailureOrAnEmptyStream() throws Exception {
     var fenced = new GrpcCall<>(channel, WaylineGrpc.getPutStateMethod());
@@ -291,7 +305,7 @@ class GrpcTest {
     var upload = new GrpcCall<>(channel, WaylineGrpc.getPutStateMethod());
     for (int offset = 0; offset <= value.size(); offset += 1 << 20) {
       PutStateRequest.Builder message =
-          offset == 0 ? PUT_HEADER.toBuilder() : PutStateRequest.newBuilder();
+          offset == 0 ? PUT_HEADER.toBuilder().setSize(value.size()) : PutStateRequest.newBuilder();
       upload.stream.sendMessage(
           message
               .setData(value.substring(offset, Math.min(value.size(), offset + (1 << 20))))

@@ -164,6 +164,11 @@ final class StateOperations {
           "sha256 is %s, but the data for key \"%s\" has %s; send it again"
               .formatted(request.getSha256(), key, sha256);
       onReply.accept(Outcomes.createFailureReply(FailureCode.INVALID_ARGUMENT, message));
+    } else if (request.hasSize() && request.getSize() != state.getValue().getSize()) {
+      String message =
+          "size is %s, but the data for key \"%s\" has %d bytes; send it again"
+              .formatted(Long.toUnsignedString(request.getSize()), key, state.getValue().getSize());
+      onReply.accept(Outcomes.createFailureReply(FailureCode.INVALID_ARGUMENT, message));
     } else if (request.getStage()) {
       result.setStagedState(sha256);
       attempt.sendToKey(

@@ -65,6 +65,19 @@ final class TransferLimitsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 100_000})
+  void uploadThatEndsBeforeItsSizeIsNotPublished(int receivedBytes) {
+    PutStateRequest write = createWrite(receivedBytes).toBuilder().setSize(200_000).build();
+    List<Response> responses = new ArrayList<>();
+    loop.execute(() -> service.openUpload(write, responses::add).finish());
+    simulation.scheduler.runForMillis(5_000);
+
+    assertThat(responses.getFirst().getFailure().getMessage()).startsWith("size is 200000");
+    assertThat(runCalls(1, request -> request.getGetStateBuilder().setKey("k")))
+        .allMatch(response -> response.getFailure().getCode() == FailureCode.NOT_FOUND);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 100_000})
   void uploadIsNotPublishedLongAfterItsLastByte(int size) {
     PutStateRequest write = createWrite(size);

@@ -102,7 +102,7 @@ final class ServerConnection implements AutoCloseable {
 
     private Upload(PutStateRequest request) {
       data = request.getData();
-      parts.onNext(request.toBuilder().clearData().build());
+      parts.onNext(request.toBuilder().clearData().setSize(data.size()).build());
     }
 
     Response sendRemainder() {
