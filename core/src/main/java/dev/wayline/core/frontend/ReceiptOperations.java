@@ -6,6 +6,7 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.ExtendRequest;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.ReceiptResult;
@@ -42,6 +43,14 @@ import org.jspecify.annotations.Nullable;
 final class ReceiptOperations {
   /** A packed queue can have a partition in each shard, after those that are roots. */
   private static final int MAX_PARTITION_INDEX = 1 << 16;
+
+  private static final ReceiptResult FENCED_BY_RECOVERY =
+      ReceiptResult.newBuilder()
+          .setError(
+              Failures.create(
+                  FailureCode.FENCED,
+                  "The receipt was issued before the bucket was recovered; dequeue again"))
+          .build();
 
   private final QueueDirectory directory;
 
@@ -144,12 +153,17 @@ final class ReceiptOperations {
       @Nullable NextMessages nextMessages,
       BiFunction<Response.Builder, ReceiptsResponse, Response.Builder> setter) {
     Validation.checkBatchCount("receipts", texts.size());
+    QueueRoutes routes = directory.getRoutes(queue);
     ReceiptResult[] results = new ReceiptResult[texts.size()];
     Receipt[] receipts = new Receipt[texts.size()];
     Map<Target, List<Integer>> indexesByTarget = new LinkedHashMap<>();
     for (int index = 0; index < texts.size(); index++) {
       try {
         Receipt receipt = parseReceipt(queue, texts.get(index));
+        if (receipt.hasGeneration() && receipt.getGeneration() < routes.format().getGeneration()) {
+          results[index] = FENCED_BY_RECOVERY;
+          continue;
+        }
         receipts[index] = receipt;
         Target target =
             new Target(
@@ -162,7 +176,6 @@ final class ReceiptOperations {
       }
     }
     List<List<Integer>> groups = List.copyOf(indexesByTarget.values());
-    QueueRoutes routes = directory.getRoutes(queue);
     NextDequeue next =
         nextMessages == null || groups.isEmpty()
             ? null

@@ -83,7 +83,8 @@ public final class KeyReplies {
 
   public static Reply.Builder reportValidity(KeyRow key, Call call, long token) {
     boolean isValid =
-        KeyRules.isHolder(key.getState(), Holder.newBuilder().setToken(token).build(), false);
+        KeyRules.isHolder(key.getState(), Holder.newBuilder().setToken(token).build(), false)
+            && !key.isTokenBeforeRecovery();
     return Reply.newBuilder()
         .setToken(token)
         .setValidForMs(isValid ? call.getMillisUntil(key.reportValidity()) : 0);

@@ -1,6 +1,7 @@
 package dev.wayline.core.key;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -83,8 +84,18 @@ public final class KeyRow {
     return entry.getKey();
   }
 
+  boolean isTokenBeforeRecovery() {
+    return getState().getToken() <= root.getNumberFloor();
+  }
+
+  /**
+   * Throws if a token or version would not rise, so that the root is reloaded and not committed.
+   */
   public void putEntry(Entry next) {
     Table table = root.getTable();
+    // The resident entry is newer than this one if another KeyRow has changed the key.
+    KeyRules.checkSuccessor(
+        requireNonNullElse(table.getResident(rowKey), entry).getKey(), next.getKey());
     boolean becomesPaged = !next.getKey().hasLease() && !root.getId().isSingleKey();
     if (isPaged || becomesPaged) {
       table.replacePaged(rowKey, isPaged ? entry : null, becomesPaged ? next : null);

@@ -1,5 +1,7 @@
 package dev.wayline.core.key;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Payloads;
@@ -30,6 +32,7 @@ public final class KeyRules {
       case ACQUIRE -> acquireLease(entry, command.getAcquire(), clockMillis, floor);
       default ->
           isHolder(entry.getKey(), getHolder(command), command.hasRevoke())
+                  && !isFencedByRecovery(command, floor)
               ? applyAsHolder(entry, command, clockMillis, floor)
               : refuseCommand(entry, FailureCode.FENCED);
     };
@@ -63,6 +66,23 @@ public final class KeyRules {
         .build();
   }
 
+  /** Throws unless each new lease has a higher token, and each new value a higher version. */
+  static void checkSuccessor(KeyState previous, KeyState next) {
+    boolean isNewLease = next.hasLease() && !previous.hasLease();
+    checkState(
+        next.getToken() >= previous.getToken() + (isNewLease ? 1 : 0),
+        "token %s would follow token %s",
+        next.getToken(),
+        previous.getToken());
+    checkState(
+        next.getVersion() > previous.getVersion()
+            || (next.getVersion() == previous.getVersion()
+                && next.getValue().equals(previous.getValue())),
+        "version %s would follow version %s",
+        next.getVersion(),
+        previous.getVersion());
+  }
+
   /** Returns whether a blob is not referenced, and its token has ended. */
   public static boolean isBlobGarbage(KeyState key, long token, long nonce) {
     boolean hasTokenEnded = token < key.getToken() || (token == key.getToken() && !key.hasLease());
@@ -74,6 +94,13 @@ public final class KeyRules {
         && key.getToken() == holder.getToken()
         && (allowsRevoked || !key.getLease().getRevoked())
         && (!holder.hasTask() || holder.getTask().equals(key.getLease().getTask()));
+  }
+
+  /**
+   * A rollback may have undone later grants, so a lease from before a recovery can only be ended.
+   */
+  private static boolean isFencedByRecovery(Command command, long floor) {
+    return getHolder(command).getToken() <= floor && !command.hasRelease() && !command.hasRevoke();
   }
 
   private static Change acquireLease(

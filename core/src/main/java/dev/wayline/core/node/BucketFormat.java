@@ -41,6 +41,7 @@ public final class BucketFormat {
   private final Consumer<String> onRefused;
   private String tag = "";
   private int failureCount;
+  private int conflictCount;
   private int notFoundCount;
   private int damagedReadCount;
 
@@ -68,7 +69,10 @@ public final class BucketFormat {
   /** Creates the object unless it exists, and reports the format that is stored. */
   public void createFormat(Layout layout, int shardCount, Consumer<Format> onFormat) {
     writeFormat(
-        buildFormat(loop.getRandom().nextLong(), layout, shardCount), new IfAbsent(), onFormat);
+        buildFormat(loop.getRandom().nextLong(), layout, shardCount),
+        new IfAbsent(),
+        onFormat,
+        () -> readFormat(onFormat));
   }
 
   public void readFormat(Consumer<Format> onFormat) {
@@ -91,10 +95,24 @@ public final class BucketFormat {
    */
   void replaceFormat(Format format, Consumer<Format> onFormat) {
     writeFormat(
-        format.toBuilder().setStorageVersion(STORAGE_VERSION).build(), new IfMatch(tag), onFormat);
+        format.toBuilder().setStorageVersion(STORAGE_VERSION).build(),
+        new IfMatch(tag),
+        onFormat,
+        () -> readFormat(onFormat));
   }
 
-  private void writeFormat(Format format, Precondition precondition, Consumer<Format> onFormat) {
+  /**
+   * Reports the newest format, which a CAS of the same content proves. A tag that is a hash of the
+   * content stays the same, so servers that start together do not conflict.
+   */
+  void confirmFormat(Consumer<Format> onFormat) {
+    Runnable retry =
+        () -> Backoff.scheduleRetry(loop, ++conflictCount, () -> confirmFormat(onFormat));
+    readFormat(format -> writeFormat(format, new IfMatch(tag), onFormat, retry));
+  }
+
+  private void writeFormat(
+      Format format, Precondition precondition, Consumer<Format> onFormat, Runnable onRejected) {
     store.put(
         ObjectNames.FORMAT,
         Envelope.encodeObject(Envelope.Kind.FORMAT, format),
@@ -102,9 +120,9 @@ public final class BucketFormat {
         result -> {
           switch (result) {
             case Written _ -> onFormat.accept(format);
-            case PreconditionFailed _ -> readFormat(onFormat);
+            case PreconditionFailed _ -> onRejected.run();
             case Failed failed ->
-                retryFailure(failed, () -> writeFormat(format, precondition, onFormat));
+                retryFailure(failed, () -> writeFormat(format, precondition, onFormat, onRejected));
           }
         });
   }
@@ -113,6 +131,8 @@ public final class BucketFormat {
     try {
       Format format = Envelope.decodeObject(found.body(), Envelope.Kind.FORMAT, Format.parser());
       tag = found.tag();
+      notFoundCount = 0;
+      damagedReadCount = 0;
       onFormat.accept(format);
     } catch (CorruptObjectException e) {
       if (++damagedReadCount < MAX_DAMAGED_READ_COUNT) {

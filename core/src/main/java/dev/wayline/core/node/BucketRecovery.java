@@ -3,6 +3,7 @@ package dev.wayline.core.node;
 import dev.wayline.core.objectstore.Backoff;
 import dev.wayline.core.objectstore.Counters;
 import dev.wayline.core.objectstore.RollbackDetector;
+import dev.wayline.core.objectstore.ServerFence;
 import dev.wayline.core.objectstore.StoreClient;
 import dev.wayline.core.objectstore.StoredAlarm;
 import dev.wayline.core.port.Loop;
@@ -11,8 +12,8 @@ import dev.wayline.core.proto.Format;
 import java.util.function.Consumer;
 
 /**
- * Puts a bucket that was rolled back or copied in service again. It stores an alarm, which stops
- * the present generation's servers, and then gives the bucket a new ID and a higher generation. An
+ * Puts a bucket that was rolled back or copied in service again. It stores an alarm, fences the
+ * present generation's servers, and then gives the bucket a new ID and a higher generation. An
  * interrupted recovery leaves the bucket out of service, and can be repeated.
  */
 public final class BucketRecovery {
@@ -22,6 +23,7 @@ public final class BucketRecovery {
   private final Loop loop;
   private final BucketFormat bucket;
   private final StoredAlarm alarm;
+  private final ServerFence fence;
   private final Consumer<String> onRefused;
   private final long newBucketId;
   private int conflictCount;
@@ -30,28 +32,29 @@ public final class BucketRecovery {
   public BucketRecovery(Loop loop, ObjectStore store, Consumer<String> onRefused) {
     this.loop = loop;
     this.bucket = new BucketFormat(loop, store, onRefused);
-    this.alarm =
-        new StoredAlarm(new StoreClient(loop, store, new Counters(), new RollbackDetector()));
+    StoreClient client = new StoreClient(loop, store, new Counters(), new RollbackDetector());
+    this.alarm = new StoredAlarm(client);
+    this.fence = new ServerFence(client, store.getEndpointCount());
     this.onRefused = onRefused;
     this.newBucketId = loop.getRandom().nextLong();
   }
 
   /** Keeps the bucket out of service for {@code waitMillis} before it raises the generation. */
   public void recoverBucket(int minGeneration, long waitMillis, Consumer<Format> onRecovered) {
-    bucket.readFormat(
+    bucket.confirmFormat(
         format -> {
           int nextGeneration = Math.max(minGeneration, format.getGeneration() + 1);
-          if (format.getBucketId() == newBucketId) {
-            onRecovered.accept(format);
-          } else if (nextGeneration > MAX_GENERATION) {
+          if (nextGeneration > MAX_GENERATION) {
             onRefused.accept("The bucket has used all of its " + MAX_GENERATION + " generations");
-          } else {
-            alarm.raiseAlarm(
-                nextGeneration,
-                generation ->
-                    loop.schedule(
-                        waitMillis, () -> raiseGeneration(format, generation, onRecovered)));
+            return;
           }
+          alarm.raiseAlarm(
+              nextGeneration,
+              generation ->
+                  fence.fenceServers(
+                      () ->
+                          loop.schedule(
+                              waitMillis, () -> raiseGeneration(format, generation, onRecovered))));
         });
   }
 
@@ -61,9 +64,12 @@ public final class BucketRecovery {
         stored -> {
           if (stored.getBucketId() == newBucketId) {
             onRecovered.accept(stored);
-          } else {
+          } else if (stored.getGeneration() < generation) {
+            // The read is stale, or a starting server has changed the tag.
             Backoff.scheduleRetry(
-                loop, ++conflictCount, () -> recoverBucket(generation, 0, onRecovered));
+                loop, ++conflictCount, () -> raiseGeneration(stored, generation, onRecovered));
+          } else {
+            recoverBucket(generation, 0, onRecovered);
           }
         });
   }

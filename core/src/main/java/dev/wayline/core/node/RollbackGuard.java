@@ -6,6 +6,7 @@ import dev.wayline.core.objectstore.StoredAlarm;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,12 +17,15 @@ import org.slf4j.LoggerFactory;
 final class RollbackGuard {
   private static final Logger logger = LoggerFactory.getLogger(RollbackGuard.class);
   private static final long POLL_MILLIS = 2000;
+  private static final String REPLACED_MESSAGE =
+      "The bucket was replaced while this server started; start it again";
 
   private final Storage storage;
   private final ObjectStore store;
   private final Runnable stopServing;
   private final Consumer<String> onRefused;
-  private boolean isOpen;
+  private final StoredAlarm alarm;
+  private @Nullable Format openFormat;
 
   RollbackGuard(
       Storage storage, ObjectStore store, Runnable stopServing, Consumer<String> onRefused) {
@@ -29,38 +33,52 @@ final class RollbackGuard {
     this.store = store;
     this.stopServing = stopServing;
     this.onRefused = onRefused;
+    this.alarm = new StoredAlarm(storage.store());
   }
 
-  /** Runs {@code onOpen} once the bucket of {@code format} is watched and has no alarm. */
-  void watchBucket(Format format, Runnable onOpen) {
+  /**
+   * Passes the newest format to {@code onOpen}, once the bucket is watched and has no alarm. {@code
+   * firstRead} may be stale, or its bucket may have been replaced before it had the witnesses.
+   */
+  void watchBucket(Format firstRead, Consumer<Format> onOpen) {
+    Consumer<Format> onFormat =
+        format -> {
+          if (BucketFormat.isLegacy(format)) {
+            onRefused.accept(REPLACED_MESSAGE);
+          } else if (format.getBucketId() == firstRead.getBucketId()) {
+            confirmAlarm(format, onOpen);
+          } else {
+            // The recovery that wrote this format may have fenced the new witnesses.
+            getDetector().checkWitnesses(storage.loop(), () -> confirmAlarm(format, onOpen));
+          }
+        };
+    getDetector().start(storage, store, this::handleAlarm);
     getDetector()
-        .start(
-            storage,
-            store,
-            format.getGeneration(),
-            // The bucket may have been emptied or replaced before it had the witnesses.
-            () ->
-                new BucketFormat(storage.loop(), store, onRefused)
-                    .readFormat(current -> openIfUnchanged(format, current, onOpen)),
-            () -> handleAlarm(format));
+        .checkWitnesses(
+            storage.loop(),
+            () -> new BucketFormat(storage.loop(), store, onRefused).confirmFormat(onFormat));
   }
 
-  private void openIfUnchanged(Format format, Format current, Runnable onOpen) {
-    if (current.getBucketId() != format.getBucketId()) {
-      onRefused.accept("The bucket was replaced while this server started; start it again");
-    } else if (!getDetector().isAlarmed()) {
-      isOpen = true;
-      onOpen.run();
-    }
+  private void confirmAlarm(Format format, Consumer<Format> onOpen) {
+    alarm.confirmAlarm(
+        minGeneration -> {
+          if (format.getGeneration() < minGeneration) {
+            onRefused.accept(RollbackDetector.ALARM_MESSAGE);
+          } else if (!getDetector().isAlarmed()) {
+            openFormat = format;
+            getDetector().setGeneration(format.getGeneration());
+            onOpen.accept(format);
+          }
+        });
   }
 
-  private void handleAlarm(Format format) {
-    if (isOpen) {
+  private void handleAlarm() {
+    if (openFormat == null) {
+      onRefused.accept(REPLACED_MESSAGE);
+    } else {
       logger.error(RollbackDetector.ALARM_MESSAGE);
       stopServing.run();
-      awaitRecovery(format);
-    } else {
-      storeAlarm(format, () -> onRefused.accept(RollbackDetector.ALARM_MESSAGE));
+      awaitRecovery(openFormat);
     }
   }
 
@@ -81,7 +99,15 @@ final class RollbackGuard {
   }
 
   private void storeAlarm(Format format, Runnable onStored) {
-    new StoredAlarm(storage.store()).raiseAlarm(format.getGeneration() + 1, _ -> onStored.run());
+    // A write at every poll would keep changing the tag that the recovery needs for its own CAS.
+    alarm.readAlarm(
+        minGeneration -> {
+          if (minGeneration > format.getGeneration()) {
+            onStored.run();
+          } else {
+            alarm.raiseAlarm(format.getGeneration() + 1, _ -> onStored.run());
+          }
+        });
   }
 
   private RollbackDetector getDetector() {

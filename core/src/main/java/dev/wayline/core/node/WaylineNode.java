@@ -120,7 +120,7 @@ public final class WaylineNode implements Node {
                   storages.getLast(),
                   control.peers(),
                   new BucketFormat(controlLoop, control.store(), onRefused),
-                  format -> guard.watchBucket(format, () -> joinCluster(format, onRefused)))
+                  format -> guard.watchBucket(format, newest -> joinCluster(newest, onRefused)))
               .openBucket();
         });
   }

@@ -20,7 +20,7 @@ final class CommitBarrier {
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 16;
 
   /** A rollback can be detected only if it undoes a check, so one follows each commit this soon. */
-  private static final long CHECK_DELAY_MILLIS = 2000;
+  static final long CHECK_DELAY_MILLIS = 2000;
 
   private static final int MAX_BACKOFF_COUNT = 4;
 
@@ -71,6 +71,10 @@ final class CommitBarrier {
     if (consecutiveFailureCount.incrementAndGet() >= MAX_CONSECUTIVE_FAILURE_COUNT) {
       interruptionCount.incrementAndGet();
     }
+  }
+
+  void recordInterruption() {
+    interruptionCount.incrementAndGet();
   }
 
   void recordCommit() {
@@ -124,7 +128,10 @@ final class CommitBarrier {
     hasUncheckedCommit.set(false);
     checker.accept(
         verdict -> {
-          if (verdict == Witness.Verdict.INCONCLUSIVE) {
+          if (verdict == Witness.Verdict.CONFLICT) {
+            recordInterruption();
+          }
+          if (verdict == Witness.Verdict.CONFLICT || verdict == Witness.Verdict.INCONCLUSIVE) {
             Backoff.scheduleRetry(
                 mainLoop,
                 Math.min(attemptCount, MAX_BACKOFF_COUNT),

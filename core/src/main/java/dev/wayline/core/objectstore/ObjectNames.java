@@ -73,7 +73,11 @@ public final class ObjectNames {
   }
 
   static String getWitnessName(int endpointIndex, long processId) {
-    return getPrefix(endpointIndex) + "witness/" + HexFormat.of().toHexDigits(processId);
+    return getWitnessPrefix(endpointIndex) + HexFormat.of().toHexDigits(processId);
+  }
+
+  static String getWitnessPrefix(int endpointIndex) {
+    return getPrefix(endpointIndex) + "witness/";
   }
 
   /** Returns one of the {@link #PREFIX_COUNT} prefixes of immutable objects. */

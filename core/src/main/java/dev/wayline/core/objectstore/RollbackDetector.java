@@ -28,38 +28,47 @@ public final class RollbackDetector {
   private volatile List<CommitBarrier> barriers = List.of();
   private volatile boolean isAlarmed;
 
+  /** No stored alarm applies until the generation is known. */
+  private int generation = Integer.MAX_VALUE;
+
   public boolean isAlarmed() {
     return isAlarmed;
   }
 
   /**
-   * Creates a witness on each endpoint, and reads the alarm. Then it runs {@code onStarted}, unless
-   * {@code onAlarm} has run. Both run at most once, on the loop of {@code storage}.
+   * Starts to watch the store. {@code onAlarm} runs at most once, on the loop of {@code storage}.
    */
-  public void start(
-      Storage storage, ObjectStore store, int generation, Runnable onStarted, Runnable onAlarm) {
-    int endpointCount = store.getEndpointCount();
-    Checker checker = new Checker(storage, generation, onAlarm);
+  public void start(Storage storage, ObjectStore store, Runnable onAlarm) {
     List<CommitBarrier> created = new ArrayList<>();
-    for (int index = 0; index < endpointCount; index++) {
+    for (int index = 0; index < store.getEndpointCount(); index++) {
       String name = ObjectNames.getWitnessName(index, storage.processClocks().getLocalProcessId());
       Witness witness = new Witness(storage.store(), name, storage.config().hasMd5Tags());
       created.add(
           new CommitBarrier(
               storage.loop(),
               store.getMinRestartMillis(),
-              onVerdict -> checker.runCheck(witness, onVerdict)));
+              new Checker(storage, witness, onAlarm)::runCheck));
     }
     barriers = List.copyOf(created);
-    Runnable onStep =
-        Join.afterTwoCalls(
-            () -> {
-              if (!isAlarmed) {
-                onStarted.run();
-              }
-            });
-    checker.readAlarm(onStep);
-    awaitAllEndpoints(storage.loop(), onStep);
+  }
+
+  /** Sets the generation that each later check compares with the stored alarm. */
+  public void setGeneration(int generation) {
+    this.generation = generation;
+  }
+
+  /**
+   * Creates or checks the witness on each endpoint. {@code onIntact} runs unless there is an alarm.
+   */
+  public void checkWitnesses(Loop loop, Runnable onIntact) {
+    barriers.forEach(CommitBarrier::recordInterruption);
+    awaitAllEndpoints(
+        loop,
+        () -> {
+          if (!isAlarmed) {
+            onIntact.run();
+          }
+        });
   }
 
   /** An idle server inherits an alarmed peer's roots, so its witnesses must be as recent. */
@@ -90,17 +99,17 @@ public final class RollbackDetector {
   private final class Checker {
     private final Storage storage;
     private final StoredAlarm alarm;
-    private final int generation;
+    private final Witness witness;
     private final Runnable onAlarm;
 
-    Checker(Storage storage, int generation, Runnable onAlarm) {
+    Checker(Storage storage, Witness witness, Runnable onAlarm) {
       this.storage = storage;
       this.alarm = new StoredAlarm(storage.store());
-      this.generation = generation;
+      this.witness = witness;
       this.onAlarm = onAlarm;
     }
 
-    void runCheck(Witness witness, Consumer<Witness.Verdict> onVerdict) {
+    void runCheck(Consumer<Witness.Verdict> onVerdict) {
       Runnable onStep = Join.afterTwoCalls(() -> onVerdict.accept(Witness.Verdict.INTACT));
       StoreRequest<?> read = readAlarm(onStep);
       read.setTimeout(ALARM_READ_TIMEOUT_MILLIS, onStep);
@@ -118,10 +127,10 @@ public final class RollbackDetector {
           });
     }
 
-    StoreRequest<?> readAlarm(Runnable onRead) {
+    private StoreRequest<?> readAlarm(Runnable onRead) {
       return alarm.readAlarm(
-          reading -> {
-            if (generation < reading.minGeneration()) {
+          minGeneration -> {
+            if (generation < minGeneration) {
               stopServing();
             }
             onRead.run();

@@ -1,5 +1,6 @@
 package dev.wayline.core.objectstore;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.GetResult;
@@ -13,13 +14,25 @@ import java.util.function.IntConsumer;
 
 /** The object that takes every generation of a bucket below a minimum out of service. */
 public final class StoredAlarm {
+  /** Reported for a damaged object, which may have had any minimum. */
+  private static final int UNKNOWN_GENERATION = Integer.MAX_VALUE;
+
   private final StoreClient store;
 
   /** A version of the object; {@code minGeneration} is 0 if there is none. */
-  record Reading(int minGeneration, Precondition precondition) {}
+  private record Reading(int minGeneration, Precondition precondition) {
+    int getKnownMinGeneration() {
+      return minGeneration == UNKNOWN_GENERATION ? 0 : minGeneration;
+    }
+  }
 
   public StoredAlarm(StoreClient store) {
     this.store = store;
+  }
+
+  /** Reports a lower bound of the minimum, because the read may be stale. */
+  public StoreRequest<GetResult> readAlarm(IntConsumer onRead) {
+    return readVersion(reading -> onRead.accept(reading.getKnownMinGeneration()));
   }
 
   /** Raises the minimum to at least {@code minGeneration}, and reports the one that is stored. */
@@ -28,33 +41,67 @@ public final class StoredAlarm {
   }
 
   private void raiseAlarm(int minGeneration, IntConsumer onStored, int attemptCount) {
-    readAlarm(
+    Runnable retry =
+        () ->
+            Backoff.scheduleRetry(
+                store.loop,
+                attemptCount,
+                () -> raiseAlarm(minGeneration, onStored, attemptCount + 1));
+    readVersion(
+        reading ->
+            writeVersion(
+                Math.max(minGeneration, reading.getKnownMinGeneration()),
+                reading.precondition,
+                onStored,
+                retry));
+  }
+
+  /** Reports the newest minimum, which a CAS of the same content proves. */
+  public void confirmAlarm(IntConsumer onConfirmed) {
+    confirmAlarm(onConfirmed, 1);
+  }
+
+  private void confirmAlarm(IntConsumer onConfirmed, int attemptCount) {
+    Runnable retry =
+        () ->
+            Backoff.scheduleRetry(
+                store.loop, attemptCount, () -> confirmAlarm(onConfirmed, attemptCount + 1));
+    // Another starting server may just have created the object. Its MD5 tag needs no fresh read.
+    Runnable tryPredictedTag =
+        () ->
+            writeVersion(0, new IfMatch(Digests.computeMd5Hex(encodeAlarm(0))), onConfirmed, retry);
+    readVersion(
         reading -> {
-          if (reading.minGeneration >= minGeneration) {
-            onStored.accept(reading.minGeneration);
-            return;
+          if (reading.minGeneration == UNKNOWN_GENERATION) {
+            onConfirmed.accept(UNKNOWN_GENERATION);
+          } else {
+            writeVersion(
+                reading.minGeneration,
+                reading.precondition,
+                onConfirmed,
+                reading.precondition instanceof IfAbsent ? tryPredictedTag : retry);
           }
-          Alarm alarm = Alarm.newBuilder().setMinGeneration(minGeneration).build();
-          store.putObject(
-              ObjectNames.ALARM,
-              Envelope.encodeObject(Envelope.Kind.ALARM, alarm),
-              reading.precondition,
-              Priority.CONTROL,
-              (result, _) -> {
-                if (result instanceof Written) {
-                  onStored.accept(minGeneration);
-                } else {
-                  Backoff.scheduleRetry(
-                      store.loop,
-                      attemptCount,
-                      () -> raiseAlarm(minGeneration, onStored, attemptCount + 1));
-                }
-                return true;
-              });
         });
   }
 
-  StoreRequest<GetResult> readAlarm(Consumer<Reading> onReading) {
+  private void writeVersion(
+      int minGeneration, Precondition precondition, IntConsumer onWritten, Runnable onFailure) {
+    store.putObject(
+        ObjectNames.ALARM,
+        encodeAlarm(minGeneration),
+        precondition,
+        Priority.CONTROL,
+        (result, _) -> {
+          if (result instanceof Written) {
+            onWritten.accept(minGeneration);
+          } else {
+            onFailure.run();
+          }
+          return true;
+        });
+  }
+
+  private StoreRequest<GetResult> readVersion(Consumer<Reading> onReading) {
     return store.getObject(
         ObjectNames.ALARM,
         Priority.CONTROL,
@@ -70,13 +117,18 @@ public final class StoredAlarm {
         });
   }
 
+  private static ByteString encodeAlarm(int minGeneration) {
+    return Envelope.encodeObject(
+        Envelope.Kind.ALARM, Alarm.newBuilder().setMinGeneration(minGeneration).build());
+  }
+
   private int decodeMinGeneration(Found found) {
     try {
       return Envelope.decodeObject(found.body(), Envelope.Kind.ALARM, Alarm.parser())
           .getMinGeneration();
     } catch (CorruptObjectException e) {
       store.reportCorruption(ObjectNames.ALARM, e.getMessage());
-      return 1; // No alarm has a lower one.
+      return UNKNOWN_GENERATION;
     }
   }
 }

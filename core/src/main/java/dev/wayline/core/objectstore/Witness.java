@@ -19,6 +19,9 @@ import java.util.function.Consumer;
  * precondition must be false. Such a write stores a marker, in case its reply is lost.
  */
 final class Witness {
+  /** The version that stops the witness's process. */
+  static final ByteString MARKER = encodeVersion(WitnessVersion.newBuilder().setRolledBack(true));
+
   private final StoreClient store;
   private final String name;
   private final boolean hasMd5Tags;
@@ -28,6 +31,8 @@ final class Witness {
   enum Verdict {
     INTACT,
     ROLLED_BACK,
+    /** A CAS was rejected, and no read has shown yet whether an earlier attempt was the cause. */
+    CONFLICT,
     INCONCLUSIVE
   }
 
@@ -94,7 +99,7 @@ final class Witness {
             if (result instanceof Found found) {
               examineVersion(found);
             } else {
-              onVerdict.accept(Verdict.INCONCLUSIVE);
+              onVerdict.accept(Verdict.CONFLICT);
             }
             return true;
           });
@@ -107,14 +112,14 @@ final class Witness {
             Envelope.decodeObject(found.body(), Envelope.Kind.WITNESS, WitnessVersion.parser());
       } catch (CorruptObjectException e) {
         store.reportCorruption(name, e.getMessage());
-        onVerdict.accept(Verdict.INCONCLUSIVE);
+        onVerdict.accept(Verdict.CONFLICT);
         return;
       }
       long sequence = version.getSequence();
       if (version.getRolledBack()) {
         onVerdict.accept(Verdict.ROLLED_BACK);
       } else if (sequence < confirmed.sequence) {
-        writeMarker(new IfMatch(found.tag()), () -> onVerdict.accept(Verdict.INCONCLUSIVE));
+        writeMarker(new IfMatch(found.tag()), () -> onVerdict.accept(Verdict.CONFLICT));
       } else {
         confirmVersion(
             sequence,
@@ -130,10 +135,7 @@ final class Witness {
 
     private void writeMarker(Precondition falsePrecondition, Runnable onRejected) {
       writeObject(
-          encodeVersion(WitnessVersion.newBuilder().setRolledBack(true)),
-          falsePrecondition,
-          _ -> onVerdict.accept(Verdict.ROLLED_BACK),
-          onRejected);
+          MARKER, falsePrecondition, _ -> onVerdict.accept(Verdict.ROLLED_BACK), onRejected);
     }
 
     private void writeObject(

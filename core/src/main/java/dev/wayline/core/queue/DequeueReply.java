@@ -85,6 +85,7 @@ final class DequeueReply {
             .setAttempt(message.getAttempt())
             .setKey(message.getKey())
             .setToken(message.getToken())
+            .setGeneration(partition.root.getFormat().getGeneration())
             .build();
     Delivery.Builder delivery =
         Delivery.newBuilder()

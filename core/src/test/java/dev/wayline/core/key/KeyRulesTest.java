@@ -1,6 +1,7 @@
 package dev.wayline.core.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
@@ -8,9 +9,12 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.StateValue;
 import dev.wayline.core.proto.TaskId;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class KeyRulesTest {
@@ -156,6 +160,32 @@ class KeyRulesTest {
         Command.WriteState.newBuilder().setHolder(Holder.newBuilder().setToken(1_001));
     assertThat(applyCommand(Command.newBuilder().setWriteState(delete), 0).getVersion())
         .isEqualTo(1_001);
+  }
+
+  @Test
+  void leaseFromBeforeARecoveryCanOnlyBeEnded() {
+    acquireLease();
+    numberFloor = 1_000;
+    assertThat(writeState(Command.WriteState.newBuilder()).getRefusal())
+        .isEqualTo(FailureCode.FENCED);
+    assertThat(acquireLease().getRefusal()).isEqualTo(FailureCode.LEASE_HELD);
+    applyCommand(
+        Command.newBuilder().setRelease(Command.Release.newBuilder().setHolder(FIRST_HOLDER)), 0);
+    assertThat(acquireLease().getToken()).isEqualTo(1_001);
+  }
+
+  @Test
+  void successorWhoseTokenOrVersionDoesNotRiseIsRejected() {
+    KeyState key = KeyState.newBuilder().setToken(5).setVersion(7).build();
+    for (KeyState.Builder next :
+        List.of(
+            key.toBuilder().setToken(4),
+            key.toBuilder().setLease(Lease.getDefaultInstance()),
+            key.toBuilder().setVersion(6),
+            key.toBuilder().setValue(StateValue.newBuilder().setSize(1)))) {
+      assertThatIllegalStateException()
+          .isThrownBy(() -> KeyRules.checkSuccessor(key, next.build()));
+    }
   }
 
   private void stageValue(String sha256) {

@@ -14,7 +14,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,7 +102,7 @@ final class RollbackTest {
     assertThat(sendAcquire("unused").statusCode()).isGreaterThanOrEqualTo(500);
     waitUntil(
         "the stored alarm",
-        () -> Files.exists(directory.resolve(PREFIX_DIRECTORY + "/alarm/xl.meta")));
+        () -> shell.runScript("wayline inspect object alarm || true").contains("min_generation"));
     assertThat(sendAcquire("key").body()).contains("wayline recover");
     assertThat(cluster.isServerReady(0)).isFalse();
   }

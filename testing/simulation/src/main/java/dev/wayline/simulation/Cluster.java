@@ -29,6 +29,8 @@ final class Cluster {
   /** The Unix time at which a run starts. */
   static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
 
+  static final String OPERATOR_ADDRESS = "operator:1";
+
   private static final String COPY_ADDRESS = "copy:1";
 
   private final VirtualScheduler scheduler;
@@ -108,6 +110,12 @@ final class Cluster {
         loop,
         new StoreConnection(scheduler, this, loop),
         new PeerConnection(scheduler, this, loop));
+  }
+
+  /** Returns a loop and a store for an operator's command, in a process that runs no server. */
+  Node.LoopResources createOperatorResources() {
+    return createResources(
+        new ServerProcess(scheduler, scenario.createNodeConfig(OPERATOR_ADDRESS), this).drawLoop());
   }
 
   /** Returns the newest process at {@code address}, which may have terminated. */

@@ -24,7 +24,7 @@ final class RollbackRun {
 
   private static final String COUNTER = "fault ROLLBACK";
   private static final int CHUNKED_VALUE_BYTES = 100_000;
-  private static final Faults HEALTHY = Faults.NONE.withHistory(3_600_000);
+  static final Faults HEALTHY = Faults.NONE.withHistory(3_600_000);
 
   private final VirtualScheduler scheduler;
   private final RandomSource random;
@@ -47,7 +47,8 @@ final class RollbackRun {
    */
   static boolean isExpectedAlarm(VirtualScheduler scheduler, String message) {
     return scheduler.getCounters().contains(COUNTER)
-        && message.equals(RollbackDetector.ALARM_MESSAGE);
+        && (message.equals(RollbackDetector.ALARM_MESSAGE)
+            || message.startsWith("The bucket has been recovered"));
   }
 
   void runScenario() {
@@ -111,15 +112,23 @@ final class RollbackRun {
 
   /** Returns the immutable objects of the restored bucket. */
   private List<ObjectSummary> rollBack(long backupMicros) {
-    scheduler.traceEvent("store", "goes back to", backupMicros / 1e6);
-    scheduler.incrementCounter(COUNTER);
     isRolledBack = true;
-    store.rollBack(backupMicros, scheduler.getMicros());
+    List<ObjectSummary> objects = restoreBucket(scheduler, cluster, backupMicros);
     store.setFaults(
         HEALTHY
             .withStaleReads(random.drawOptionalFraction(0.5), 5_000)
             .withRepeatedWrites(random.nextBoolean() ? 0.5 : 0)
             .withErrors(random.drawOptionalFraction(0.1)));
+    return objects;
+  }
+
+  /** Takes the store back to {@code backupMicros}, and returns its immutable objects. */
+  static List<ObjectSummary> restoreBucket(
+      VirtualScheduler scheduler, Cluster cluster, long backupMicros) {
+    scheduler.traceEvent("store", "goes back to", backupMicros / 1e6);
+    scheduler.incrementCounter(COUNTER);
+    SimulatedStore store = cluster.getStore();
+    store.rollBack(backupMicros, scheduler.getMicros());
     List<ObjectSummary> objects =
         store.listObjects("").stream()
             .filter(object -> ObjectNames.parseDataName(object.name()) != null)

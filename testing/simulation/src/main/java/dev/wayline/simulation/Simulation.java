@@ -62,6 +62,10 @@ final class Simulation {
     try {
       if (seed % RollbackRun.SEED_INTERVAL == 0) {
         new RollbackRun(simulation).runScenario();
+        new RecoveryRun(
+                new Simulation(
+                    random, simulation.cluster.getScenario().withSufficientMemory(), traceSink))
+            .runScenario();
       } else {
         simulation.runRandomWorkload();
       }

@@ -77,6 +77,8 @@ final class StoreConnection implements ObjectStore {
         !(precondition instanceof Unconditional)
             || ObjectNames.parseDataName(name) != null
             || name.equals(ObjectNames.CLOCKS)
+            || (name.contains("/witness/")
+                && loop.getProcess().getAddress().equals(Cluster.OPERATOR_ADDRESS))
             || name.startsWith(BucketInvariants.PROCESS_PREFIX),
         "Mutable object %s was written without a precondition",
         name);

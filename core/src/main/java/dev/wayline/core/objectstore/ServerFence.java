@@ -1,0 +1,112 @@
+package dev.wayline.core.objectstore;
+
+import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.Unconditional;
+import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.core.proto.Members;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops running servers that stale reads keep from seeing an alarm. It overwrites every {@link
+ * Witness} that the member list or a listing reveals, so that the next CAS on it fails.
+ */
+public final class ServerFence {
+  /** Within this time a server that commits has checked its witness. */
+  private static final long EFFECT_MILLIS = 2 * CommitBarrier.CHECK_DELAY_MILLIS;
+
+  private static final int CONCURRENCY = 64;
+
+  /** Credentials need not permit listings. */
+  private static final int MAX_LIST_ATTEMPT_COUNT = 5;
+
+  private final StoreClient store;
+  private final List<Integer> endpointIndexes;
+  private final Set<String> witnessNames = new TreeSet<>();
+
+  public ServerFence(StoreClient store, int endpointCount) {
+    this.store = store;
+    this.endpointIndexes = IntStream.range(0, endpointCount).boxed().toList();
+  }
+
+  public void fenceServers(Runnable onFenced) {
+    Runnable awaitEffect =
+        () -> store.loop.schedule(witnessNames.isEmpty() ? 0 : EFFECT_MILLIS, onFenced);
+    Runnable onSourceRead =
+        Join.afterTwoCalls(
+            () -> Pipeline.runSteps(witnessNames, CONCURRENCY, this::writeMarker, awaitEffect));
+    readMembers(onSourceRead);
+    Pipeline.runSteps(
+        endpointIndexes,
+        CONCURRENCY,
+        (index, onListed) -> listWitnesses(index, null, onListed),
+        onSourceRead);
+  }
+
+  private void readMembers(Runnable onRead) {
+    store.getObject(
+        ObjectNames.MEMBERS,
+        Priority.CONTROL,
+        (result, _) -> {
+          if (result instanceof Failed) {
+            return false;
+          }
+          if (result instanceof Found found) {
+            addMembers(found);
+          }
+          onRead.run();
+          return true;
+        });
+  }
+
+  private void addMembers(Found found) {
+    try {
+      Members members =
+          Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser());
+      for (Members.Member member : members.getMembersList()) {
+        endpointIndexes.forEach(
+            index -> witnessNames.add(ObjectNames.getWitnessName(index, member.getProcessId())));
+      }
+    } catch (CorruptObjectException e) {
+      store.reportCorruption(ObjectNames.MEMBERS, e.getMessage());
+    }
+  }
+
+  private void listWitnesses(int endpointIndex, @Nullable String pageToken, Runnable onListed) {
+    store.listObjects(
+        ObjectNames.getWitnessPrefix(endpointIndex),
+        pageToken,
+        (result, request) -> {
+          if (result instanceof ObjectStore.Page page) {
+            page.objects().forEach(object -> witnessNames.add(object.name()));
+            if (page.nextPageToken() != null) {
+              listWitnesses(endpointIndex, page.nextPageToken(), onListed);
+              return true;
+            }
+          } else if (request.getResultCount() < MAX_LIST_ATTEMPT_COUNT) {
+            return false;
+          }
+          onListed.run();
+          return true;
+        });
+  }
+
+  private void writeMarker(String name, Runnable onWritten) {
+    store.putObject(
+        name,
+        Witness.MARKER,
+        new Unconditional(),
+        Priority.CONTROL,
+        (result, _) -> {
+          if (result instanceof Written) {
+            onWritten.run();
+          }
+          return result instanceof Written;
+        });
+  }
+}
