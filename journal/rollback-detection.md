@@ -42,7 +42,7 @@ restored root references it again, and that deletion would destroy the backup.
 It holds the lowest generation that may serve, so `recover` never has to delete it, and a stale read of an old `format` meets it too.
 It is not named after the bucket ID, because a rollback can bring an old ID back. Servers read it at the start and in every check.
 A store with stale reads can hide it from a server that started after the rollback, until a read is fresh. A CAS at each start would
-close that gap, but would make simultaneous starts conflict, with a full read lag for each conflict.
+close that gap, but would make simultaneous starts conflict, with a full read lag for each conflict. That choice was wrong: see [recovery.md](recovery.md).
 
 The store monitor used to test a silent store by creating `format` if absent, which recreated it on an emptied bucket. It now writes `ping`.
 
