@@ -42,13 +42,13 @@ final class BlockingTransfer {
             result -> tasks.add(() -> reply = result));
   }
 
-  static Reply runCall(Dispatcher dispatcher, Request request, Rpc rpc)
+  static Reply runCall(Dispatcher dispatcher, Request request, boolean isResumable, Rpc rpc)
       throws IOException, InterruptedException {
     if (dispatcher.loop.inEventLoop()) {
       throw new IllegalStateException("a state transfer must not run on the client's event loop");
     }
     BlockingTransfer transfer = new BlockingTransfer(dispatcher, request, rpc);
-    dispatcher.startCall(transfer.call);
+    dispatcher.startCall(isResumable ? transfer.call.makeResumable() : transfer.call);
     return transfer.awaitReply();
   }
 

@@ -12,13 +12,15 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a key, as its holder reads and writes it. Writes carry the fencing token and are
- * numbered, so one whose outcome is unknown can never overwrite a later one. Thread-safe.
+ * numbered, so one whose outcome is unknown can never overwrite a later one. Calls wait while the
+ * grant is suspended. Thread-safe.
  */
 public final class Checkpoint {
   /** A larger value is streamed, so that it does not delay the other calls on the connection. */
@@ -53,6 +55,7 @@ public final class Checkpoint {
    * small value comes from the grant and costs no call.
    */
   public Outcome<Optional<State>> getState() throws InterruptedException {
+    boolean isHeld = renewer.awaitResumption();
     if (sequence.get() == UNORDERED_SEQUENCE && grantedState == null) {
       return new Outcome.Applied<>(Optional.empty());
     }
@@ -62,10 +65,15 @@ public final class Checkpoint {
         && StateTransfers.computeSha256(grantedState.getData()).equals(grantedState.getSha256())) {
       return new Outcome.Applied<>(Optional.of(grantedState));
     }
-    Outcome<State> outcome = client.getState(key);
+    Outcome<State> outcome = detectLoss(client.getState(key, isHeld));
     return outcome.isRefusedWith(FailureCode.NOT_FOUND)
         ? new Outcome.Applied<>(Optional.empty())
         : outcome.map(Optional::of);
+  }
+
+  /** Like {@link WaylineClient#downloadState}, for this key. */
+  public Outcome<State> downloadState(Path file) throws IOException, InterruptedException {
+    return detectLoss(client.downloadState(key, file, renewer.awaitResumption()));
   }
 
   public Outcome<PutStateResponse> putState(StateSource value)
@@ -80,17 +88,19 @@ public final class Checkpoint {
   }
 
   public Outcome<DeleteStateResponse> deleteState() throws InterruptedException {
+    boolean isHeld = renewer.awaitResumption();
     DeleteStateRequest.Builder request =
         DeleteStateRequest.newBuilder()
             .setKey(key)
             .setToken(token)
             .setSequence(sequence.incrementAndGet());
-    return detectLoss(client.call(Request.newBuilder().setDeleteState(request).build()))
+    return detectLoss(client.call(Request.newBuilder().setDeleteState(request).build(), isHeld))
         .map(Response::getDeleteState);
   }
 
   Outcome<PutStateResponse> writeState(PutStateRequest.Builder request, StateSource value)
       throws IOException, InterruptedException {
+    boolean isHeld = renewer.awaitResumption();
     request.setKey(key).setToken(token);
     if (!request.getStage()) {
       request.setSequence(sequence.incrementAndGet());
@@ -98,10 +108,10 @@ public final class Checkpoint {
     ByteString data = readIfSmall(value);
     Outcome<Response> outcome;
     if (data == null) {
-      outcome = client.getExchangeClient().putState(request.build(), value).toOutcome();
+      outcome = client.getExchangeClient().putState(request.build(), value, isHeld).toOutcome();
     } else {
       request.setData(data).setSha256(StateTransfers.computeSha256(data));
-      outcome = client.call(Request.newBuilder().setPutState(request).build());
+      outcome = client.call(Request.newBuilder().setPutState(request).build(), isHeld);
     }
     return detectLoss(outcome).map(Response::getPutState);
   }
@@ -114,9 +124,13 @@ public final class Checkpoint {
     }
   }
 
-  private Outcome<Response> detectLoss(Outcome<Response> outcome) {
+  private <T> Outcome<T> detectLoss(Outcome<T> outcome) {
     if (outcome.isRefusedWith(FailureCode.FENCED)) {
       renewer.reportLoss();
+    } else if (outcome instanceof Outcome.Unknown
+        || outcome.isRefusedWith(FailureCode.UNAVAILABLE)
+        || outcome.isRefusedWith(FailureCode.OVERLOADED)) {
+      renewer.observeValidity();
     }
     return outcome;
   }

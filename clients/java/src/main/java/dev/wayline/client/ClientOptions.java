@@ -35,6 +35,7 @@ public final class ClientOptions {
   final ChannelCredentials credentials;
   final String owner;
   final Duration callTimeout;
+  final Duration resumeTimeout;
   final EventLoops eventLoops;
   final AttemptObserver observer;
   final BootClock clock;
@@ -48,6 +49,7 @@ public final class ClientOptions {
     credentials = builder.createCredentials();
     owner = builder.owner;
     callTimeout = builder.callTimeout;
+    resumeTimeout = builder.resumeTimeout;
     eventLoops = builder.eventLoops == null ? EventLoops.getDefault() : builder.eventLoops;
     observer = builder.observer;
     clock = builder.clock;
@@ -92,6 +94,7 @@ public final class ClientOptions {
     private @Nullable String bearerToken;
     private String owner = "java-" + ProcessHandle.current().pid();
     private Duration callTimeout = Duration.ofSeconds(30);
+    private Duration resumeTimeout = Duration.ofMinutes(5);
     private @Nullable EventLoops eventLoops;
     private @Nullable BiFunction<String, EventLoop, ManagedChannel> channelFactory;
     private AttemptObserver observer = new AttemptObserver() {};
@@ -164,6 +167,15 @@ public final class ClientOptions {
     /** Sets how long a call and its retries may take beyond its wait. Default: 30 seconds. */
     public Builder setCallTimeout(Duration timeout) {
       callTimeout = checkCallTimeout(timeout);
+      return this;
+    }
+
+    /**
+     * Sets how long a suspended {@link Grant} waits for a renewal, and how much longer than the
+     * call timeout its calls are retried. Zero ends a grant when it lapses. Default: 5 minutes.
+     */
+    public Builder setResumeTimeout(Duration timeout) {
+      resumeTimeout = Duration.ofMillis(Durations.toDelayMillis("resume timeout", timeout));
       return this;
     }
 

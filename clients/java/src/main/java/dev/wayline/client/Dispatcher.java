@@ -55,7 +55,7 @@ final class Dispatcher {
   private long coldUntilNanos = System.nanoTime();
   private int peakOpenCallCount;
   private int ticksUntilMaintenance = drawMaintenanceTicks();
-  private boolean closed;
+  private volatile boolean closed;
 
   Dispatcher(ClientOptions options) {
     this.options = options;
@@ -185,6 +185,7 @@ final class Dispatcher {
     return count;
   }
 
+  /** Thread-safe. */
   boolean isClosed() {
     return closed;
   }

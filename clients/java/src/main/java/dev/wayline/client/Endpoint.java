@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** The health of one server across its connections. Confined to the event loop. */
 final class Endpoint {
   private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
-  private static final long MAX_RECONNECT_DELAY_NANOS = SECONDS.toNanos(2);
+
+  /** After an outage, servers give holders only 3 s more to renew. */
+  private static final long MAX_RECONNECT_DELAY_NANOS = SECONDS.toNanos(1);
+
   private static final int FAILURES_BEFORE_EJECTION = 3;
   private static final long EJECTION_NANOS = SECONDS.toNanos(2);
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);

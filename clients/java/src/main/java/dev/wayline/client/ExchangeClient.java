@@ -22,11 +22,13 @@ import java.util.function.Consumer;
  */
 public final class ExchangeClient implements AutoCloseable {
   final BootClock clock;
+  final Duration resumeTimeout;
   private final Dispatcher dispatcher;
 
   /** Creates a client. It connects on the first call. */
   public ExchangeClient(ClientOptions options) {
     clock = options.clock;
+    resumeTimeout = options.resumeTimeout;
     dispatcher = new Dispatcher(options);
   }
 
@@ -50,12 +52,28 @@ public final class ExchangeClient implements AutoCloseable {
   }
 
   /**
+   * Starts a call of a running job, such as its completion. It is retried under one request ID for
+   * the call timeout plus the resume timeout, so that it outlasts an outage. A dequeue gets the
+   * resume timeout only once an attempt may have been applied.
+   */
+  public Call sendResumable(Request request, Consumer<Reply> callback) {
+    return dispatcher.startCall(
+        new RetryingCall(dispatcher, request, dispatcher.options.callTimeout, null, callback)
+            .makeResumable());
+  }
+
+  /**
    * Streams a value of any size with its SHA-256 digest. Blocks the calling thread.
    *
    * @param header every field but {@code data}; {@code sha256} is computed when empty
    * @throws IOException if {@code source} fails before any attempt could have been applied
    */
   public Reply putState(PutStateRequest header, StateSource source)
+      throws IOException, InterruptedException {
+    return putState(header, source, /* isResumable= */ false);
+  }
+
+  Reply putState(PutStateRequest header, StateSource source, boolean isResumable)
       throws IOException, InterruptedException {
     PutStateRequest.Builder builder = header.toBuilder();
     if (header.getSha256().isEmpty()) {
@@ -64,6 +82,7 @@ public final class ExchangeClient implements AutoCloseable {
     return BlockingTransfer.runCall(
         dispatcher,
         Request.newBuilder().setPutState(builder).build(),
+        isResumable,
         (channel, request) -> StateTransfers.uploadState(channel, request.getPutState(), source));
   }
 
@@ -72,9 +91,15 @@ public final class ExchangeClient implements AutoCloseable {
    * calling thread. The reply's {@code get_state} has no {@code data}.
    */
   public Reply getState(String key, StateSink sink) throws IOException, InterruptedException {
+    return getState(key, sink, /* isResumable= */ false);
+  }
+
+  Reply getState(String key, StateSink sink, boolean isResumable)
+      throws IOException, InterruptedException {
     return BlockingTransfer.runCall(
         dispatcher,
         Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey(key)).build(),
+        isResumable,
         (channel, request) -> StateTransfers.downloadState(channel, request.getGetState(), sink));
   }
 
@@ -89,6 +114,10 @@ public final class ExchangeClient implements AutoCloseable {
    */
   public String createUniqueId() {
     return dispatcher.createUniqueId();
+  }
+
+  boolean isClosed() {
+    return dispatcher.isClosed();
   }
 
   /** Closes the connections. Open calls end as unknown, or as unavailable if they were not sent. */

@@ -1,15 +1,20 @@
 package dev.wayline.client;
 
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.Optional;
 
 /**
  * Something held for a limited time: a {@link Lease} or a {@link ReceivedMessage}. It renews itself
  * at a third of its TTL until it is ended, closed or lost. Thread-safe.
+ *
+ * <p>A grant that lapses without a refusal is <i>suspended</i>: its holder must not act, its calls
+ * and {@link #checkValid} wait, and a renewal within the resume timeout makes it valid again. It is
+ * lost instead if the holder may have seen the lapse, through {@link #isValid}, {@link
+ * #getRemainingTime}, a loss listener or a failed call.
  */
 public abstract sealed class Grant implements AutoCloseable permits Lease, ReceivedMessage {
   final WaylineClient client;
@@ -22,22 +27,53 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
   }
 
   /**
-   * Returns whether nobody else can hold it now, by the local clock. Once false, it stays false.
+   * Returns whether nobody else can hold it now, by the local clock. Once false, it stays false, so
+   * this ends a suspended grant.
    */
   public final boolean isValid() {
-    return !getRemainingTime().isZero();
+    return renewer.observeValidity();
   }
 
-  /** Returns how long it stays valid if no further renewal succeeds. */
+  /**
+   * Waits while the grant is suspended.
+   *
+   * @throws WaylineException with {@code FENCED} if it has ended
+   */
+  public final void checkValid() throws InterruptedException {
+    renewer.awaitResumption();
+    if (peekRemainingTime().isEmpty()) {
+      throw new WaylineException(Failures.create(FailureCode.FENCED, "the lease has ended"));
+    }
+  }
+
+  /**
+   * Returns how long it stays valid if no further renewal succeeds. In that case it is then lost,
+   * not suspended.
+   */
   public final Duration getRemainingTime() {
-    return renewer.getRemainingTime();
+    return renewer.observeRemainingTime();
+  }
+
+  /**
+   * Returns the remaining time, zero while the grant is suspended, or empty once it has ended. This
+   * permits a suspension, so it is only for a supervisor that pauses the job and never abandons it.
+   */
+  public final Optional<Duration> peekRemainingTime() {
+    return renewer.peekRemainingTime();
   }
 
   /**
    * Runs {@code listener} on a thread of its own when the grant expires by the local clock or a
-   * server fences it; at once if that has happened. It does not run once the holder ends the grant.
+   * server fences it; at once if that has happened. A grant with a listener is never suspended. The
+   * listener does not run once the holder ends the grant.
    */
   public final void addLossListener(Runnable listener) {
+    renewer.forbidSuspension();
+    addFinalLossListener(listener);
+  }
+
+  /** Like {@link #addLossListener}, but permits a suspension, and does not report one. */
+  final void addFinalLossListener(Runnable listener) {
     var unused = renewer.loss.thenRun(() -> new Thread(listener, "wayline-loss-listener").start());
   }
 
@@ -50,12 +86,13 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
     if (ended) {
       return;
     }
-    CompletableFuture<Reply> reply = new CompletableFuture<>();
-    sendRelease(reply::complete);
+    if (renewer.loss.isDone()) {
+      abandonGrant();
+      return;
+    }
+    markEnded();
     try {
-      if (!renewer.loss.isDone()) {
-        WaylineClient.awaitResult(reply);
-      }
+      WaylineClient.awaitResult(client.getExchangeClient().send(createReleaseRequest()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -64,22 +101,37 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
   /** Returns the request that gives the grant back. */
   abstract Request createReleaseRequest();
 
-  /** Gives the grant back without waiting for the reply. */
-  final void abandonGrant() {
-    sendRelease(reply -> {});
+  /** Returns the request that gives back a grant which the holder could not use. */
+  Request createAbandonRequest() {
+    return createReleaseRequest();
   }
 
-  private void sendRelease(Consumer<Reply> callback) {
+  /** Gives back a grant that is lost or was never used, without waiting for the reply. */
+  final void abandonGrant() {
+    markEnded();
+    client.getExchangeClient().sendResumable(createAbandonRequest(), reply -> {});
+  }
+
+  private void markEnded() {
     ended = true;
     renewer.stop();
-    client.getExchangeClient().send(createReleaseRequest(), callback);
   }
 
-  /** Sends the request that ends the grant. */
-  final Outcome<Response> endWith(Request request) throws InterruptedException {
+  /** Sends the request that gives the grant back. That needs no validity, so it does not wait. */
+  final Outcome<Response> releaseWith(Request request) throws InterruptedException {
+    return endWith(request, /* isResumable= */ false);
+  }
+
+  /** Sends the request that commits the job's result and ends the grant. */
+  final Outcome<Response> completeWith(Request request) throws InterruptedException {
+    return endWith(request, renewer.awaitResumption());
+  }
+
+  private Outcome<Response> endWith(Request request, boolean isResumable)
+      throws InterruptedException {
     renewer.beginEnding();
     try {
-      return recordEnd(client.call(request));
+      return recordEnd(client.call(request, isResumable));
     } finally {
       renewer.stop();
     }

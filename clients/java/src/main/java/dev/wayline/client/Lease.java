@@ -53,12 +53,13 @@ public final class Lease extends Grant {
   }
 
   public Outcome<ReleaseResponse> release() throws InterruptedException {
-    return endWith(createReleaseRequest()).map(Response::getRelease);
+    return releaseWith(createReleaseRequest()).map(Response::getRelease);
   }
 
   /** Writes the key's state and releases the key in one commit. */
   public Outcome<PutStateResponse> releaseWithState(StateSource value)
       throws IOException, InterruptedException {
+    renewer.awaitResumption();
     renewer.beginEnding();
     try {
       return recordEnd(checkpoint.writeState(PutStateRequest.newBuilder().setRelease(true), value));

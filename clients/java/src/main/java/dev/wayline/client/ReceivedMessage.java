@@ -1,6 +1,9 @@
 package dev.wayline.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CompleteResponse;
@@ -13,7 +16,11 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CodingErrorAction;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A delivered message, hidden from other consumers while it is valid. A task also holds its key.
@@ -23,6 +30,7 @@ public final class ReceivedMessage extends Grant {
   final String queue;
   private final Delivery delivery;
   private final Checkpoint checkpoint;
+  private volatile @Nullable Request lastNack;
 
   private ReceivedMessage(WaylineClient client, Renewer renewer, String queue, Delivery delivery) {
     super(client, renewer);
@@ -81,14 +89,27 @@ public final class ReceivedMessage extends Grant {
 
   /** Removes the message from the queue. */
   public Outcome<ReceiptResult> ack() throws InterruptedException {
-    return endWith(createAckRequest().build())
+    return completeWith(createAckRequest().build())
         .flatMap(response -> toOutcome(response.getAck().getResults(0)));
   }
 
   /** Returns the message to the queue, to be delivered again after {@code delay}. */
   public Outcome<ReceiptResult> nack(Duration delay) throws InterruptedException {
-    return endWith(createNackRequest(Durations.toDelayMillis("delay", delay)))
-        .flatMap(response -> toOutcome(response.getNack().getResults(0)));
+    return nack(delay, "");
+  }
+
+  /** Like {@link #nack(Duration)}, and stores the first 4 KiB of {@code error} with the message. */
+  public Outcome<ReceiptResult> nack(Duration delay, String error) throws InterruptedException {
+    return sendNack(createNackRequest(delay, error, /* refundsAttempt= */ false));
+  }
+
+  /**
+   * Like {@link #nack(Duration, String)}, but the attempt does not count toward the queue's {@code
+   * max_attempts}. It is for an interruption, which says nothing about the message.
+   */
+  public Outcome<ReceiptResult> refundAttempt(Duration delay, String error)
+      throws InterruptedException {
+    return sendNack(createNackRequest(delay, error, /* refundsAttempt= */ true));
   }
 
   /**
@@ -99,7 +120,7 @@ public final class ReceivedMessage extends Grant {
       throws IOException, InterruptedException {
     Outcome<Request.Builder> request = prepareCompletion(completion);
     return request instanceof Outcome.Applied
-        ? endWith(request.getOrThrow().build()).flatMap(ReceivedMessage::toCompletionOutcome)
+        ? completeWith(request.getOrThrow().build()).flatMap(ReceivedMessage::toCompletionOutcome)
         : request.map(unused -> CompleteResponse.getDefaultInstance());
   }
 
@@ -140,7 +161,19 @@ public final class ReceivedMessage extends Grant {
 
   @Override
   Request createReleaseRequest() {
-    return createNackRequest(0);
+    // After a failed nack, another one without its delay, error and refund would replace them.
+    Request earlier = lastNack;
+    return earlier != null
+        ? earlier
+        : createNackRequest(Duration.ZERO, "", /* refundsAttempt= */ false);
+  }
+
+  @Override
+  Request createAbandonRequest() {
+    Request earlier = lastNack;
+    return earlier != null
+        ? earlier
+        : createNackRequest(Duration.ZERO, "", /* refundsAttempt= */ true);
   }
 
   static Outcome<ReceiptResult> toOutcome(ReceiptResult result) {
@@ -154,13 +187,30 @@ public final class ReceivedMessage extends Grant {
         .setAck(AckRequest.newBuilder().setQueue(queue).addReceipts(delivery.getReceipt()));
   }
 
-  private Request createNackRequest(int delayMillis) {
+  private Outcome<ReceiptResult> sendNack(Request request) throws InterruptedException {
+    lastNack = request;
+    return releaseWith(request).flatMap(response -> toOutcome(response.getNack().getResults(0)));
+  }
+
+  Request createNackRequest(Duration delay, String error, boolean refundsAttempt) {
     return Request.newBuilder()
         .setNack(
             NackRequest.newBuilder()
                 .setQueue(queue)
                 .addReceipts(delivery.getReceipt())
-                .setDelayMs(delayMillis))
+                .setDelayMs(Durations.toDelayMillis("delay", delay))
+                .setError(truncateError(error))
+                .setRefundAttempt(refundsAttempt))
         .build();
+  }
+
+  /** The encoder stops at the last whole character that fits. */
+  private static String truncateError(String error) {
+    ByteBuffer buffer = ByteBuffer.allocate(Limits.MAX_ERROR_BYTES);
+    UTF_8
+        .newEncoder()
+        .onMalformedInput(CodingErrorAction.REPLACE)
+        .encode(CharBuffer.wrap(error), buffer, /* endOfInput= */ true);
+    return new String(buffer.array(), 0, buffer.position(), UTF_8);
   }
 }

@@ -8,6 +8,7 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Renews one lease or delivery lease, and judges its validity by the {@link BootClock}.
  * Thread-safe.
+ *
+ * <p>Past {@code validUntilNanos} the lease is suspended: renewal continues, and a success resumes
+ * it. A holder that may have seen the lapse may have given up its job, so its lease is lost
+ * instead. See journal/lease-suspension.md.
  */
 final class Renewer {
   private enum Phase {
@@ -24,7 +29,7 @@ final class Renewer {
     STOPPED
   }
 
-  /** A timer does not count a suspension, so the clock is read at least this often. */
+  /** A timer stops while the machine is suspended, so the clock is read at least this often. */
   private static final long MAX_TIMER_NANOS = MILLISECONDS.toNanos(1_000);
 
   /** Completes when the lease is lost while it is held. */
@@ -39,6 +44,10 @@ final class Renewer {
   private Phase phase = Phase.HELD;
   private long validUntilNanos;
   private long renewAtNanos;
+  private long renewalCount;
+  private long pastSuspendedNanos;
+  private boolean hasLapseListener;
+  private boolean isExpiryKnownToHolder;
   private @Nullable Future<?> timer;
   private @Nullable Call openRenewal;
 
@@ -67,11 +76,46 @@ final class Renewer {
     return renewer;
   }
 
-  synchronized Duration getRemainingTime() {
-    long remainingNanos = validUntilNanos - exchange.clock.readNanos();
-    return phase == Phase.HELD && remainingNanos > 0
-        ? Duration.ofNanos(remainingNanos)
-        : Duration.ZERO;
+  /** Returns zero while the lease is suspended, and empty once it has ended. */
+  synchronized Optional<Duration> peekRemainingTime() {
+    long nowNanos = detectLoss();
+    return phase == Phase.HELD
+        ? Optional.of(Duration.ofNanos(Math.max(0, validUntilNanos - nowNanos)))
+        : Optional.empty();
+  }
+
+  /** Tells the holder whether the lease is valid, which ends a suspended one. */
+  synchronized boolean observeValidity() {
+    boolean isValid = !peekRemainingTime().orElse(Duration.ZERO).isZero();
+    if (!isValid && phase == Phase.HELD) {
+      reportLoss();
+    }
+    return isValid;
+  }
+
+  /** Tells the holder the remaining time, which makes a lapse at its end final. */
+  synchronized Duration observeRemainingTime() {
+    isExpiryKnownToHolder = true;
+    return peekRemainingTime().orElse(Duration.ZERO);
+  }
+
+  /** Makes every lapse final. */
+  synchronized void forbidSuspension() {
+    hasLapseListener = true;
+    detectLoss();
+  }
+
+  /** Waits while the lease is suspended. Returns whether it is still being renewed. */
+  synchronized boolean awaitResumption() throws InterruptedException {
+    while (peekRemainingTime().filter(Duration::isZero).isPresent()) {
+      NANOSECONDS.timedWait(this, MAX_TIMER_NANOS);
+    }
+    return phase != Phase.STOPPED;
+  }
+
+  /** Returns the total duration of the lease's suspensions, the present one included. */
+  synchronized long getSuspendedNanos() {
+    return pastSuspendedNanos + Math.max(0, exchange.clock.readNanos() - validUntilNanos);
   }
 
   synchronized void beginEnding() {
@@ -82,6 +126,7 @@ final class Renewer {
 
   synchronized void stop() {
     phase = Phase.STOPPED;
+    notifyAll();
     if (timer != null) {
       timer.cancel(false);
     }
@@ -107,10 +152,21 @@ final class Renewer {
     confirmation.complete(null);
   }
 
-  private synchronized void runTimer() {
+  /** Ends a lease that can no longer resume. Returns the time by which it judged. */
+  private long detectLoss() {
     long nowNanos = exchange.clock.readNanos();
-    if (phase == Phase.STOPPED || nowNanos - validUntilNanos >= 0) {
+    boolean mayHaveSeenLapse = phase == Phase.HELD && (hasLapseListener || isExpiryKnownToHolder);
+    long resumeTimeoutNanos =
+        mayHaveSeenLapse || exchange.isClosed() ? 0 : exchange.resumeTimeout.toNanos();
+    if (nowNanos - validUntilNanos >= resumeTimeoutNanos) {
       reportLoss();
+    }
+    return nowNanos;
+  }
+
+  private synchronized void runTimer() {
+    long nowNanos = detectLoss();
+    if (phase == Phase.STOPPED) {
       return;
     }
     if (nowNanos - renewAtNanos >= 0) {
@@ -118,20 +174,26 @@ final class Renewer {
       if (openRenewal != null) {
         openRenewal.cancel();
       }
-      openRenewal = exchange.send(renewal, this::applyRenewalUnlessExpired);
+      long renewalIndex = ++renewalCount;
+      openRenewal = exchange.send(renewal, reply -> receiveRenewal(renewalIndex, reply));
       renewAtNanos = nowNanos + periodNanos;
     }
-    long delayNanos = Math.min(renewAtNanos - nowNanos, validUntilNanos - nowNanos);
+    long delayNanos = renewAtNanos - nowNanos;
+    if (validUntilNanos - nowNanos > 0) {
+      delayNanos = Math.min(delayNanos, validUntilNanos - nowNanos);
+    }
     timer =
         exchange
             .getEventLoop()
             .schedule(this::runTimer, Math.min(delayNanos, MAX_TIMER_NANOS), NANOSECONDS);
   }
 
-  /** The holder may have seen the expiry, so a late reply must not make the lease valid again. */
-  private synchronized void applyRenewalUnlessExpired(Reply reply) {
-    if (exchange.clock.readNanos() - validUntilNanos < 0) {
-      applyRenewal(reply);
+  private synchronized void receiveRenewal(long renewalIndex, Reply reply) {
+    long nowNanos = detectLoss();
+    applyRenewal(reply);
+    // A failure, or a replayed result with little validity, does not wait for the next period.
+    if (renewalIndex == renewalCount && validUntilNanos - nowNanos < 2 * periodNanos) {
+      renewAtNanos = nowNanos + Math.min(renewAtNanos - nowNanos, MAX_TIMER_NANOS / 2);
     }
   }
 
@@ -147,7 +209,11 @@ final class Renewer {
     if (code == FailureCode.FENCED) {
       reportLoss();
     } else if (reply.getValidUntilBootNanos(validForMillis) - validUntilNanos > 0) {
+      long suspendedNanos = getSuspendedNanos();
       validUntilNanos = reply.getValidUntilBootNanos(validForMillis);
+      pastSuspendedNanos += suspendedNanos - getSuspendedNanos();
+      isExpiryKnownToHolder = false;
+      notifyAll();
     }
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
@@ -46,6 +47,7 @@ final class RetryingCall implements Call {
   private final long startBootNanos;
   private final long deadlineNanos;
 
+  private long resumeTimeoutNanos;
   private AttemptObserver observer;
   private String requestId;
   private boolean isFirstTransmission;
@@ -100,6 +102,12 @@ final class RetryingCall implements Call {
         new RetryingCall(dispatcher, request, dispatcher.options.callTimeout, null, callback);
     call.observer = new AttemptObserver() {};
     return call;
+  }
+
+  /** Extends the call's timeout by the resume timeout. Call this before the call starts. */
+  RetryingCall makeResumable() {
+    resumeTimeoutNanos = dispatcher.options.resumeTimeout.toNanos();
+    return this;
   }
 
   @Override
@@ -173,7 +181,7 @@ final class RetryingCall implements Call {
     if (request.getTimeoutMs() > 0) {
       timeoutMillis = Math.min(timeoutMillis, request.getTimeoutMs());
     }
-    long remainingMillis = Math.max(1, NANOSECONDS.toMillis(deadlineNanos - nowNanos));
+    long remainingMillis = Math.max(1, NANOSECONDS.toMillis(getDeadlineNanos() - nowNanos));
     if (remainingMillis < timeoutMillis) {
       timeoutMillis = remainingMillis;
       builder.setTimeoutMs((int) timeoutMillis);
@@ -267,7 +275,14 @@ final class RetryingCall implements Call {
   }
 
   boolean isExpired(long nowNanos) {
-    return nowNanos - deadlineNanos >= 0;
+    return nowNanos - getDeadlineNanos() >= 0;
+  }
+
+  /** A dequeue that was certainly not applied has no job to preserve. */
+  private long getDeadlineNanos() {
+    return request.hasDequeue() && !maybeApplied
+        ? deadlineNanos
+        : deadlineNanos + resumeTimeoutNanos;
   }
 
   /** Returns true for a retry whose timer ran late, for example after the process was suspended. */
@@ -280,8 +295,13 @@ final class RetryingCall implements Call {
     return transfer == null ? nowNanos - attemptDeadlineNanos >= 0 : isPastSettlementLimit();
   }
 
+  /**
+   * A resumable call needs no limit if its ID has a time: a server that may have dropped the record
+   * answers {@code OUTCOME_UNKNOWN} by itself.
+   */
   private boolean isPastSettlementLimit() {
     return maybeApplied
+        && (resumeTimeoutNanos == 0 || RequestIds.parseTimeMillis(requestId) == 0)
         && dispatcher.options.clock.readNanos() - startBootNanos >= SETTLEMENT_LIMIT_NANOS;
   }
 

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * the calling thread ends the retries; a mutation may then have been applied.
  */
 public final class WaylineClient implements AutoCloseable {
-  /** A reply and those of its grants that are valid. */
+  /** A reply and those of its grants that are not lost. */
   record Granted<G>(Reply reply, List<G> grants) {}
 
   final String owner;
@@ -81,6 +81,7 @@ public final class WaylineClient implements AutoCloseable {
       Granted<Lease> granted =
           requestGrants(
               Request.newBuilder().setAcquire(request).build(),
+              /* isResumable= */ false,
               reply ->
                   reply.response().hasAcquire()
                       ? List.of(Lease.fromReply(this, key, ttlMillis, reply))
@@ -114,6 +115,10 @@ public final class WaylineClient implements AutoCloseable {
 
   /** Reads a key's verified state into memory. Refused with {@code NOT_FOUND} if it has none. */
   public Outcome<State> getState(String key) throws InterruptedException {
+    return getState(key, /* isResumable= */ false);
+  }
+
+  Outcome<State> getState(String key, boolean isResumable) throws InterruptedException {
     ByteString.Output buffer = ByteString.newOutput();
     StateSink sink =
         () -> {
@@ -122,7 +127,7 @@ public final class WaylineClient implements AutoCloseable {
         };
     try {
       return exchange
-          .getState(key, sink)
+          .getState(key, sink, isResumable)
           .toOutcome()
           .map(
               response ->
@@ -138,6 +143,11 @@ public final class WaylineClient implements AutoCloseable {
    */
   public Outcome<State> downloadState(String key, Path file)
       throws IOException, InterruptedException {
+    return downloadState(key, file, /* isResumable= */ false);
+  }
+
+  Outcome<State> downloadState(String key, Path file, boolean isResumable)
+      throws IOException, InterruptedException {
     Path temporary = file.resolveSibling(".wayline-" + exchange.createUniqueId());
     try (FileChannel channel =
         FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
@@ -146,7 +156,7 @@ public final class WaylineClient implements AutoCloseable {
       if (attributes != null && Files.exists(file)) {
         attributes.setPermissions(Files.getPosixFilePermissions(file));
       }
-      Reply reply = exchange.getState(key, () -> Files.newOutputStream(temporary));
+      Reply reply = exchange.getState(key, () -> Files.newOutputStream(temporary), isResumable);
       if (reply.response().hasGetState()) {
         channel.force(/* metaData= */ true);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
@@ -167,7 +177,8 @@ public final class WaylineClient implements AutoCloseable {
     List<QueueDescription> queues = new ArrayList<>();
     ListQueuesRequest.Builder request = ListQueuesRequest.newBuilder().setPrefix(prefix);
     while (true) {
-      Reply reply = awaitReply(Request.newBuilder().setListQueues(request).build());
+      Reply reply =
+          awaitReply(Request.newBuilder().setListQueues(request).build(), /* isResumable= */ false);
       ListQueuesResponse page = reply.response().getListQueues();
       queues.addAll(page.getQueuesList());
       if (page.getNextPageToken().isEmpty()) {
@@ -185,7 +196,11 @@ public final class WaylineClient implements AutoCloseable {
 
   /** Sends any request, with retries. Nothing renews or releases what it grants. */
   public Outcome<Response> call(Request request) throws InterruptedException {
-    return awaitReply(request).toOutcome();
+    return call(request, /* isResumable= */ false);
+  }
+
+  Outcome<Response> call(Request request, boolean isResumable) throws InterruptedException {
+    return awaitReply(request, isResumable).toOutcome();
   }
 
   /** Returns the asynchronous client whose connections this client uses. */
@@ -200,14 +215,16 @@ public final class WaylineClient implements AutoCloseable {
   }
 
   /** Sends a request whose grants are each either returned to the caller or given back. */
-  <G extends Grant> Granted<G> requestGrants(Request request, Function<Reply, List<G>> grantFactory)
+  <G extends Grant> Granted<G> requestGrants(
+      Request request, boolean isResumable, Function<Reply, List<G>> grantFactory)
       throws InterruptedException {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    Call call = startCall(request, reply);
+    Call call = startCall(request, isResumable, reply);
     CompletableFuture<List<G>> grants = reply.thenApply(grantFactory);
     try {
       for (G grant : awaitResult(grants)) {
         awaitResult(grant.renewer.confirmation);
+        grant.renewer.awaitResumption();
       }
     } catch (InterruptedException e) {
       call.cancel();
@@ -216,7 +233,7 @@ public final class WaylineClient implements AutoCloseable {
     }
     List<G> validGrants = new ArrayList<>();
     for (G grant : grants.join()) {
-      if (grant.isValid()) {
+      if (grant.peekRemainingTime().isPresent()) {
         validGrants.add(grant);
       } else {
         grant.abandonGrant();
@@ -225,9 +242,9 @@ public final class WaylineClient implements AutoCloseable {
     return new Granted<>(reply.join(), validGrants);
   }
 
-  private Reply awaitReply(Request request) throws InterruptedException {
+  private Reply awaitReply(Request request, boolean isResumable) throws InterruptedException {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    Call call = startCall(request, reply);
+    Call call = startCall(request, isResumable, reply);
     try {
       return awaitResult(reply);
     } catch (InterruptedException e) {
@@ -236,12 +253,14 @@ public final class WaylineClient implements AutoCloseable {
     }
   }
 
-  private Call startCall(Request request, CompletableFuture<Reply> reply)
+  private Call startCall(Request request, boolean isResumable, CompletableFuture<Reply> reply)
       throws InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    return exchange.send(request, reply::complete);
+    return isResumable
+        ? exchange.sendResumable(request, reply::complete)
+        : exchange.send(request, reply::complete);
   }
 
   static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)

@@ -94,6 +94,7 @@ public final class WorkQueue {
       WaylineClient.Granted<ReceivedMessage> granted =
           client.requestGrants(
               Request.newBuilder().setDequeue(request).build(),
+              /* isResumable= */ true,
               reply -> receiveDeliveries(reply, visibilityMillis));
       Response response = granted.reply().response();
       boolean hasHint = response.getDequeue().hasHintPartition();
@@ -128,11 +129,12 @@ public final class WorkQueue {
             ? request.getAckBuilder().getNextBuilder()
             : request.getCompleteBuilder().getNextBuilder();
     next.setMaxMessages(1).setVisibilityMs(visibilityMillis).setOwner(client.owner);
+    boolean isHeld = message.renewer.awaitResumption();
     message.renewer.beginEnding();
     try {
       WaylineClient.Granted<ReceivedMessage> granted =
           client.requestGrants(
-              request.build(), reply -> receiveDeliveries(reply, visibilityMillis));
+              request.build(), isHeld, reply -> receiveDeliveries(reply, visibilityMillis));
       return message
           .recordEnd(granted.reply().toOutcome())
           .flatMap(ReceivedMessage::toCompletionOutcome)
@@ -149,13 +151,15 @@ public final class WorkQueue {
       return new Outcome.Applied<>(List.of());
     }
     AckRequest.Builder request = AckRequest.newBuilder().setQueue(name);
+    boolean isAnyHeld = false;
     for (ReceivedMessage message : messages) {
+      isAnyHeld |= message.renewer.awaitResumption();
       message.renewer.beginEnding();
       request.addReceipts(message.getDelivery().getReceipt());
     }
     try {
       return client
-          .call(Request.newBuilder().setAck(request).build())
+          .call(Request.newBuilder().setAck(request).build(), isAnyHeld)
           .map(response -> recordAcks(messages, response.getAck().getResultsList()));
     } finally {
       messages.forEach(message -> message.renewer.stop());

@@ -5,15 +5,18 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,9 @@ public final class Worker implements AutoCloseable {
   private final Duration visibility;
   private final long initialBackoffMillis;
   private final long maxBackoffMillis;
+  private final boolean allowsSuspension;
+  private final @Nullable Duration taskTimeout;
+  private final FailureBackoff failureBackoff = new FailureBackoff();
   private final List<WorkerThread> threads;
   private final AtomicReference<@Nullable Throwable> fatalFailure = new AtomicReference<>();
   private volatile boolean stopping;
@@ -42,6 +48,8 @@ public final class Worker implements AutoCloseable {
     visibility = builder.visibility;
     initialBackoffMillis = builder.initialBackoffMillis;
     maxBackoffMillis = builder.maxBackoffMillis;
+    allowsSuspension = builder.allowsSuspension;
+    taskTimeout = builder.taskTimeout;
     threads = IntStream.range(0, builder.concurrency).mapToObj(WorkerThread::new).toList();
   }
 
@@ -91,44 +99,40 @@ public final class Worker implements AutoCloseable {
   }
 
   /** Returns the next message, if it came with the completion of {@code message}. */
-  private Optional<ReceivedMessage> processMessage(WorkQueue source, ReceivedMessage message)
-      throws InterruptedException {
-    // FutureTask confines the interrupt to this handler call.
-    FutureTask<Completion> task = new FutureTask<>(() -> runHandler(message));
-    message.addLossListener(() -> task.cancel(/* mayInterruptIfRunning= */ true));
-    task.run();
-    Thread.interrupted();
-    try {
-      Completion completion = task.get();
-      // The handler has ended the message itself, or may have returned early because of its loss,
-      // which the servers learn of later.
-      if (!message.isValid()) {
-        return Optional.empty();
-      }
-      if (!stopping) {
-        return source.completeAndDequeue(message, completion, visibility).getOrThrow();
-      }
-      message.complete(completion).getOrThrow();
-    } catch (CancellationException e) {
-      LOGGER.log(
-          Level.WARNING, describeAttempt(message) + " was cancelled because its lease was lost");
-    } catch (ExecutionException | IOException | RuntimeException e) {
-      LOGGER.log(
-          Level.WARNING,
-          describeAttempt(message) + " failed",
-          e instanceof ExecutionException ? e.getCause() : e);
-      // Safe after an unknown completion too: only the first of the two takes effect.
-      message.nack(computeBackoff(message.getDelivery().getAttempt()));
+  private Optional<ReceivedMessage> handleAndComplete(WorkQueue source, ReceivedMessage message)
+      throws ExecutionException, InterruptedException, IOException, TimeoutException {
+    if (!allowsSuspension) {
+      message.renewer.forbidSuspension();
     }
+    Completion completion =
+        new HandlerCall(handler, message)
+            .runHandler(
+                taskTimeout,
+                () -> LOGGER.log(Level.WARNING, describeAttempt(message) + " timed out"));
+    message.renewer.awaitResumption();
+    // The handler has ended the message itself, or may have returned early because of its loss,
+    // which the servers learn of later.
+    if (message.peekRemainingTime().isEmpty()) {
+      return Optional.empty();
+    }
+    if (!stopping) {
+      return source.completeAndDequeue(message, completion, visibility).getOrThrow();
+    }
+    message.complete(completion).getOrThrow();
     return Optional.empty();
   }
 
-  private Completion runHandler(ReceivedMessage message) throws Exception {
-    Completion completion = handler.handleMessage(message);
-    if (Thread.interrupted()) {
-      throw new InterruptedException("the handler returned with its interrupt status set");
+  private void failAttempt(ReceivedMessage message, Throwable failure) {
+    LOGGER.log(Level.WARNING, describeAttempt(message) + " failed", failure);
+    failureBackoff.recordFailure(message.getDelivery().getMessageId());
+    StringWriter stackTrace = new StringWriter();
+    failure.printStackTrace(new PrintWriter(stackTrace));
+    try {
+      // Safe after an unknown completion too: only the first of the two takes effect.
+      message.nack(computeBackoff(message.getDelivery().getAttempt()), stackTrace.toString());
+    } catch (InterruptedException e) {
+      // A thread that the handler started has interrupted this one. Closing repeats the nack.
     }
-    return completion;
   }
 
   private String describeAttempt(ReceivedMessage message) {
@@ -149,6 +153,7 @@ public final class Worker implements AutoCloseable {
 
     private final Object pollLock = new Object();
     private boolean polling;
+    private boolean hasLastAttemptFailed;
 
     WorkerThread(int index) {
       super("wayline-worker-" + index);
@@ -161,16 +166,33 @@ public final class Worker implements AutoCloseable {
           Optional<ReceivedMessage> next = pollMessages().stream().findFirst();
           while (next.isPresent()) {
             try (ReceivedMessage message = next.get()) {
-              next = processMessage(threadQueue, message);
+              next = processMessage(message);
             }
           }
         }
-      } catch (InterruptedException | RuntimeException | Error e) {
+      } catch (RuntimeException | Error e) {
         if (fatalFailure.compareAndSet(null, e)) {
           LOGGER.log(Level.ERROR, "the worker of queue \"" + queue.getName() + "\" stops: " + e);
         }
         Worker.this.stop();
       }
+    }
+
+    private Optional<ReceivedMessage> processMessage(ReceivedMessage message) {
+      try {
+        Optional<ReceivedMessage> next = handleAndComplete(threadQueue, message);
+        failureBackoff.recordSuccess();
+        return next;
+      } catch (CancellationException e) {
+        // Closing a lost message refunds its attempt.
+        LOGGER.log(
+            Level.WARNING, describeAttempt(message) + " was cancelled because its lease was lost");
+      } catch (Exception | Error e) {
+        failAttempt(
+            message, e instanceof ExecutionException ? Objects.requireNonNull(e.getCause()) : e);
+        hasLastAttemptFailed = true;
+      }
+      return Optional.empty();
     }
 
     void interruptPoll() {
@@ -194,6 +216,10 @@ public final class Worker implements AutoCloseable {
     }
 
     private List<ReceivedMessage> dequeueMessage() throws InterruptedException {
+      if (hasLastAttemptFailed) {
+        hasLastAttemptFailed = false;
+        Thread.sleep(failureBackoff.drawPause().toMillis());
+      }
       try {
         return threadQueue.dequeue(1, visibility, POLL_WAIT).getOrThrow();
       } catch (WaylineException e) {
@@ -224,6 +250,8 @@ public final class Worker implements AutoCloseable {
     private Duration visibility = Duration.ofMillis(Limits.DEFAULT_TTL_MILLIS);
     private long initialBackoffMillis = 1_000;
     private long maxBackoffMillis = 60_000;
+    private boolean allowsSuspension;
+    private @Nullable Duration taskTimeout;
 
     private Builder(WorkQueue queue, Handler handler) {
       this.queue = queue;
@@ -253,6 +281,27 @@ public final class Worker implements AutoCloseable {
     public Builder setBackoff(Duration initial, Duration max) {
       initialBackoffMillis = Durations.toDelayMillis("initial", initial);
       maxBackoffMillis = Durations.toDelayMillis("max", max);
+      return this;
+    }
+
+    /**
+     * Suspends a lease that lapses during an outage, instead of interrupting its handler. The
+     * handler must then call {@link Grant#checkValid} before each step that needs exclusivity.
+     */
+    public Builder allowSuspension() {
+      allowsSuspension = true;
+      return this;
+    }
+
+    /**
+     * Sets how long a handler may run, not counting suspensions. It is then interrupted, its lease
+     * is no longer renewed, and the attempt fails. Default: no limit.
+     */
+    public Builder setTaskTimeout(Duration timeout) {
+      if (Durations.toDelayMillis("task timeout", timeout) == 0) {
+        throw new IllegalArgumentException("task timeout is 0 ms; it must be positive");
+      }
+      taskTimeout = timeout;
       return this;
     }
 

@@ -3,6 +3,7 @@ package dev.wayline.client;
 import static dev.wayline.api.v1.Request.OperationCase.ACK;
 import static dev.wayline.api.v1.Request.OperationCase.COMPLETE;
 import static dev.wayline.api.v1.Request.OperationCase.DEQUEUE;
+import static dev.wayline.api.v1.Request.OperationCase.EXTEND;
 import static dev.wayline.api.v1.Request.OperationCase.NACK;
 import static dev.wayline.client.FakeServer.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +11,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CompleteResponse;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
@@ -22,7 +25,9 @@ import dev.wayline.api.v1.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,7 +46,9 @@ final class WorkerTest extends ClientTestBase {
 
   @AfterEach
   void closeWorker() {
-    worker.close();
+    if (worker != null) {
+      worker.close();
+    }
   }
 
   @Test
@@ -203,6 +210,94 @@ final class WorkerTest extends ClientTestBase {
           message.nack(Duration.ZERO);
           return new Completion();
         });
+  }
+
+  @Test
+  void errorIsStoredWithinItsLimit() throws Exception {
+    startWorker(
+        message -> {
+          throw new StackOverflowError("\uD800" + "€".repeat(2_000));
+        });
+
+    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
+    server.takeCall();
+
+    NackRequest nack = server.getRequests(NACK).get(0).getNack();
+    assertThat(nack.getError()).startsWith("java.lang.StackOverflowError: ?€").endsWith("€");
+    assertThat(nack.getErrorBytes().size()).isLessThanOrEqualTo(Limits.MAX_ERROR_BYTES);
+    assertThat(nack.getRefundAttempt()).isFalse();
+  }
+
+  @Test
+  void taskTimeoutInterruptsHandlerAndFailsAttempt() throws Exception {
+    startWorkerWithTaskTimeout(message -> new CompletableFuture<Completion>().get(), MINUTE);
+
+    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
+    assertThat(server.takeCall().request().hasDequeue()).isTrue();
+
+    NackRequest nack = server.getRequests(NACK).get(0).getNack();
+    assertThat(nack.getError()).contains("task timeout of 100 ms");
+    assertThat(nack.getRefundAttempt()).isFalse();
+  }
+
+  @Test
+  void taskTimeoutFailsAttemptOfUninterruptibleHandler() throws Exception {
+    CompletableFuture<Completion> result = new CompletableFuture<>();
+    server.setHandler(
+        EXTEND, request -> Response.newBuilder().setExtend(createReceiptsResponse(2_000)));
+    startWorkerWithTaskTimeout(message -> result.join(), Duration.ofSeconds(2));
+
+    server.takeCall().sendResponse(createDelivery("key", 1, 2_000));
+    try {
+      waitUntil(() -> !server.getRequests(NACK).isEmpty());
+    } finally {
+      result.complete(new Completion());
+    }
+
+    assertThat(server.takeCall().request().hasDequeue()).isTrue();
+    assertThat(server.getRequests(COMPLETE)).isEmpty();
+  }
+
+  @Test
+  void pauseGrowsOnlyWithFailuresOfDistinctMessages() {
+    FailureBackoff backoff = new FailureBackoff();
+    IntStream.range(0, 100).forEach(index -> backoff.recordFailure("m0"));
+    assertThat(backoff.drawPause()).isZero();
+
+    IntStream.range(0, 100).forEach(index -> backoff.recordFailure("m" + index));
+    assertThat(backoff.drawPause()).isBetween(Duration.ofSeconds(16), Duration.ofSeconds(32));
+
+    backoff.recordSuccess();
+    assertThat(backoff.drawPause()).isZero();
+  }
+
+  @Test
+  void workerWhoseTasksKeepFailingPauses() throws Exception {
+    server.setHandler(
+        DEQUEUE,
+        request -> {
+          Response.Builder response = createDelivery("key", 1, 60_000);
+          response
+              .getDequeueBuilder()
+              .getMessagesBuilder(0)
+              .setMessageId("m" + request.getCallId());
+          return response;
+        });
+    long startNanos = System.nanoTime();
+    startWorker(message -> null);
+
+    waitUntil(() -> server.getRequests(NACK).size() >= 6);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(250 + 500 + 1_000));
+  }
+
+  private void startWorkerWithTaskTimeout(Handler handler, Duration visibility) {
+    worker =
+        Worker.newBuilder(createClient().getQueue("queue"), handler)
+            .setVisibility(visibility)
+            .setTaskTimeout(Duration.ofMillis(100))
+            .start();
   }
 
   private void assertNotCompleted(Handler handler) throws InterruptedException {
