@@ -2,8 +2,8 @@ package dev.wayline.server;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
-import dev.wayline.core.membership.Membership;
 import dev.wayline.core.node.WaylineNode;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.Format;
@@ -97,7 +97,7 @@ record ServerRunner(
     NodeConfig nodeConfig = createNodeConfig.apply(format, ((ProbeResult.Safe) probe).hasMd5Tags());
     Node node =
         hooks.decorateNode(
-            new WaylineNode(nodeConfig, resources, Membership.MAX_FEATURE_LEVEL, config.memory()));
+            new WaylineNode(nodeConfig, resources, FeatureLevel.LATEST, config.memory()));
     peers.followStoreLatency(node::getStoreLatencyMicros);
     return serveUntilSignal(new WaylineServer(config, group, loops, peers, node), nodeConfig);
   }

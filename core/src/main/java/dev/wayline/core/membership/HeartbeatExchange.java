@@ -1,5 +1,6 @@
 package dev.wayline.core.membership;
 
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ProcessClocks;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
@@ -97,7 +98,7 @@ final class HeartbeatExchange {
 
   PeerResponse answerHeartbeat(PeerRequest request) {
     Heartbeat heartbeat = request.getHeartbeat();
-    if (request.getBucketId() != bucketId) {
+    if (request.getBucketId() != bucketId || !tryMatchFeatureLevel(heartbeat)) {
       return PeerResponse.getDefaultInstance();
     }
     if (!admission.tryAdmit(heartbeat.getProcessId())) {
@@ -165,7 +166,9 @@ final class HeartbeatExchange {
 
   private void acceptResponse(Peer peer, PeerResponse response) {
     Heartbeat heartbeat = response.getHeartbeat();
-    if (response.hasHeartbeat() && admission.tryAdmit(heartbeat.getProcessId())) {
+    if (response.hasHeartbeat() && !tryMatchFeatureLevel(heartbeat)) {
+      peer.clearRefusals();
+    } else if (response.hasHeartbeat() && admission.tryAdmit(heartbeat.getProcessId())) {
       if (heartbeat.getAddress().equals(peer.address)) {
         peer.markReachable();
         peer.reportedOwners = heartbeat.getOwnersList();
@@ -186,6 +189,14 @@ final class HeartbeatExchange {
       }
     }
     markUnreachable(peer.address);
+  }
+
+  /** Adopts the sender's active level, and returns whether both servers support the higher one. */
+  private boolean tryMatchFeatureLevel(Heartbeat heartbeat) {
+    FeatureLevel level = storage.featureLevel();
+    return level.tryActivate(heartbeat.getFeatureLevel())
+        && level.getActiveLevel()
+            <= Math.max(FeatureLevel.RELEASE_0_2, heartbeat.getMaxFeatureLevel());
   }
 
   private void acceptHeartbeat(Peer peer, Heartbeat heartbeat) {
@@ -212,6 +223,8 @@ final class HeartbeatExchange {
         .setAddress(self.getAddress())
         .setProcessId(self.getProcessId())
         .setSequence(++heartbeatCount)
+        .setFeatureLevel(storage.featureLevel().getActiveLevel())
+        .setMaxFeatureLevel(self.getMaxFeatureLevel())
         .setMonotonicMs(loop.getMonotonicMillis())
         .setClusterTimeMs(storage.clusterClock().getTimeMillis(loop));
   }

@@ -1,5 +1,6 @@
 package dev.wayline.core.membership;
 
+import com.google.common.primitives.Ints;
 import dev.wayline.core.objectstore.Backoff;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -18,24 +19,23 @@ import dev.wayline.core.proto.Members.Member;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this process in the bucket's member list, through which servers find each other. The list
- * also holds the feature level. Registering and raising the level are both a CAS on it, so the
- * level never passes a listed process, and none registers below it.
+ * also holds the agreed feature level. Registering and raising the level are both a CAS on it, so
+ * the level never passes a listed process, and none registers below it.
  */
 final class MemberRegistry {
-  private static final Logger logger = LoggerFactory.getLogger(MemberRegistry.class);
-  private static final long REFRESH_MILLIS = 15_000;
+  static final long REFRESH_MILLIS = 15_000;
   private static final int MAX_READ_COUNT = 5;
 
   private final Storage storage;
   private final Member self;
   private final Consumer<Member> onMember;
   private final Predicate<Member> isAbandoned;
+  private final IntConsumer onFeatureLevel;
   private final Consumer<String> onRefused;
   private boolean isRegistered;
   private int featureLevel = 1;
@@ -45,21 +45,19 @@ final class MemberRegistry {
       Member self,
       Consumer<Member> onMember,
       Predicate<Member> isAbandoned,
+      IntConsumer onFeatureLevel,
       Consumer<String> onRefused) {
     this.storage = storage;
     this.self = self;
     this.onMember = onMember;
     this.isAbandoned = isAbandoned;
+    this.onFeatureLevel = onFeatureLevel;
     this.onRefused = onRefused;
   }
 
   /** Returns whether a CAS has proved that every earlier server's address was reported. */
   boolean isRegistered() {
     return isRegistered;
-  }
-
-  int getFeatureLevel() {
-    return featureLevel;
   }
 
   void start() {
@@ -100,9 +98,7 @@ final class MemberRegistry {
 
   private void updateMembers(Members listed, Precondition precondition, int conflictCount) {
     if (listed.getFeatureLevel() > self.getMaxFeatureLevel()) {
-      onRefused.accept(
-          "The bucket has feature level %d, and this release supports up to %d; run a newer release"
-              .formatted(listed.getFeatureLevel(), self.getMaxFeatureLevel()));
+      onRefused.accept(storage.featureLevel().describeUnsupported(listed.getFeatureLevel()));
       return;
     }
     raiseFeatureLevel(listed.getFeatureLevel());
@@ -166,10 +162,8 @@ final class MemberRegistry {
   }
 
   private void raiseFeatureLevel(int storedLevel) {
-    if (storedLevel > featureLevel) {
-      featureLevel = storedLevel;
-      logger.info("The bucket has feature level {}", storedLevel);
-    }
+    featureLevel = Ints.max(featureLevel, storedLevel, storage.featureLevel().getActiveLevel());
+    onFeatureLevel.accept(featureLevel);
   }
 
   private void scheduleRefresh() {

@@ -25,11 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
   public static final long TICK_MILLIS = 200;
 
-  /**
-   * The highest feature level that this release supports. A release that stores or sends something
-   * new raises it, and uses the feature only once {@link View#featureLevel} has followed.
-   */
-  public static final int MAX_FEATURE_LEVEL = 1;
+  public static final long MEMBERS_REFRESH_MILLIS = MemberRegistry.REFRESH_MILLIS;
 
   private static final Logger logger = LoggerFactory.getLogger(Membership.class);
   private static final int MAX_REGISTRATION_TICK_COUNT = 15;
@@ -72,6 +68,9 @@ public final class Membership {
     /** Runs once a tick. {@code shedFraction} of the clients should use another server. */
     void onHealthSample(long storeLatencyMicros, float shedFraction);
 
+    /** Runs after each read of the member list, which excludes servers below {@code level}. */
+    void onFeatureLevelAgreed(int level);
+
     /** The server must stop using the bucket. */
     void onRefused(String reason);
   }
@@ -81,7 +80,6 @@ public final class Membership {
       Storage storage,
       List<Loop> loops,
       Format format,
-      int maxFeatureLevel,
       PeerTransport transport,
       Listener listener) {
     this.loop = storage.loop();
@@ -91,14 +89,19 @@ public final class Membership {
         Member.newBuilder()
             .setAddress(address)
             .setProcessId(storage.processClocks().getLocalProcessId())
-            .setMaxFeatureLevel(maxFeatureLevel)
+            .setMaxFeatureLevel(storage.featureLevel().getMaxLevel())
             .build();
     this.heartbeats =
         new HeartbeatExchange(storage, self, format.getBucketId(), transport, new ViewGossip());
     this.peers = heartbeats.getPeers();
     this.registry =
         new MemberRegistry(
-            storage, self, heartbeats::addMember, heartbeats::isAbandoned, listener::onRefused);
+            storage,
+            self,
+            heartbeats::addMember,
+            heartbeats::isAbandoned,
+            listener::onFeatureLevelAgreed,
+            listener::onRefused);
     this.clockRecorder = new ClockRecorder(storage);
     this.storeMonitor = new StoreMonitor(storage);
     this.latencyMonitor = new LatencyMonitor(loop, loops, storage.counters());
@@ -213,12 +216,7 @@ public final class Membership {
     }
     owners.sort(Comparator.comparing(View.Owner::address));
     View newView =
-        new View(
-            owners,
-            planner.planPlacement(owners),
-            processIds,
-            storeMonitor.isDown(),
-            registry.getFeatureLevel());
+        new View(owners, planner.planPlacement(owners), processIds, storeMonitor.isDown());
     if (!newView.equals(view)) {
       view = newView;
       viewNumber++;

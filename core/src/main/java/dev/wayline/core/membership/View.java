@@ -12,15 +12,10 @@ import java.util.Set;
  * @param owners in the order of their addresses
  * @param processIds the other servers that answer heartbeats, owning or not, by address
  * @param isStoreDown whether the store has stopped answering this server
- * @param featureLevel the level that every server of the bucket supports, now and later
  */
 public record View(
-    List<Owner> owners,
-    Placement placement,
-    Map<String, Long> processIds,
-    boolean isStoreDown,
-    int featureLevel) {
-  public static final View EMPTY = new View(List.of(), Placement.EMPTY, Map.of(), false, 1);
+    List<Owner> owners, Placement placement, Map<String, Long> processIds, boolean isStoreDown) {
+  public static final View EMPTY = new View(List.of(), Placement.EMPTY, Map.of(), false);
 
   /** An owning server. Calls for it go to {@code nextHop}, which differs if it is unreachable. */
   public record Owner(String address, String nextHop, int share, int loopCount) {

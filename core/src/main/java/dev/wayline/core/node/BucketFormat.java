@@ -3,6 +3,7 @@ package dev.wayline.core.node;
 import dev.wayline.core.objectstore.Backoff;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Loop;
@@ -63,6 +64,7 @@ public final class BucketFormat {
         .setLayout(layout.toString())
         .setShardCount(layout == Layout.PACKED ? shardCount : 0)
         .setStorageVersion(STORAGE_VERSION)
+        .setFeatureLevel(FeatureLevel.LATEST)
         .build();
   }
 

@@ -15,6 +15,7 @@ import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
+import dev.wayline.core.proto.QualifiedReceiver;
 import dev.wayline.core.routing.Router;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -90,8 +91,7 @@ final class LoopService implements Service {
   public Cancellable callFromPeer(PeerRequest request, Consumer<PeerResponse> callback) {
     if (request.hasHeartbeat()) {
       callback.accept(heartbeatHandler.apply(request));
-    } else if (handlers == null
-        || request.getProcessId() != handlers.storage.processClocks().getLocalProcessId()) {
+    } else if (handlers == null || !tryAcceptRequest(handlers.storage, request)) {
       callback.accept(PeerResponse.getDefaultInstance());
     } else if (request.hasForward()) {
       return handlers.router.receiveForward(
@@ -102,6 +102,16 @@ final class LoopService implements Service {
           status -> callback.accept(PeerResponse.newBuilder().setStatus(status).build()));
     }
     return Cancellable.NONE;
+  }
+
+  /** Returns whether this process is the receiver, and if so adopts the sender's feature level. */
+  private static boolean tryAcceptRequest(Storage storage, PeerRequest request) {
+    long processId = storage.processClocks().getLocalProcessId();
+    QualifiedReceiver receiver = request.getQualifiedReceiver();
+    return request.hasQualifiedReceiver()
+        ? receiver.getProcessId() == processId
+            && storage.featureLevel().tryActivate(receiver.getFeatureLevel())
+        : request.getProcessId() == processId;
   }
 
   @Override

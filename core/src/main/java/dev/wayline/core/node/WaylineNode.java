@@ -9,6 +9,7 @@ import dev.wayline.core.membership.Membership;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.ClusterClock;
 import dev.wayline.core.objectstore.Counters;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ProcessClocks;
 import dev.wayline.core.objectstore.RollbackDetector;
 import dev.wayline.core.objectstore.RootId;
@@ -41,7 +42,6 @@ public final class WaylineNode implements Node {
   private static final long MIN_HEAP_CHUNK_COUNT = 256;
 
   private final NodeConfig config;
-  private final int maxFeatureLevel;
   private final List<LoopResources> resources;
   private final TransferMemory memory;
   private final ChunkCache chunks;
@@ -59,7 +59,7 @@ public final class WaylineNode implements Node {
   private volatile boolean isLeaving;
 
   public WaylineNode(NodeConfig config, List<LoopResources> resources) {
-    this(config, resources, Membership.MAX_FEATURE_LEVEL);
+    this(config, resources, FeatureLevel.LATEST);
   }
 
   /** Creates a node that acts as a release that supports up to {@code maxFeatureLevel}. */
@@ -80,7 +80,6 @@ public final class WaylineNode implements Node {
     this.memory = memory;
     this.chunks = new ChunkCache(memory.chunkCacheBytes());
     this.config = config;
-    this.maxFeatureLevel = maxFeatureLevel;
     this.resources = List.copyOf(resources);
     this.controlIndex = resources.size() - 1;
     this.controlLoop = resources.getLast().loop();
@@ -89,6 +88,7 @@ public final class WaylineNode implements Node {
     clusterClock.advanceTo(controlLoop, Math.max(1, controlLoop.getWallMillis()));
     ProcessClocks processClocks = new ProcessClocks(controlLoop.getRandom().nextLong());
     StateMemory stateMemory = new StateMemory(config.limits().stateBytes());
+    FeatureLevel featureLevel = new FeatureLevel(maxFeatureLevel);
     RollbackDetector rollbackDetector = new RollbackDetector();
     // The last third is for blocks of rows.
     long payloadCacheBytes = config.cacheBytes() * 2 / 3 / controlIndex;
@@ -102,6 +102,7 @@ public final class WaylineNode implements Node {
               clusterClock,
               processClocks,
               stateMemory,
+              featureLevel,
               rollbackDetector,
               payloadCacheBytes));
       services.add(new LoopService());
@@ -186,7 +187,9 @@ public final class WaylineNode implements Node {
   }
 
   private void joinCluster(Format format, Consumer<String> onRefused) {
-    if (isLeaving) {
+    FeatureLevelActivator activator =
+        new FeatureLevelActivator(storages.getLast(), resources.getLast().store(), onRefused);
+    if (isLeaving || !activator.tryAdoptLevel(format)) {
       return;
     }
     for (int index = 0; index < controlIndex; index++) {
@@ -209,7 +212,6 @@ public final class WaylineNode implements Node {
             storages.getLast(),
             routers.stream().map(Router::getLoop).toList(),
             format,
-            maxFeatureLevel,
             resources.getLast().peers(),
             new Membership.Listener() {
               @Override
@@ -227,6 +229,11 @@ public final class WaylineNode implements Node {
               public void onHealthSample(long newStoreLatencyMicros, float newShedFraction) {
                 storeLatencyMicros = newStoreLatencyMicros;
                 shedFraction = newShedFraction;
+              }
+
+              @Override
+              public void onFeatureLevelAgreed(int level) {
+                activator.scheduleActivation(format.getBucketId(), level);
               }
 
               @Override

@@ -12,6 +12,7 @@ public record Storage(
     ClusterClock clusterClock,
     ProcessClocks processClocks,
     StateMemory stateMemory,
+    FeatureLevel featureLevel,
     long cacheBytes,
     StoreClient store,
     PayloadReader reader,
@@ -25,6 +26,7 @@ public record Storage(
       ClusterClock clusterClock,
       ProcessClocks processClocks,
       StateMemory stateMemory,
+      FeatureLevel featureLevel,
       RollbackDetector rollbackDetector,
       long cacheBytes) {
     StoreClient store = new StoreClient(loop, objectStore, counters, rollbackDetector);
@@ -35,6 +37,7 @@ public record Storage(
         clusterClock,
         processClocks,
         stateMemory,
+        featureLevel,
         cacheBytes,
         store,
         new PayloadReader(store, cacheBytes),

@@ -6,6 +6,7 @@ import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -16,6 +17,7 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Forward;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
+import dev.wayline.core.proto.QualifiedReceiver;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
@@ -200,9 +202,15 @@ public final class Router implements CommandSender {
       forwardings.add(this);
       Forward forward =
           call.toForward(millis -> storage.processClocks().getMinRemoteMillis(processId, millis));
-      PeerRequest request =
-          PeerRequest.newBuilder().setProcessId(processId).setForward(forward).build();
-      peerCall = transport.call(peerAddress, request, this);
+      PeerRequest.Builder request = PeerRequest.newBuilder().setForward(forward);
+      int level = storage.featureLevel().getActiveLevel();
+      if (level >= FeatureLevel.RELEASE_0_3) {
+        request.setQualifiedReceiver(
+            QualifiedReceiver.newBuilder().setProcessId(processId).setFeatureLevel(level));
+      } else {
+        request.setProcessId(processId);
+      }
+      peerCall = transport.call(peerAddress, request.build(), this);
       call.startDeadlineTimer();
       call.markInFlight();
       call.setFinishListener(this::close);

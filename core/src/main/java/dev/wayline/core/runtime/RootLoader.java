@@ -1,6 +1,8 @@
 package dev.wayline.core.runtime;
 
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Envelope;
@@ -112,6 +114,13 @@ final class RootLoader implements Cancellable {
   }
 
   private void loadParts(RootVersion version, Precondition precondition) {
+    int level = version.getFeatureLevel();
+    if (!storage.featureLevel().tryActivate(level)) {
+      failLoad(
+          Failures.create(
+              FailureCode.UNAVAILABLE, storage.featureLevel().describeUnsupported(level)));
+      return;
+    }
     discardRoot();
     Root root = rootFactory.apply(version);
     loadingRoot = root;

@@ -3,6 +3,7 @@ package dev.wayline.core.table;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
@@ -120,6 +121,9 @@ public final class RootContent {
             .setResident(table.resident.toStored())
             .setPaged(table.paged.toStored());
     records.addToVersion(version);
+    if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+      version.setFeatureLevel(storage.featureLevel().getActiveLevel());
+    }
     return new NextVersion(version, unreferenced);
   }
 

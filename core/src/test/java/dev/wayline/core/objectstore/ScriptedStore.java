@@ -64,6 +64,7 @@ public final class ScriptedStore implements ObjectStore, Loop {
         new ClusterClock(),
         new ProcessClocks(1),
         new StateMemory(limits.stateBytes()),
+        new FeatureLevel(FeatureLevel.LATEST),
         new RollbackDetector(),
         0);
   }

@@ -5,6 +5,7 @@ import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.objectstore.Counters;
 import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
@@ -36,16 +37,19 @@ final class Cluster {
   private final VirtualScheduler scheduler;
   private final List<String> addresses;
   private final Network network;
+  private final Format format;
   private final BucketInvariants bucket;
   private final SimulatedStore store;
   private final SimulatedStore copiedStore;
   private final Map<String, ServerProcess> processesByAddress = new HashMap<>();
   private final Map<String, Long> wallOffsetsByAddress = new HashMap<>();
   private final List<Counters> serverCounters = new ArrayList<>();
+  private final Map<String, Integer> maxFeatureLevelsByAddress = new HashMap<>();
   private Scenario scenario;
   private BiPredicate<ServerProcess, StoreRequest> storeRequestFilter = (_, _) -> true;
   private BiFunction<NodeConfig, List<Node.LoopResources>, WaylineNode> nodeFactory =
-      WaylineNode::new;
+      (config, resources) ->
+          new WaylineNode(config, resources, getMaxFeatureLevel(config.address()));
   private double wrongListingFraction;
   private long witnessWriteCount;
 
@@ -54,7 +58,7 @@ final class Cluster {
     this.scenario = scenario;
     this.addresses = scenario.getAddresses();
     this.network = new Network(scheduler);
-    Format format =
+    this.format =
         BucketFormat.buildFormat(
             scheduler.getRandom().nextLong(), scenario.layout(), scenario.shardCount());
     this.bucket = new BucketInvariants(scheduler, format);
@@ -68,6 +72,21 @@ final class Cluster {
     byte[] body = Envelope.encodeObject(Envelope.Kind.FORMAT, format).toByteArray();
     store.restoreObject(
         new ObjectSummary(ObjectNames.FORMAT, body.length, "0", 0), Body.of(body), 0);
+  }
+
+  /** Gives the bucket and the servers, which must not have started, the previous feature level. */
+  void usePreviousRelease() {
+    initializeBucket(format.toBuilder().clearFeatureLevel().build());
+    addresses.forEach(address -> setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_2));
+  }
+
+  /** Chooses the release that later processes at {@code address} run. */
+  void setMaxFeatureLevel(String address, int level) {
+    maxFeatureLevelsByAddress.put(address, level);
+  }
+
+  int getMaxFeatureLevel(String address) {
+    return maxFeatureLevelsByAddress.getOrDefault(address, FeatureLevel.LATEST);
   }
 
   /** Starts a process at {@code address}, unless one is running. */

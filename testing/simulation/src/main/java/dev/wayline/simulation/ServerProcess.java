@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.Message;
 import dev.wayline.core.node.WaylineNode;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a server, from its start to its crash or exit. */
 final class ServerProcess {
+  static final String OLD_RELEASE_EXIT_COUNTER = "server of the old release exited";
+
   /** Two clocks at the opposite ends of this range differ in rate by the documented 1%. */
   private static final double MAX_CLOCK_RATE_ERROR = 0.005;
 
@@ -63,14 +66,21 @@ final class ServerProcess {
 
   void start() {
     scheduler.traceEvent(address, "starts with", loops.size(), "loops, clock rate", clockRate);
+    boolean isOldRelease = cluster.getMaxFeatureLevel(address) < FeatureLevel.LATEST;
     node.start(
         () -> scheduler.traceEvent(address, "is ready"),
-        reason ->
+        reason -> {
+          if (isOldRelease && reason.contains("feature level")) {
+            scheduler.incrementCounter(OLD_RELEASE_EXIT_COUNTER);
+            kill();
+          } else {
             verify(
                 RollbackRun.isExpectedAlarm(scheduler, reason),
                 "%s refused the bucket: %s",
                 address,
-                reason));
+                reason);
+          }
+        });
   }
 
   void kill() {

@@ -46,18 +46,29 @@ final class Simulation {
   }
 
   Simulation(VirtualScheduler scheduler, Scenario scenario) {
+    this(scheduler, scenario, _ -> {});
+  }
+
+  /** {@code prepareCluster} runs before the servers start. */
+  Simulation(VirtualScheduler scheduler, Scenario scenario, Consumer<Cluster> prepareCluster) {
     this.scheduler = scheduler;
     this.cluster = new Cluster(scheduler, scenario);
     this.clients = new Clients(scheduler, cluster);
     this.audit = new Audit(scheduler, cluster, clients);
     ServerLog.redirectCurrentThread(scheduler);
     scheduler.traceEvent("run", scenario);
+    prepareCluster.accept(cluster);
     cluster.startAllServers();
   }
 
   static Result runSeed(long seed, @Nullable Consumer<String> traceSink) {
     RandomSource random = new RandomSource(seed);
-    Simulation simulation = new Simulation(random, Scenario.draw(random), traceSink);
+    boolean isUpgrade = RollingUpgrade.isUpgradeSeed(seed);
+    Simulation simulation =
+        new Simulation(
+            new VirtualScheduler(random, traceSink, null),
+            Scenario.draw(random),
+            isUpgrade ? Cluster::usePreviousRelease : _ -> {});
     RuntimeException failure = null;
     try {
       if (seed % RollbackRun.SEED_INTERVAL == 0) {
@@ -67,7 +78,7 @@ final class Simulation {
                     random, simulation.cluster.getScenario().withSufficientMemory(), traceSink))
             .runScenario();
       } else {
-        simulation.runRandomWorkload();
+        simulation.runRandomWorkload(isUpgrade);
       }
     } catch (RuntimeException e) {
       failure = e;
@@ -75,16 +86,17 @@ final class Simulation {
     return new Result(seed, failure, simulation.scheduler.getCounters());
   }
 
-  private void runRandomWorkload() {
+  private void runRandomWorkload(boolean isUpgrade) {
     RandomSource random = scheduler.getRandom();
     Workload workload = new Workload(scheduler, clients);
     FaultInjector faults = new FaultInjector(scheduler, cluster, workload);
     workload.start();
+    long upgradeMillis = isUpgrade ? RollingUpgrade.scheduleUpgrades(scheduler, cluster) : 0;
     // A few runs outlast the deduplication window, so that request records expire under load.
     faults.runWithFaults(
         random.drawBoolean(0.01)
             ? FaultInjector.BEYOND_WINDOW_MILLIS
-            : random.nextInt(10_000, 60_000));
+            : upgradeMillis + random.nextInt(10_000, 60_000));
 
     scheduler.traceEvent("run", "faults and clients stop");
     for (Counter counter : Counter.values()) {

@@ -1,12 +1,9 @@
 package dev.wayline.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import dev.wayline.api.v1.AcquireRequest;
-import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -30,35 +27,6 @@ final class UpgradeTest {
   private final VirtualScheduler scheduler = simulation.scheduler;
   private final Cluster cluster = simulation.cluster;
   private boolean isLegacyServerRunning = true;
-
-  @Test
-  void featureLevelRisesAfterTheLastUpgradeAndThenExcludesTheOldRelease() throws Exception {
-    scheduler.runForMillis(20_000);
-    simulation
-        .clients
-        .createCall(AcquireRequest.newBuilder().setKey("key").setTtlMs(60_000))
-        .awaitSuccess();
-    setMaxFeatureLevel(2);
-
-    for (ServerProcess process : cluster.getProcesses()) {
-      assertThat(readFeatureLevel()).isEqualTo(1);
-      process.getNode().handOver(process::kill);
-      scheduler.runForMillis(5_000);
-      cluster.startAllServers();
-      scheduler.runForMillis(31_000);
-      simulation
-          .clients
-          .createCall(RenewRequest.newBuilder().setKey("key").setToken(1))
-          .awaitSuccess();
-    }
-
-    assertThat(readFeatureLevel()).isEqualTo(2);
-    cluster.killAllServers();
-    setMaxFeatureLevel(1);
-    cluster.startAllServers();
-    assertThatThrownBy(() -> scheduler.runUntil(this::isAnyServerReady, 60_000))
-        .hasMessageContaining("feature level 2, and this release supports up to 1");
-  }
 
   @Test
   void serversWaitForALegacyServerAndThenCloseTheBucketToIt() throws Exception {
@@ -104,16 +72,8 @@ final class UpgradeTest {
     return new LoopResources(resources.loop(), resources.store(), transport);
   }
 
-  private void setMaxFeatureLevel(int level) {
-    cluster.setNodeFactory((config, resources) -> new WaylineNode(config, resources, level));
-  }
-
   private boolean isAnyServerReady() {
     return cluster.getProcesses().stream().anyMatch(process -> process.getNode().isReady());
-  }
-
-  private int readFeatureLevel() throws Exception {
-    return Members.parseFrom(readMessage(ObjectNames.MEMBERS)).getFeatureLevel();
   }
 
   private ByteString readMessage(String name) throws CorruptObjectException {

@@ -1,0 +1,57 @@
+package dev.wayline.core.objectstore;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The bucket's active feature level, as far as this server knows it. Whatever an earlier release
+ * would misread, in the store or in a forward, must wait until its level is active.
+ *
+ * <p>The level never falls. All loops share it, so it can rise in the middle of a task. Roots and
+ * forwards carry their writer's level, which is therefore active wherever they are read.
+ */
+public final class FeatureLevel {
+  public static final int RELEASE_0_2 = 1;
+  public static final int RELEASE_0_3 = 2;
+  public static final int LATEST = RELEASE_0_3;
+
+  private static final Logger logger = LoggerFactory.getLogger(FeatureLevel.class);
+
+  private final int maxLevel;
+  private final AtomicInteger activeLevel = new AtomicInteger(RELEASE_0_2);
+
+  /** {@code maxLevel} is below {@link #LATEST} only where a test imitates an earlier release. */
+  public FeatureLevel(int maxLevel) {
+    this.maxLevel = maxLevel;
+  }
+
+  public boolean isActive(int level) {
+    return activeLevel.get() >= level;
+  }
+
+  public int getActiveLevel() {
+    return activeLevel.get();
+  }
+
+  /** Returns the highest level that this server supports. */
+  public int getMaxLevel() {
+    return maxLevel;
+  }
+
+  /** Adopts a {@code level} that is active elsewhere, or returns false if it is unsupported. */
+  public boolean tryActivate(int level) {
+    if (level > maxLevel) {
+      return false;
+    }
+    if (!isActive(level) && activeLevel.getAndAccumulate(level, Math::max) < level) {
+      logger.info("The bucket has feature level {}", level);
+    }
+    return true;
+  }
+
+  public String describeUnsupported(int level) {
+    return "The bucket has feature level %d, and this release supports up to %d; run a newer release"
+        .formatted(level, maxLevel);
+  }
+}

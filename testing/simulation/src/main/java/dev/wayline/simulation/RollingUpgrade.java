@@ -1,0 +1,43 @@
+package dev.wayline.simulation;
+
+import dev.wayline.core.objectstore.FeatureLevel;
+
+/**
+ * Starts a run at the previous feature level, and upgrades each server while the workload and the
+ * faults continue. An old server is this release with a lower maximum level.
+ */
+final class RollingUpgrade {
+  private static final int SEED_INTERVAL = 8;
+  private static final int MAX_UPGRADE_MILLIS = 20_000;
+  private static final int ACTIVATION_MILLIS = 50_000;
+
+  /** Outlasts a silent server's removal from the member list, and the activation after that. */
+  private static final int LONG_PAUSE_MILLIS = 190_000;
+
+  private RollingUpgrade() {}
+
+  static boolean isUpgradeSeed(long seed) {
+    return seed % SEED_INTERVAL == 3 && seed % RollbackRun.SEED_INTERVAL != 0;
+  }
+
+  /** Returns the time after which the new level is active, unless faults delay it. */
+  static long scheduleUpgrades(VirtualScheduler scheduler, Cluster cluster) {
+    RandomSource random = scheduler.getRandom();
+    boolean pausesServer = cluster.getProcesses().size() > 1 && random.drawBoolean(0.1);
+    String pausedAddress = pausesServer ? cluster.drawProcess().getAddress() : "";
+    for (String address : cluster.getScenario().getAddresses()) {
+      scheduler.scheduleMillis(
+          random.nextInt(MAX_UPGRADE_MILLIS),
+          () -> {
+            cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
+            if (address.equals(pausedAddress)) {
+              cluster.getProcess(address).pauseForMillis(LONG_PAUSE_MILLIS);
+            } else if (cluster.getProcess(address).isAlive()) {
+              cluster.getProcess(address).kill();
+              cluster.startServer(address);
+            }
+          });
+    }
+    return pausesServer ? MAX_UPGRADE_MILLIS + LONG_PAUSE_MILLIS : ACTIVATION_MILLIS;
+  }
+}

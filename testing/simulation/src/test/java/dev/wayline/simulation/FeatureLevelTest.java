@@ -1,0 +1,113 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.Members;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A rolling upgrade from feature level 1 to 2. */
+final class FeatureLevelTest {
+  private final Simulation simulation = Simulations.createSimulation(3);
+  private final VirtualScheduler scheduler = simulation.scheduler;
+  private final Cluster cluster = simulation.cluster;
+
+  @BeforeEach
+  void startOldRelease() {
+    cluster.killAllServers();
+    cluster.usePreviousRelease();
+    cluster.startAllServers();
+    scheduler.runForMillis(20_000);
+    simulation
+        .clients
+        .createCall(AcquireRequest.newBuilder().setKey("key").setTtlMs(600_000))
+        .awaitSuccess();
+  }
+
+  @Test
+  void levelIsStoredOnlyAfterTheLastUpgrade() throws Exception {
+    for (ServerProcess process : cluster.getProcesses()) {
+      assertThat(renewAndReadLevels()).containsExactly(1, 0, 0);
+      upgradeServer(process);
+    }
+
+    assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
+  }
+
+  @Test
+  void resetMemberListDoesNotLowerTheLevel() throws Exception {
+    cluster.getProcesses().forEach(this::upgradeServer);
+    cluster.killAllServers();
+    // Release 0.2.0 replaces a damaged list with this one.
+    Members reset = Members.newBuilder().setFeatureLevel(1).build();
+    byte[] body = Envelope.encodeObject(Envelope.Kind.MEMBERS, reset).toByteArray();
+    cluster
+        .getStore()
+        .restoreObject(
+            new ObjectSummary(ObjectNames.MEMBERS, body.length, "0", 0), Body.of(body), 0);
+    String address = cluster.getProcesses().getFirst().getAddress();
+
+    cluster.setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_2);
+    cluster.startServer(address);
+    scheduler.runForMillis(20_000);
+
+    assertThat(cluster.getProcess(address).isAlive()).isFalse();
+    cluster.setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_3);
+    cluster.startAllServers();
+    scheduler.runForMillis(5_000);
+    assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
+  }
+
+  @Test
+  void oldServerThatResumesAfterTheActivationExits() throws Exception {
+    ServerProcess paused = cluster.getProcesses().getFirst();
+    paused.pauseForMillis(300_000);
+    cluster.getProcesses().subList(1, 3).forEach(this::upgradeServer);
+    scheduler.runForMillis(150_000);
+    assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
+    assertThat(paused.isAlive()).isTrue();
+
+    assertThat(scheduler.runUntil(() -> !paused.isAlive(), 70_000)).isTrue();
+    assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
+  }
+
+  private void upgradeServer(ServerProcess process) {
+    process.getNode().handOver(process::kill);
+    scheduler.runForMillis(5_000);
+    cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.RELEASE_0_3);
+    cluster.startAllServers();
+    scheduler.runForMillis(40_000);
+  }
+
+  /** Returns the levels in the member list, the format and the key's root. */
+  private List<Integer> renewAndReadLevels() throws Exception {
+    simulation
+        .clients
+        .createCall(RenewRequest.newBuilder().setKey("key").setToken(1))
+        .awaitSuccess();
+    Format format = Format.parseFrom(readMessage(ObjectNames.FORMAT));
+    String rootName = ObjectNames.getRootName(RootId.forKey(format, "key"));
+    return List.of(
+        Members.parseFrom(readMessage(ObjectNames.MEMBERS)).getFeatureLevel(),
+        format.getFeatureLevel(),
+        RootVersion.parseFrom(readMessage(rootName)).getFeatureLevel());
+  }
+
+  private ByteString readMessage(String name) throws CorruptObjectException {
+    return Envelope.decodeObject(ByteString.copyFrom(cluster.getStore().readObject(name)))
+        .message();
+  }
+}
