@@ -52,7 +52,8 @@ final class ClusterCommand extends ClientCommand {
             "CACHED_ROOTS",
             "COMMITS",
             "CAS_CONFLICTS",
-            "STORE_FAILURES"),
+            "STORE_FAILURES",
+            "VERSION"),
         servers,
         server ->
             List.of(
@@ -62,7 +63,8 @@ final class ClusterCommand extends ClientCommand {
                 server.getCachedRootCount(),
                 server.getCountersOrDefault("commits", 0),
                 server.getCountersOrDefault("cas_conflicts", 0),
-                server.getCountersOrDefault("store_failures", 0)));
+                server.getCountersOrDefault("store_failures", 0),
+                server.getVersion()));
   }
 
   private static String formatQueues(List<GetQueueResponse> queues) {

@@ -88,6 +88,8 @@ class OperatorEndpointsTest {
   void metricsReportCallsStoreCostAndQueues() throws Exception {
     ServerStatus status =
         ServerStatus.newBuilder()
+            .setVersion("1.2.3")
+            .setFeatureLevel(2)
             .putAllCounters(
                 Map.of(
                     "store_writes", 1_500_000L, "store_lists", 500_000L, "store_reads", 5_000_000L))
@@ -115,6 +117,8 @@ class OperatorEndpointsTest {
             "wayline_store_cost_dollars_total 12.0\n",
             "wayline_queue_messages{queue=\"a\\\"\\nb\",state=\"ready\"} 7.0\n",
             "wayline_queue_oldest_age_seconds{queue=\"a\\\"\\nb\"} 1.5\n",
+            "wayline_version{version=\"1.2.3\"} 1.0\n",
+            "wayline_feature_level 2.0\n",
             "wayline_heap_after_gc_bytes");
   }
 }

@@ -12,6 +12,7 @@ import dev.wayline.core.queue.QueueCounts;
 import dev.wayline.core.routing.Router;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -20,6 +21,10 @@ import java.util.function.Consumer;
 /** Gathers the cluster status for one loop, from the server's other loops and from its peers. */
 final class StatusReporter {
   private static final int PEER_TIMEOUT_MILLIS = 2000;
+
+  /** Classes that are not in a jar have no version. */
+  private static final String VERSION =
+      Objects.requireNonNullElse(StatusReporter.class.getPackage().getImplementationVersion(), "");
 
   private final Storage storage;
   private final Router router;
@@ -86,6 +91,8 @@ final class StatusReporter {
         ServerStatus.newBuilder()
             .setAddress(address)
             .setReachable(true)
+            .setVersion(VERSION)
+            .setFeatureLevel(storage.featureLevel().getActiveLevel())
             .setOwning(router.getView().isServing(address))
             .setUptimeMs(storage.loop().getMonotonicMillis() - startMillis)
             .putAllCounters(storage.counters().toMap());

@@ -38,6 +38,15 @@ final class StatusMetrics {
             "store_cost_dollars",
             "Estimated cost of the store requests, at S3 Standard's prices.",
             writeCount * DOLLARS_PER_WRITE + readCount * DOLLARS_PER_READ));
+    snapshots.add(
+        GaugeSnapshot.builder()
+            .name("wayline_version")
+            .help("1, with the server's release as a label.")
+            .dataPoint(createPoint(Labels.of("version", status.getVersion()), 1))
+            .build());
+    snapshots.add(
+        createGauge(
+            "feature_level", "The bucket's active feature level.", status.getFeatureLevel()));
     snapshots.add(createGauge("ready", "1 while /readyz succeeds.", ready ? 1 : 0));
     snapshots.add(
         createGauge(

@@ -99,9 +99,10 @@ function renderServers(servers) {
   const ifReachable = (getText) => (server) => (server.reachable ? getText(server) : "");
   const formatCounter = (name) => ifReachable((server) => formatCount(getCounter(server, name)));
   const formatState = (server) => (server.owning ? "ready" : server.reachable ? "not ready" : "unreachable");
-  renderTable("#servers", servers, "No server is known.", 2, [
+  renderTable("#servers", servers, "No server is known.", 3, [
     ["Address", (server) => server.address],
     ["State", formatState, (server) => (server.owning ? "ok" : "warning")],
+    ["Version", (server) => server.version],
     ["Uptime", ifReachable((server) => formatDuration(server.uptime_ms))],
     ["Cached roots", ifReachable((server) => formatCount(server.cached_root_count))],
     ["Store reads", formatCounter("store_reads")],

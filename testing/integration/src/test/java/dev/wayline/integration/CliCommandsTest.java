@@ -127,6 +127,7 @@ class CliCommandsTest extends CliFixture {
     assertThat(shell.runScript("wayline queue redrive admin")).isEqualTo("message_count: 1");
     assertThat(shell.runScript("wayline cluster status"))
         .contains(cluster.getEndpoints())
+        .contains(System.getProperty("wayline.version"))
         .containsPattern("admin +1 ");
     assertThat(shell.runScript("wayline queue purge admin")).isEqualTo("message_count: 1");
     assertThat(shell.runScript("wayline queue delete admin; wayline queue list"))

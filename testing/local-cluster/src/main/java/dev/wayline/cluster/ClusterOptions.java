@@ -38,6 +38,7 @@ public final class ClusterOptions {
   int coresPerStore;
   List<Integer> sharedCores = List.of();
   ServerDistribution distribution = ServerDistribution.loadCurrent();
+  @Nullable ServerDistribution initialDistribution;
   @Nullable ClusterSecrets secrets;
   boolean instrumentsSockets;
 
@@ -208,6 +209,13 @@ public final class ClusterOptions {
   @CanIgnoreReturnValue
   public ClusterOptions setDistribution(ServerDistribution distribution) {
     this.distribution = distribution;
+    return this;
+  }
+
+  /** Creates the bucket and starts the servers with an older build, so that a restart upgrades. */
+  @CanIgnoreReturnValue
+  public ClusterOptions setInitialDistribution(ServerDistribution initialDistribution) {
+    this.initialDistribution = initialDistribution;
     return this;
   }
 

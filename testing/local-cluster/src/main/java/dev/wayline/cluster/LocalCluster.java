@@ -154,13 +154,17 @@ public final class LocalCluster implements AutoCloseable {
       arguments.add("--seeds=" + String.join(",", getEndpoints()));
     }
     arguments.addAll(appendEnvironmentFlags(options.serverFlags, "WAYLINE_SERVER_FLAGS"));
+    ServerDistribution distribution =
+        isBucketInitialized || options.initialDistribution == null
+            ? options.distribution
+            : options.initialDistribution;
     server.startProcess(
         arguments,
         Map.of(
             ChildMain.INITIALIZE_VARIABLE,
             String.valueOf(!isBucketInitialized),
             "CLASSPATH",
-            options.distribution.classPath(),
+            distribution.classPath(),
             "AWS_ACCESS_KEY_ID",
             getAccessKeyId(index),
             "AWS_SECRET_ACCESS_KEY",

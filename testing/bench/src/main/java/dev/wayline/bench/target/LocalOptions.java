@@ -65,6 +65,12 @@ public final class LocalOptions {
   @Nullable Path serverDistribution;
 
   @Option(
+      names = "--upgrade-from",
+      paramLabel = "DIRECTORY",
+      description = "Starts with the servers of an older distribution. Each restart upgrades one.")
+  @Nullable Path initialDistribution;
+
+  @Option(
       names = "--secure",
       description =
           "Bearer tokens, and TLS to clients, peers and the simulator, which then closes connections as S3 does.")
@@ -127,6 +133,9 @@ public final class LocalOptions {
             .setTagKind(Profile.parse(workload.store().profile()).getTagKind());
     if (shardCount > 0) {
       cluster.addServerFlags("--shards=" + shardCount);
+    }
+    if (initialDistribution != null) {
+      cluster.setInitialDistribution(ServerDistribution.loadDirectory(initialDistribution));
     }
     if (serverDistribution != null) {
       cluster.setDistribution(ServerDistribution.loadDirectory(serverDistribution));
