@@ -254,7 +254,7 @@ class GrpcTest {
               .sendLast(GET_STATE);
       waitUntil(() -> strictServer.node.abortCount.get() > 0);
       assertThat(strictServer.node.transferredBytes).hasValueLessThan(32 << 20);
-      assertThat(download.awaitStatus()).isEqualTo(Status.Code.UNAVAILABLE);
+      assertThat(download.awaitStatus()).isEqualTo(Status.Code.CANCELLED);
     }
   }
 

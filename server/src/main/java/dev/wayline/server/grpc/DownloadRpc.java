@@ -26,7 +26,6 @@ final class DownloadRpc extends SingleRequestHandler<GetStateRequest> implements
   @Override
   Cancellable startCall(GetStateRequest request, RequestMemory memory) {
     memory.release();
-    stream.markAsRepeatable();
     return stream.gateway.openDownload(caller, request, this);
   }
 

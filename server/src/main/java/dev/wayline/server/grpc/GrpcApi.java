@@ -54,15 +54,12 @@ public final class GrpcApi {
   }
 
   void startRpc(GrpcStream stream, Http2Headers headers) {
-    String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE, "").toString();
+    Http2Headers refusal = GrpcHeaders.findRefusal(headers);
+    if (refusal != null) {
+      stream.sendTrailers(refusal);
+      return;
+    }
     try {
-      // A browser cannot send this content type to another origin without a preflight.
-      if (!contentType.startsWith(GrpcHeaders.CONTENT_TYPE)) {
-        stream.sendTrailers(
-            GrpcHeaders.createTrailers(Status.INTERNAL, "HTTP/2 serves only gRPC. Use HTTP/1.1.")
-                .status("415"));
-        return;
-      }
       stream.reserveMemory();
       stream.setHandler(createHandler(stream, headers));
       if (stream.connection.isDraining()) {
@@ -99,7 +96,7 @@ public final class GrpcApi {
     if (path.equals(SERVICE_PATH + "Exchange")) {
       return new ExchangeRpc(stream, caller);
     }
-    if (path.equals(ReflectionRpc.PATH)) {
+    if (ReflectionRpc.PATHS.contains(path)) {
       return new ReflectionRpc(stream);
     }
     stream.sendTrailers(

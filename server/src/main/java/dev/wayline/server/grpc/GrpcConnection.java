@@ -37,6 +37,12 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
   private static final int WINDOW_BYTES = 2 << 20;
   private static final int MAX_STREAM_COUNT = 10_000;
 
+  /**
+   * Headers above a call's limit must be decoded too, because all streams share one compression
+   * table. Netty closes the connection at 1.25 times this size.
+   */
+  private static final int MAX_DECODED_HEADER_BYTES = 128 << 10;
+
   /** The time for a client to leave a connection that has reached its maximum age. */
   private static final long RETIREMENT_GRACE_MILLIS = 30_000;
 
@@ -73,6 +79,7 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
             .initialSettings(
                 Http2Settings.defaultSettings()
                     .initialWindowSize(WINDOW_BYTES)
+                    .maxHeaderListSize(MAX_DECODED_HEADER_BYTES)
                     .maxConcurrentStreams(MAX_STREAM_COUNT))
             // A client may cancel thousands of waits at once. Request memory bounds their work.
             .decoderEnforceMaxRstFramesPerWindow(0, 0)

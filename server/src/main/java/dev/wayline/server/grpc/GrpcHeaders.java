@@ -11,8 +11,10 @@ import dev.wayline.server.security.RefusedException;
 import io.grpc.Status;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.AsciiString;
 import java.util.Base64;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The headers and trailers of the gRPC protocol. */
 final class GrpcHeaders {
@@ -30,6 +32,7 @@ final class GrpcHeaders {
    */
   private static final int MAX_MESSAGE_BYTES = 1700;
 
+  private static final int MAX_REQUEST_HEADER_BYTES = 8 << 10;
   private static final Escaper MESSAGE_ESCAPER = new PercentEscaper("-_.,:;'/", false);
 
   private GrpcHeaders() {}
@@ -49,6 +52,39 @@ final class GrpcHeaders {
         .add(
             Failures.TRAILER.name(),
             Base64.getEncoder().withoutPadding().encodeToString(encodedFailure));
+  }
+
+  /** Returns the response to a request that is not gRPC as this server speaks it, or null. */
+  static @Nullable Http2Headers findRefusal(Http2Headers request) {
+    long byteCount = 0;
+    for (var header : request) {
+      byteCount += header.getKey().length() + header.getValue().length();
+    }
+    if (byteCount > MAX_REQUEST_HEADER_BYTES) {
+      return createTrailers(
+              Status.RESOURCE_EXHAUSTED,
+              "The headers have %d bytes, and the limit is %d."
+                  .formatted(byteCount, MAX_REQUEST_HEADER_BYTES))
+          .status("431");
+    }
+    // A browser cannot send this content type to another origin without a preflight.
+    if (!request.get("content-type", "").toString().startsWith(CONTENT_TYPE)) {
+      return createTrailers(Status.INTERNAL, "HTTP/2 serves only gRPC. Use HTTP/1.1.")
+          .status("415");
+    }
+    if (!AsciiString.contentEquals("POST", request.method())) {
+      return createTrailers(Status.INTERNAL, "gRPC requires the method POST.")
+          .status("405")
+          .add("allow", "POST");
+    }
+    String encoding = request.get("grpc-encoding", "identity").toString();
+    if (!encoding.equals("identity") && !encoding.equals("gzip")) {
+      return createTrailers(
+          Status.UNIMPLEMENTED,
+          "grpc-encoding is %s, and must be gzip or identity."
+              .formatted(RefusedException.abbreviateText(encoding)));
+    }
+    return null;
   }
 
   /** Returns the value of {@code grpc-timeout}, or {@link #NO_TIMEOUT}. */

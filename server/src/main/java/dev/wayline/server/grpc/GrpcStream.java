@@ -31,7 +31,7 @@ final class GrpcStream {
   private final MessageDeframer deframer;
   private final StallTimer inputTimer;
   private RpcHandler handler = RpcHandler.NONE;
-  private Http2Error discardError = Http2Error.CANCEL;
+
   private int withheldWindowBytes;
   private boolean isInputPaused;
   private boolean hasInputEnded;
@@ -66,11 +66,6 @@ final class GrpcStream {
 
   void setHandler(RpcHandler handler) {
     this.handler = handler;
-  }
-
-  /** Declares that the RPC has no effect, so a discarded one ends as UNAVAILABLE. */
-  void markAsRepeatable() {
-    discardError = Http2Error.REFUSED_STREAM;
   }
 
   boolean hasEnded() {
@@ -189,7 +184,8 @@ final class GrpcStream {
   void discardOutput() {
     endRpc();
     if (context.channel().isWritable()) {
-      resetStream(discardError);
+      // REFUSED_STREAM would claim that the request was never processed.
+      resetStream(Http2Error.CANCEL);
     } else {
       connection.client.abort();
     }

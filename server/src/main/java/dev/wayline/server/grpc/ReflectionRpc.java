@@ -1,6 +1,7 @@
 package dev.wayline.server.grpc;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.DescriptorProtos;
 import com.google.protobuf.Descriptors.FileDescriptor;
@@ -16,7 +17,11 @@ import java.util.function.Predicate;
 
 /** The standard gRPC reflection service, which lets tools such as grpcurl work without files. */
 final class ReflectionRpc extends MessageHandler<ServerReflectionRequest> {
-  static final String PATH = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo";
+  /** The two versions have the same messages. Python's client knows only {@code v1alpha}. */
+  static final ImmutableSet<String> PATHS =
+      ImmutableSet.of(
+          "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
+          "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo");
 
   private static final ImmutableList<FileDescriptor> FILES =
       ImmutableList.of(

@@ -1,0 +1,66 @@
+package dev.wayline.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Status;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that the gRPC specification says how to refuse. */
+class GrpcConformanceTest {
+  @AutoClose private final TestServer server;
+  @AutoClose private final RawHttp2 client;
+
+  GrpcConformanceTest() throws IOException {
+    server = new TestServer();
+    client = new RawHttp2(server.port);
+  }
+
+  @Test
+  void unknownEncodingIsUnimplemented() throws Exception {
+    Http2Headers response = client.sendCall(createHeaders().add("grpc-encoding", "zstd"));
+    assertThat(response.getInt("grpc-status")).isEqualTo(Status.Code.UNIMPLEMENTED.value());
+    assertThat(response.get("grpc-accept-encoding")).contains("gzip");
+    assertSuccess(createHeaders().add("grpc-encoding", "identity"));
+  }
+
+  @Test
+  void getIsRefused() throws Exception {
+    assertThat(client.sendCall(createHeaders().method("GET")).status()).hasToString("405");
+    assertThat(server.node.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9_000, 20_000, 100_000, 140_000})
+  void oversizedHeadersFailOnlyTheirCall(int byteCount) throws Exception {
+    Http2Headers response = client.sendCall(createHeaders().add("padding", "X".repeat(byteCount)));
+    assertThat(response.status()).hasToString("431");
+    assertSuccess(createHeaders());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v1", "v1alpha"})
+  void bothVersionsOfReflectionAreServed(String version) throws Exception {
+    assertSuccess(
+        createHeaders()
+            .path("/grpc.reflection." + version + ".ServerReflection/ServerReflectionInfo"));
+  }
+
+  private void assertSuccess(Http2Headers headers) throws Exception {
+    assertThat(client.sendCall(headers).getInt("grpc-status")).isZero();
+  }
+
+  private static Http2Headers createHeaders() {
+    return new DefaultHttp2Headers()
+        .method("POST")
+        .scheme("http")
+        .authority("localhost")
+        .path("/wayline.v1.Wayline/GetLease")
+        .add("content-type", "application/grpc");
+  }
+}

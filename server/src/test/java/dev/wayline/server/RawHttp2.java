@@ -1,0 +1,86 @@
+package dev.wayline.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+
+/** A blocking HTTP/2 client that sends what gRPC libraries refuse to. */
+final class RawHttp2 implements AutoCloseable {
+  private final Socket socket;
+  private final DataInputStream input;
+  private final DataOutputStream output;
+  private final DefaultHttp2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder();
+  private final DefaultHttp2HeadersDecoder decoder = new DefaultHttp2HeadersDecoder();
+  private int streamId = -1;
+
+  RawHttp2(int port) throws IOException {
+    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout(1000 * TestServer.TIMEOUT_SECONDS);
+    input = new DataInputStream(socket.getInputStream());
+    output = new DataOutputStream(socket.getOutputStream());
+    output.write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
+    writeFrame(Http2FrameTypes.SETTINGS, 0, 0, Unpooled.EMPTY_BUFFER);
+    writeFrame(Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0, Unpooled.EMPTY_BUFFER);
+  }
+
+  /**
+   * Sends one empty gRPC message on a new stream, and returns the response's headers and trailers.
+   */
+  Http2Headers sendCall(Http2Headers headers) throws IOException, Http2Exception {
+    streamId += 2;
+    ByteBuf block = Unpooled.buffer();
+    encoder.encodeHeaders(streamId, headers, block);
+    for (byte type = Http2FrameTypes.HEADERS;
+        block.isReadable();
+        type = Http2FrameTypes.CONTINUATION) {
+      ByteBuf part =
+          block.readSlice(Math.min(block.readableBytes(), Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE));
+      writeFrame(type, block.isReadable() ? 0 : Http2Flags.END_HEADERS, streamId, part);
+    }
+    writeFrame(
+        Http2FrameTypes.DATA, Http2Flags.END_STREAM, streamId, Unpooled.wrappedBuffer(new byte[5]));
+    return readResponse();
+  }
+
+  private Http2Headers readResponse() throws IOException, Http2Exception {
+    Http2Headers response = new DefaultHttp2Headers();
+    while (true) {
+      int lengthAndType = input.readInt();
+      Http2Flags flags = new Http2Flags((short) input.readUnsignedByte());
+      int frameStreamId = input.readInt();
+      ByteBuf payload = Unpooled.wrappedBuffer(input.readNBytes(lengthAndType >>> Byte.SIZE));
+      if ((byte) lengthAndType == Http2FrameTypes.HEADERS) {
+        response.add(decoder.decodeHeaders(frameStreamId, payload));
+        if (flags.endOfStream()) {
+          return response;
+        }
+      }
+    }
+  }
+
+  private void writeFrame(byte type, int flags, int frameStreamId, ByteBuf payload)
+      throws IOException {
+    output.writeInt(payload.readableBytes() << Byte.SIZE | type);
+    output.writeByte(flags);
+    output.writeInt(frameStreamId);
+    output.write(ByteBufUtil.getBytes(payload));
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}
