@@ -39,7 +39,8 @@ public final class DoctorCommand implements Callable<Integer> {
       String status,
       @Nullable String reason,
       @Nullable Boolean hasMd5Tags,
-      List<Summary> operations) {
+      List<Summary> operations,
+      List<String> warnings) {
     boolean hasBrokenOperation() {
       return operations.stream()
           .anyMatch(
@@ -58,7 +59,7 @@ public final class DoctorCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     StoreConfig config = storeOptions.toConfig();
     try (StandaloneStore standalone = new StandaloneStore(config)) {
-      Report report = checkStore(config.getUrl(), standalone.getStore());
+      Report report = checkStore(config.getUrl(), standalone);
       PrintWriter output = getCommandLine().getOut();
       output.println(printsJson ? formatJson(report) : formatText(report));
       output.flush();
@@ -66,26 +67,30 @@ public final class DoctorCommand implements Callable<Integer> {
     }
   }
 
-  private Report checkStore(String url, FutureStore store) throws InterruptedException {
-    StoreProbe probe = StoreProbe.start(store);
+  private Report checkStore(String url, StandaloneStore standalone) throws InterruptedException {
+    StoreProbe probe = StoreProbe.start(standalone.getStore());
     probe.awaitCleanup();
     return switch (probe.awaitResult()) {
-      case Safe(boolean hasMd5Tags) ->
-          new Report(url, "safe", null, hasMd5Tags, measureStore(store));
-      case Unsafe(String reason) -> new Report(url, "unsafe", reason, null, List.of());
-      case Unreachable(String reason) -> new Report(url, "unreachable", reason, null, List.of());
+      case Safe(boolean hasMd5Tags) -> measureStore(url, hasMd5Tags, standalone);
+      case Unsafe(String reason) -> new Report(url, "unsafe", reason, null, List.of(), List.of());
+      case Unreachable(String reason) ->
+          new Report(url, "unreachable", reason, null, List.of(), List.of());
     };
   }
 
-  private List<Summary> measureStore(FutureStore store) throws InterruptedException {
-    ScratchObjects objects = new ScratchObjects(store);
-    List<Summary> summaries = new StoreMeasurement(store, objects).measureOperations();
+  private Report measureStore(String url, boolean hasMd5Tags, StandaloneStore standalone)
+      throws InterruptedException {
+    ScratchObjects objects = new ScratchObjects(standalone.getStore());
+    List<Summary> summaries =
+        new StoreMeasurement(standalone.getStore(), objects).measureOperations();
+    List<String> warnings =
+        BucketSettings.listWarnings(standalone.fetchWriteHeaders(objects.createName(0)));
     if (objects.deleteObjects() instanceof Failed failed) {
       getCommandLine()
           .getErr()
           .println("Cannot delete the objects under */probe/: " + failed.reason());
     }
-    return summaries;
+    return new Report(url, "safe", null, hasMd5Tags, summaries, warnings);
   }
 
   private CommandLine getCommandLine() {
@@ -121,8 +126,10 @@ public final class DoctorCommand implements Callable<Integer> {
       }
     }
     if (report.hasBrokenOperation()) {
-      text.append("\n\nAn operation never succeeded. Check the permissions; see docs/stores.md.");
+      text.append(
+          "\n\nAn operation never succeeded. Check the permissions and the bucket policy; see docs/stores.md.");
     }
+    report.warnings().forEach(warning -> text.append("\n\nWarning: ").append(warning));
     return text.toString();
   }
 

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 public record Encryption(@Nullable String algorithm, @Nullable String kmsKeyId) {
   static final Encryption BUCKET_DEFAULT = new Encryption(null, null);
 
-  private static final String KMS = "aws:kms";
-  private static final String HEADER = "x-amz-server-side-encryption";
+  static final String KMS = "aws:kms";
+  static final String HEADER = "x-amz-server-side-encryption";
+  static final String BUCKET_KEY_HEADER = HEADER + "-bucket-key-enabled";
 
   public Encryption {
     checkArgument(
@@ -36,7 +37,7 @@ public record Encryption(@Nullable String algorithm, @Nullable String kmsKeyId) 
     }
     if (KMS.equals(algorithm)) {
       // Without a Bucket Key, each request also pays for a call to KMS.
-      headers.add(new Header(HEADER + "-bucket-key-enabled", "true"));
+      headers.add(new Header(BUCKET_KEY_HEADER, "true"));
     }
     if (kmsKeyId != null) {
       headers.add(new Header(HEADER + "-aws-kms-key-id", kmsKeyId));

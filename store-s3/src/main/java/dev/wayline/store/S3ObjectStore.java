@@ -29,6 +29,8 @@ import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.store.S3Request.Header;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
@@ -122,6 +124,15 @@ final class S3ObjectStore implements ObjectStore {
         new S3Request("PUT", encodeKey(name), "", headers, body, 0),
         response -> callback.accept(decodePutResponse(response, precondition)),
         callback::accept);
+  }
+
+  /** Writes an empty object, and reports the response's headers, or none after a failure. */
+  void fetchWriteHeaders(String name, Consumer<HttpHeaders> callback) {
+    sendRequest(
+        name,
+        new S3Request("PUT", encodeKey(name), "", encryptionHeaders, ByteString.EMPTY, 0),
+        response -> callback.accept(response.headers()),
+        _ -> callback.accept(EmptyHttpHeaders.INSTANCE));
   }
 
   private static PutResult decodePutResponse(S3Response response, Precondition precondition) {

@@ -56,6 +56,10 @@ public final class S3StoreFactory implements AutoCloseable {
 
   /** Returns a store for {@code loop}, which comes from {@link NettyTransport}. */
   public ObjectStore createStore(EventLoop loop) {
+    return createS3Store(loop);
+  }
+
+  S3ObjectStore createS3Store(EventLoop loop) {
     poolCount.addAndGet(connectors.size());
     return new S3ObjectStore(loop, config, createPools(loop));
   }

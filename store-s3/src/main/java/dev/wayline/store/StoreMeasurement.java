@@ -8,6 +8,7 @@ import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,7 @@ final class StoreMeasurement {
   private final Recorder updates = new Recorder("compare-and-swap 1 KiB", Written.class);
   private final Recorder reads = new Recorder("read 1 KiB", Found.class);
   private final Recorder missingReads = new Recorder("read a missing object", NotFound.class);
-  private final Recorder largeCreates = new Recorder("create 4 MiB", Written.class);
+  private final Recorder largeCreates = new Recorder("plain write 4 MiB", Written.class);
   private final Recorder largeReads = new Recorder("read 4 MiB", Found.class);
   private final Recorder listings = new Recorder("list", Page.class);
   private final Recorder deletes = new Recorder("delete", Deleted.class);
@@ -69,7 +70,8 @@ final class StoreMeasurement {
   private void runWorker(int workerIndex) {
     String largeName = objects.createName(workerIndex);
     ByteString largeBody = createRandomBody(LARGE_BODY_BYTES);
-    largeCreates.timeRequest(() -> store.put(largeName, largeBody, new IfAbsent()));
+    // As a server writes chunks and items. A bucket policy may allow only conditional writes.
+    largeCreates.timeRequest(() -> store.put(largeName, largeBody, new Unconditional()));
     for (int i = 0; i < OBJECTS_PER_WORKER; i++) {
       measureSmallObject(objects.createName(i));
     }
