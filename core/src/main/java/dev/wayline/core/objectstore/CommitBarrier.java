@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Holds back one endpoint's commits from an interruption until the next {@link Witness} check. An
@@ -27,6 +28,9 @@ final class CommitBarrier {
   private final Loop mainLoop;
   private final long maxSilenceMillis;
   private final Consumer<Consumer<Witness.Verdict>> checker;
+  private final LongConsumer pinger;
+  private final AtomicInteger sentCommitCount = new AtomicInteger();
+  private final AtomicBoolean isWatchingSilence = new AtomicBoolean();
   private final AtomicLong interruptionCount = new AtomicLong(1);
   private final AtomicInteger consecutiveFailureCount = new AtomicInteger();
   private final AtomicBoolean hasUncheckedCommit = new AtomicBoolean();
@@ -39,10 +43,15 @@ final class CommitBarrier {
 
   private record Waiter(long interruptionCount, Loop loop, Runnable task) {}
 
-  CommitBarrier(Loop mainLoop, long maxSilenceMillis, Consumer<Consumer<Witness.Verdict>> checker) {
+  CommitBarrier(
+      Loop mainLoop,
+      long maxSilenceMillis,
+      Consumer<Consumer<Witness.Verdict>> checker,
+      LongConsumer pinger) {
     this.maxSilenceMillis = maxSilenceMillis;
     this.mainLoop = mainLoop;
     this.checker = checker;
+    this.pinger = pinger;
     this.silenceStartMillis = mainLoop.getMonotonicMillis();
   }
 
@@ -50,14 +59,28 @@ final class CommitBarrier {
     return checkedInterruptionCount == interruptionCount.get();
   }
 
-  /** Starts the check that a commit will need, so that the two overlap. */
-  void prepareCommit(long nowMillis) {
+  /** Counts the present silence as an interruption if it has lasted too long. */
+  void checkSilence(long nowMillis) {
     if (nowMillis - silenceStartMillis > maxSilenceMillis) {
       endSilence(nowMillis);
     }
+  }
+
+  /** Starts the check that a commit will need, so that the two overlap. */
+  void prepareCommit(long nowMillis) {
+    checkSilence(nowMillis);
     if (!isOpen()) {
       mainLoop.execute(this::startCheck);
     }
+    sentCommitCount.incrementAndGet();
+    if (!isWatchingSilence.get() && !isWatchingSilence.getAndSet(true)) {
+      mainLoop.execute(this::preventSilence);
+    }
+  }
+
+  /** Follows each {@link #prepareCommit}, whatever the result. */
+  void finishCommit() {
+    sentCommitCount.decrementAndGet();
   }
 
   void recordAnswer(long nowMillis) {
@@ -95,6 +118,23 @@ final class CommitBarrier {
       isChecking = true;
       runCheck(1);
     }
+  }
+
+  /** A slow commit is itself a silence, and would have to wait for a second check. */
+  private void preventSilence() {
+    isWatchingSilence.set(false);
+    if (sentCommitCount.get() == 0 || isWatchingSilence.getAndSet(true)) {
+      return;
+    }
+    long intervalMillis = maxSilenceMillis / 2;
+    long silenceMillis = mainLoop.getMonotonicMillis() - silenceStartMillis;
+    // After a longer silence the second check is due anyway.
+    if (silenceMillis >= intervalMillis && silenceMillis < maxSilenceMillis) {
+      pinger.accept(intervalMillis);
+    }
+    mainLoop.schedule(
+        silenceMillis < intervalMillis ? intervalMillis - silenceMillis : intervalMillis / 2,
+        this::preventSilence);
   }
 
   private void endSilence(long nowMillis) {

@@ -47,7 +47,8 @@ public final class RollbackDetector {
           new CommitBarrier(
               storage.loop(),
               store.getMinRestartMillis(),
-              new Checker(storage, witness, onAlarm)::runCheck));
+              new Checker(storage, witness, onAlarm)::runCheck,
+              witness::pingEndpoint));
     }
     barriers = List.copyOf(created);
   }
@@ -89,7 +90,7 @@ public final class RollbackDetector {
     Join.runAll(
         barriers,
         (CommitBarrier barrier, Consumer<Boolean> onChecked, Consumer<Failure> _) -> {
-          barrier.prepareCommit(loop.getMonotonicMillis());
+          barrier.checkSilence(loop.getMonotonicMillis());
           barrier.awaitCheck(loop, () -> onChecked.accept(true));
         },
         _ -> task.run(),

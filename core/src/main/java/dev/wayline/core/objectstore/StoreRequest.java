@@ -3,6 +3,7 @@ package dev.wayline.core.objectstore;
 import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.Written;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ public final class StoreRequest<R> implements Cancellable {
   private int inFlightCount;
   private int resultCount;
   private boolean hasUnknownAttempt;
+  private boolean hasHeldSuccess;
+  private boolean isHedged = true;
   private boolean isFinished;
 
   /** Receives the result of each attempt. */
@@ -70,6 +73,12 @@ public final class StoreRequest<R> implements Cancellable {
             });
   }
 
+  /** Call it before the first result. */
+  public void disableHedging() {
+    isHedged = false;
+    nextAttempt.cancel();
+  }
+
   @Override
   public void cancel() {
     isFinished = true;
@@ -101,7 +110,7 @@ public final class StoreRequest<R> implements Cancellable {
   }
 
   private void scheduleHedge() {
-    if (operation.latency != null) {
+    if (isHedged && operation.latency != null) {
       long delayMillis = operation.latency.getHedgeDelayMillis(operation.byteCount);
       nextAttempt.cancel();
       nextAttempt =
@@ -134,6 +143,9 @@ public final class StoreRequest<R> implements Cancellable {
       client.counters.addToCounter(Counter.STORE_LATENCY_MILLISECONDS, latencyMillis);
       client.counters.incrementCounter(Counter.STORE_SUCCESSES);
     }
+    if (operation.isCommit && barrier != null) {
+      barrier.finishCommit();
+    }
     if (barrier == null) {
       deliverResult(result);
     } else if (failure == null) {
@@ -153,7 +165,17 @@ public final class StoreRequest<R> implements Cancellable {
       deliverResult(result);
     } else {
       nextAttempt.cancel();
-      endpointBarrier.awaitCheck(client.loop, () -> deliverResult(result));
+      hasHeldSuccess |= result instanceof Written;
+      endpointBarrier.awaitCheck(
+          client.loop,
+          () -> {
+            // The loser of a hedge would make the handler prove the winner with another commit.
+            if (hasHeldSuccess && !(result instanceof Written)) {
+              inFlightCount--;
+            } else {
+              deliverResult(result);
+            }
+          });
     }
   }
 

@@ -5,6 +5,7 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
+import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.Written;
@@ -22,11 +23,22 @@ final class Witness {
   /** The version that stops the witness's process. */
   static final ByteString MARKER = encodeVersion(WitnessVersion.newBuilder().setRolledBack(true));
 
+  /** This version exists only where {@code If-Match} creates a missing object, as on MinIO. */
+  private static final long PROBE_SEQUENCE = 1;
+
+  /** While all writes are this slow, a hedge gains nothing, and its rejection costs another CAS. */
+  private static final long SLOW_WRITE_MILLIS = 500;
+
+  private static final int MAX_PREDICTION_COUNT = 8;
+  private static final IfMatch UNUSED_TAG = new IfMatch("0".repeat(32));
+
   private final StoreClient store;
   private final String name;
   private final boolean hasMd5Tags;
   private Version confirmed = new Version(0, new IfAbsent());
-  private long maxSentSequence;
+  private long maxSentSequence = PROBE_SEQUENCE;
+  private boolean createsOnIfMatch;
+  private boolean isStoreSlow;
 
   enum Verdict {
     INTACT,
@@ -50,6 +62,11 @@ final class Witness {
     new Check(onVerdict).start();
   }
 
+  /** Sends the cheapest request that the endpoint answers, and ignores its result. */
+  void pingEndpoint(long timeoutMillis) {
+    store.getObject(name, Priority.CONTROL, (_, _) -> true).setTimeout(timeoutMillis, () -> {});
+  }
+
   private static ByteString encodeVersion(WitnessVersion.Builder version) {
     return Envelope.encodeObject(Envelope.Kind.WITNESS, version.build());
   }
@@ -66,10 +83,16 @@ final class Witness {
 
     void start() {
       if (confirmed.sequence == 0) {
-        extendChain(confirmed);
-      } else {
-        // MinIO's If-Match would create a missing object, and so hide an emptied bucket.
+        writeObject(
+            encodeVersion(WitnessVersion.newBuilder().setSequence(PROBE_SEQUENCE)),
+            UNUSED_TAG,
+            tag -> confirmVersion(PROBE_SEQUENCE, tag, Verdict.INTACT),
+            () -> extendChain(new Version(PROBE_SEQUENCE, new IfAbsent())));
+      } else if (createsOnIfMatch) {
+        // The CAS alone would succeed on an emptied bucket.
         writeMarker(new IfAbsent(), () -> extendChain(confirmed));
+      } else {
+        extendChain(confirmed);
       }
     }
 
@@ -83,7 +106,9 @@ final class Witness {
           tag -> confirmVersion(sequence, tag, Verdict.INTACT),
           () -> {
             // Unless the store went back, another attempt with the same bytes was applied.
-            if (hasMd5Tags && sequence <= firstNewSequence) {
+            if (hasMd5Tags
+                && sequence
+                    <= Math.min(firstNewSequence, confirmed.sequence + MAX_PREDICTION_COUNT)) {
               extendChain(new Version(sequence, new IfMatch(Digests.computeMd5Hex(body))));
             } else {
               readVersion();
@@ -98,6 +123,8 @@ final class Witness {
           (result, _) -> {
             if (result instanceof Found found) {
               examineVersion(found);
+            } else if (result instanceof NotFound && confirmed.sequence > 0) {
+              writeMarker(new IfAbsent(), () -> onVerdict.accept(Verdict.CONFLICT));
             } else {
               onVerdict.accept(Verdict.CONFLICT);
             }
@@ -124,11 +151,12 @@ final class Witness {
         confirmVersion(
             sequence,
             found.tag(),
-            sequence >= firstNewSequence ? Verdict.INTACT : Verdict.INCONCLUSIVE);
+            sequence >= firstNewSequence ? Verdict.INTACT : Verdict.CONFLICT);
       }
     }
 
     private void confirmVersion(long sequence, String tag, Verdict verdict) {
+      createsOnIfMatch |= sequence == PROBE_SEQUENCE;
       confirmed = new Version(sequence, new IfMatch(tag));
       onVerdict.accept(verdict);
     }
@@ -143,19 +171,27 @@ final class Witness {
         Precondition precondition,
         Consumer<String> onWritten,
         Runnable onRejected) {
-      store.putObject(
-          name,
-          body,
-          precondition,
-          Priority.CONTROL,
-          (result, _) -> {
-            switch (result) {
-              case Written(String tag) -> onWritten.accept(tag);
-              case PreconditionFailed _ -> onRejected.run();
-              case Failed _ -> onVerdict.accept(Verdict.INCONCLUSIVE);
-            }
-            return true;
-          });
+      long startMillis = store.loop.getMonotonicMillis();
+      StoreRequest<?> write =
+          store.putObject(
+              name,
+              body,
+              precondition,
+              Priority.CONTROL,
+              (result, _) -> {
+                isStoreSlow =
+                    !(result instanceof Failed)
+                        && store.loop.getMonotonicMillis() - startMillis > SLOW_WRITE_MILLIS;
+                switch (result) {
+                  case Written(String tag) -> onWritten.accept(tag);
+                  case PreconditionFailed _ -> onRejected.run();
+                  case Failed _ -> onVerdict.accept(Verdict.INCONCLUSIVE);
+                }
+                return true;
+              });
+      if (isStoreSlow) {
+        write.disableHedging();
+      }
     }
   }
 }

@@ -52,6 +52,8 @@ final class Cluster {
           new WaylineNode(config, resources, getMaxFeatureLevel(config.address()));
   private double wrongListingFraction;
   private long witnessWriteCount;
+  private long writeDelayMillis;
+  private boolean createsOnIfMatch;
 
   Cluster(VirtualScheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -156,7 +158,11 @@ final class Cluster {
       witnessWriteCount++;
     }
     // Before the filter, so that a pause which the filter injects follows the request.
-    long delayMicros = caller.getLocalMicros() - scheduler.getMicros() + network.drawHoldMicros();
+    long delayMicros =
+        caller.getLocalMicros()
+            - scheduler.getMicros()
+            + network.drawHoldMicros()
+            + (request.isWrite() ? 1000 * writeDelayMillis : 0);
     if (caller.isAlive() && storeRequestFilter.test(caller, request)) {
       SimulatedStore target = caller.getAddress().equals(COPY_ADDRESS) ? copiedStore : store;
       scheduler.runAfterMicros(
@@ -168,6 +174,19 @@ final class Cluster {
   /** Lets a directed test see each store request, and lose it by returning false. */
   void setStoreRequestFilter(BiPredicate<ServerProcess, StoreRequest> storeRequestFilter) {
     this.storeRequestFilter = storeRequestFilter;
+  }
+
+  void setWriteDelayMillis(long writeDelayMillis) {
+    this.writeDelayMillis = writeDelayMillis;
+  }
+
+  /** Returns whether {@code If-Match} creates a missing object, as on MinIO. */
+  boolean createsOnIfMatch() {
+    return createsOnIfMatch;
+  }
+
+  void setCreatesOnIfMatch(boolean createsOnIfMatch) {
+    this.createsOnIfMatch = createsOnIfMatch;
   }
 
   double getWrongListingFraction() {

@@ -52,6 +52,7 @@ final class RollbackRun {
   }
 
   void runScenario() {
+    cluster.setCreatesOnIfMatch(random.nextBoolean());
     store.setFaults(HEALTHY);
     var acquire = AcquireRequest.newBuilder().setKey("value").setTtlMs(Limits.MAX_TTL_MILLIS);
     long token = clients.createCall(acquire).awaitSuccess().getAcquire().getToken();
@@ -61,6 +62,8 @@ final class RollbackRun {
     // The first value's chunks are due for deletion after the rollback.
     writeValue(token, 2);
     runLoad(random.nextInt(6_000, 12_000));
+    // Once its last check has ended, a server sends no write that the outage could fail.
+    scheduler.runForMillis(random.nextBoolean() ? 0 : 6_000);
 
     store.setFaults(
         random.nextBoolean() ? HEALTHY.withOutage(true) : HEALTHY.withUnresponsive(true));

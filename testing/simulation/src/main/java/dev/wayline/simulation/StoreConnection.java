@@ -150,7 +150,15 @@ final class StoreConnection implements ObjectStore {
         loop.getProcess(),
         request,
         reply -> {
-          if (reply != StoreReply.Failure.NO_REPLY) {
+          if (reply == StoreReply.Failure.NOT_FOUND
+              && request instanceof StoreRequest.Put put
+              && cluster.createsOnIfMatch()
+              && !isAnswered.getAndSet(true)) {
+            var create =
+                new StoreRequest.Put(
+                    put.name(), put.body(), new StoreRequest.IfAbsent(), put.md5());
+            loop.execute(() -> submitRequest(create, toResult, callback));
+          } else if (reply != StoreReply.Failure.NO_REPLY) {
             answer.accept(reply);
           }
         });
