@@ -1,13 +1,15 @@
 package dev.wayline.core.objectstore;
 
-/** The order in which requests start while the store takes fewer than are waiting. */
+/** The order in which work gets CPU time, memory and store requests while they are short. */
 public enum Priority {
   /** The few requests that every commit depends on. */
   CONTROL(0),
-  /** Work that keeps or finishes a job. */
-  URGENT(1),
+  /** Work that keeps a lease or a delivery from expiring. */
+  RENEWAL(1),
+  /** Work that continues or ends a job, or an operator's. */
+  URGENT(2),
   /** Work that starts a job. */
-  NORMAL(2);
+  NORMAL(3);
 
   static final int COUNT = values().length;
 

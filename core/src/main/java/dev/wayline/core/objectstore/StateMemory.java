@@ -2,18 +2,50 @@ package dev.wayline.core.objectstore;
 
 import dev.wayline.api.Limits;
 import dev.wayline.core.port.MemoryPool;
+import dev.wayline.core.port.TenantUsage;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The estimated memory of a server's loaded roots, against its budget. Thread-safe. */
+/**
+ * The estimated memory of a server's loaded roots, and the calls that it admits. The budget limits
+ * only new work. Started work must be able to end even on a server that has taken over the roots of
+ * several full ones. Thread-safe. See journal/full-server.md.
+ */
 public final class StateMemory {
+  private static final int RECORD_BYTES = 48;
+
+  /** About one root with its partition or key. */
+  private static final int NEW_WORK_BYTES = 4096;
+
+  /** A tenant with less than this has not caused a shortage. */
+  private static final int MIN_SHARE_BYTES = 16 << 10;
+
+  private final AtomicLong recordBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong mergeBytes = new AtomicLong();
   private final long budgetBytes;
   private final MemoryPool replyPool;
+  private final TenantUsage tenants;
+  private final MemoryReserve renewalReserve;
+  private final MemoryReserve urgentReserve;
+  private final MemoryReserve normalReserve;
 
   public StateMemory(long budgetBytes) {
     this.budgetBytes = budgetBytes;
     this.replyPool = new MemoryPool(Math.max(budgetBytes / 2, 4L * Limits.MAX_BATCH_BYTES));
+    this.tenants = new TenantUsage(budgetBytes);
+    this.renewalReserve = new MemoryReserve(budgetBytes / 16);
+    this.urgentReserve = new MemoryReserve(budgetBytes / 8);
+    this.normalReserve = new MemoryReserve(budgetBytes / 16);
+  }
+
+  /** Returns the tenant hash of a lease owner. That of a queue is the first half of its digest. */
+  public static long hashOwner(String owner) {
+    return owner.hashCode();
+  }
+
+  /** Returns the memory of each tenant's leases and deliveries. */
+  public TenantUsage getTenants() {
+    return tenants;
   }
 
   /** Returns the pool of the bodies and states that are read for replies, until those are sent. */
@@ -28,6 +60,11 @@ public final class StateMemory {
 
   public void addBytes(long byteCount) {
     usedBytes.addAndGet(byteCount);
+  }
+
+  /** Marks {@code byteCount} of the counted bytes as request records. */
+  public void addRecordBytes(long byteCount) {
+    recordBytes.addAndGet(byteCount);
   }
 
   /**
@@ -49,13 +86,46 @@ public final class StateMemory {
     return usedBytes.get() > budgetBytes * 3 / 4;
   }
 
-  /** Returns whether new work must be refused. */
   public boolean isFull() {
     return usedBytes.get() > budgetBytes;
   }
 
-  /** Returns whether the reserve for started work and for a lost server's roots is used up too. */
-  public boolean isExhausted() {
+  /**
+   * Admits a new lease or delivery. Request records and the roots themselves can fill the budget
+   * too, and no client can free those, so a small tenant is then admitted at a low rate.
+   */
+  public boolean tryAdmitWork(long tenantHash, long nowMillis) {
+    return tenants.isWithinShare(tenantHash, budgetBytes - usedBytes.get())
+        || (tenants.getBytes(tenantHash) < MIN_SHARE_BYTES
+            && tenants.getTotalBytes() < budgetBytes
+            && normalReserve.tryTakeBytes(NEW_WORK_BYTES, nowMillis));
+  }
+
+  /** Admits an enqueue, whose messages are in memory only until the next flush. */
+  public boolean tryAdmitMessages(long nowMillis) {
+    return !isFull() || normalReserve.tryTakeBytes(NEW_WORK_BYTES, nowMillis);
+  }
+
+  /** Admits a step that adds memory to admitted work: a task's key, or a staged value. */
+  public boolean tryAdmitGrowth(long byteCount, long nowMillis) {
+    return !isExhausted() || normalReserve.tryTakeBytes(NEW_WORK_BYTES + byteCount, nowMillis);
+  }
+
+  /** Admits a call that adds only its request record. Only other records can slow it down. */
+  public boolean tryAdmitRecord(Priority priority, long nowMillis) {
+    if (!isExhausted() || recordBytes.get() <= budgetBytes * 3 / 2) {
+      return true;
+    }
+    MemoryReserve reserve =
+        switch (priority) {
+          case CONTROL, RENEWAL -> renewalReserve;
+          case URGENT -> urgentReserve;
+          case NORMAL -> normalReserve;
+        };
+    return reserve.tryTakeBytes(RECORD_BYTES, nowMillis);
+  }
+
+  private boolean isExhausted() {
     return usedBytes.get() > 2 * budgetBytes;
   }
 }

@@ -255,8 +255,8 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
         pollWaiter();
         continue;
       }
-      if ((lacksMemory() || !root.getStorage().stateMemory().hasReplySpace())
-          && backlog.hasReady()) {
+      if (backlog.hasReady()
+          && (!root.getStorage().stateMemory().hasReplySpace() || lacksMemory())) {
         root.getStorage().counters().incrementCounter(Counter.MEMORY_REFUSALS);
         pollWaiter()
             .sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for deliveries");
@@ -287,10 +287,15 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
     }
   }
 
-  /** Only a delivery frees the memory of a blocked key, so one batch at a time stays possible. */
+  /**
+   * Only a delivery frees a woken key or a returned message, so one batch at a time is admitted.
+   */
   private boolean lacksMemory() {
-    return root.getStorage().stateMemory().isFull()
-        && (backlog.blocked.getWokenKeyCount() == 0
+    long queueHash = partition.getRoutes().digest().high();
+    return !root.getStorage()
+            .stateMemory()
+            .tryAdmitWork(queueHash, root.getLoop().getMonotonicMillis())
+        && (backlog.blocked.getWokenKeyCount() + partition.getDeliveryCount() == 0
             || partition.getInFlightCount() > 0
             || !claimer.isIdle());
   }

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Runnables;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.admission.Priorities;
 import dev.wayline.core.objectstore.Priority;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
@@ -101,11 +102,7 @@ public final class Call {
   }
 
   public Priority getPriority() {
-    return switch (command.getOperationCase()) {
-      case RENEW, RELEASE, WRITE_STATE, COMPLETE, ACK, NACK, EXTEND, HAND_OVER, RELAY ->
-          Priority.URGENT;
-      default -> Priority.NORMAL;
-    };
+    return Priorities.getPriority(command);
   }
 
   /** Returns whether no other attempt of the request can exist. */

@@ -2,6 +2,7 @@ package dev.wayline.core.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
@@ -315,9 +316,9 @@ final class Committer implements Root.Writer {
               }
             });
     activity = writer;
-    // Shared roots are few, and each of their writes serves many calls.
+    // Shared roots are few, and a renewal that arrives during a write must wait for it.
     writer.start(
-        precondition, id.isSingleKey() ? getPriority(commit.batch().calls) : Priority.URGENT);
+        precondition, id.isSingleKey() ? getPriority(commit.batch().calls) : Priority.RENEWAL);
     current.getCompactor().onCommit(rootBytes);
   }
 
@@ -421,11 +422,10 @@ final class Committer implements Root.Writer {
   }
 
   private static Priority getPriority(Collection<Call> calls) {
+    Priority highest = Priority.NORMAL;
     for (Call call : calls) {
-      if (call.getPriority() == Priority.URGENT) {
-        return Priority.URGENT;
-      }
+      highest = Comparators.min(highest, call.getPriority());
     }
-    return Priority.NORMAL;
+    return highest;
   }
 }

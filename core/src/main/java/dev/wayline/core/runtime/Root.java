@@ -257,6 +257,7 @@ public final class Root {
   void reclaimSpace() {
     // For millions of small roots, an extra write each costs more than the space.
     if (getId().isSingleKey() && !content.hasDataObjects()) {
+      compactor.flushIfMemoryIsShort();
       return;
     }
     if (getTable().getChangeCount() != committedChangeCount

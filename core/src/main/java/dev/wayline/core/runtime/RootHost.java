@@ -162,26 +162,37 @@ public final class RootHost {
   }
 
   private boolean isOverloaded(Call call, @Nullable Committer committer, int dataBytes) {
-    boolean isUrgent = call.getPriority() == Priority.URGENT;
-    int headroomFactor = isUrgent ? 2 : 1;
+    int headroomFactor =
+        switch (call.getPriority()) {
+          case CONTROL, RENEWAL -> 3;
+          case URGENT -> 2;
+          case NORMAL -> 1;
+        };
     if (openBytes > MAX_OPEN_BYTES * headroomFactor) {
       return true;
     }
-    StateMemory memory = storage.stateMemory();
-    boolean lacksMemory =
-        switch (call.getCommand().getOperationCase()) {
-          // A partition admits its deliveries itself, because some of them free memory.
-          case ACQUIRE, ENQUEUE, STAGE_STATE -> memory.isFull();
-          case PURGE, RECORD_SPAN -> false;
-          default -> (committer == null || call.getCommand().hasRequest()) && memory.isExhausted();
-        };
-    if (lacksMemory) {
+    if (!tryAdmitMemory(call)) {
       storage.counters().incrementCounter(Counter.MEMORY_REFUSALS);
+      return true;
     }
-    return lacksMemory
-        || (committer != null
-            ? dataBytes > 0 && committer.isFull(MAX_ROOT_BYTES * headroomFactor)
-            : !isUrgent && storage.store().isCongested());
+    return committer != null
+        ? dataBytes > 0 && committer.isFull(MAX_ROOT_BYTES * headroomFactor)
+        : call.getPriority() == Priority.NORMAL && storage.store().isCongested();
+  }
+
+  /** A dequeue needs only a record here; its partition admits the deliveries when it has some. */
+  private boolean tryAdmitMemory(Call call) {
+    StateMemory memory = storage.stateMemory();
+    Command command = call.getCommand();
+    long nowMillis = storage.loop().getMonotonicMillis();
+    return switch (command.getOperationCase()) {
+      case ACQUIRE ->
+          memory.tryAdmitWork(StateMemory.hashOwner(command.getAcquire().getOwner()), nowMillis);
+      case ENQUEUE -> memory.tryAdmitMessages(nowMillis);
+      case ACQUIRE_TASK, STAGE_STATE ->
+          memory.tryAdmitGrowth(command.getNewState().getData().size(), nowMillis);
+      default -> !command.hasRequest() || memory.tryAdmitRecord(call.getPriority(), nowMillis);
+    };
   }
 
   /** Returns the size of a command that adds its data to the root, or else 0. */

@@ -78,16 +78,23 @@ public final class Compactor {
     if (canShrink && (isWorthwhile || rootBytes >= 2 * flushBytes)) {
       evacuateIfSparse(BUSY_SPACE_FACTOR, 64 * flushBytes);
       startFlush();
-    } else if (commitCount >= MIN_COMMITS_PER_FLUSH && holdsNeededMemory()) {
-      startFlush();
+    } else if (commitCount >= MIN_COMMITS_PER_FLUSH || content.getId().isSingleKey()) {
+      flushIfMemoryIsShort();
     }
   }
 
   /**
-   * The inline rows of many roots can fill the budget, although none is large enough for a flush.
+   * The inline rows of many roots can fill the budget, although none is large enough for a flush. A
+   * held key's root cannot be evicted, so its checkpoint moves to the store before that happens.
    */
-  private boolean holdsNeededMemory() {
-    return table.paged.getInlineBytes() > flushBytes / 32 && storage.stateMemory().isFull();
+  public void flushIfMemoryIsShort() {
+    boolean isShort =
+        content.getId().isSingleKey()
+            ? storage.stateMemory().isUnderPressure() && !table.getExpiries().isEmpty()
+            : storage.stateMemory().isFull();
+    if (isShort && table.getInlineBytes() > flushBytes / 32) {
+      startFlush();
+    }
   }
 
   /** Returns whether new data should be refused until merges have caught up. */
@@ -96,9 +103,7 @@ public final class Compactor {
   }
 
   public void onIdle() {
-    if (holdsNeededMemory()) {
-      startFlush();
-    }
+    flushIfMemoryIsShort();
     if (!isFlushing && mergeCount == 0) {
       evacuateIfSparse(IDLE_SPACE_FACTOR, flushBytes / 8);
       startMerges();

@@ -10,6 +10,7 @@ public final class MemoryAccount {
   private final StateMemory total;
   private long reportedBytes;
   private long unreportedBytes;
+  private long recordBytes;
   private long mergeBytes;
   private boolean isClosed;
 
@@ -24,6 +25,14 @@ public final class MemoryAccount {
       total.addBytes(unreportedBytes);
       reportedBytes += unreportedBytes;
       unreportedBytes = 0;
+    }
+  }
+
+  void addRecordBytes(long byteCount) {
+    if (byteCount != 0 && !isClosed) {
+      addBytes(byteCount);
+      recordBytes += byteCount;
+      total.addRecordBytes(byteCount);
     }
   }
 
@@ -46,6 +55,7 @@ public final class MemoryAccount {
 
   void close() {
     releaseMergeBuffer(mergeBytes);
+    addRecordBytes(-recordBytes);
     total.addBytes(-reportedBytes);
     reportedBytes = 0;
     isClosed = true;

@@ -86,7 +86,7 @@ public final class RequestRecords {
       RecordGeneration expired = generations.removeFirst();
       horizonMillis = Math.max(horizonMillis, expired.getMaxRequestTimeMillis());
       expired.parts.forEach(space::removeRecordPart);
-      memory.addBytes(-expired.getMemoryBytes());
+      memory.addRecordBytes(-expired.getMemoryBytes());
     }
   }
 
@@ -165,13 +165,13 @@ public final class RequestRecords {
 
   private void addGeneration(RecordGeneration generation) {
     generations.add(generation);
-    memory.addBytes(generation.getMemoryBytes());
+    memory.addRecordBytes(generation.getMemoryBytes());
   }
 
   private void changeNewest(Consumer<RecordGeneration> change) {
     RecordGeneration newest = generations.getLast();
     long previousBytes = newest.getMemoryBytes();
     change.accept(newest);
-    memory.addBytes(newest.getMemoryBytes() - previousBytes);
+    memory.addRecordBytes(newest.getMemoryBytes() - previousBytes);
   }
 }

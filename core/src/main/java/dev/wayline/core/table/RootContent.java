@@ -48,7 +48,9 @@ public final class RootContent {
     memory = new MemoryAccount(storage.stateMemory());
     memory.addBytes(ROOT_MEMORY_BYTES);
     space = new SpaceMap(memory);
-    table = new Table(version, space, new SegmentFetcher(id, storage, scope, cache), memory);
+    WorkRows work =
+        new WorkRows(storage.stateMemory().getTenants(), id.isSingleKey() ? ROOT_MEMORY_BYTES : 0);
+    table = new Table(version, space, new SegmentFetcher(id, storage, scope, cache), memory, work);
     records = new RequestRecords(space, memory, version.getRequestHorizonMs());
     // A new writer must not publish what an earlier one staged: cleanup may have deleted it.
     stager =
@@ -128,6 +130,7 @@ public final class RootContent {
   }
 
   public void close() {
+    table.close();
     memory.close();
   }
 }

@@ -41,14 +41,21 @@ public final class Table {
   private final List<ResidentRow> changedRows = new ArrayList<>(2);
   private final Map<RowKey, Entry> pinnedEntries = new HashMap<>(0);
   private final ExpiryIndex expiries = new ExpiryIndex();
+  private final WorkRows work;
   private long changeCount;
 
-  Table(RootVersion version, SpaceMap space, SegmentFetcher fetcher, MemoryAccount memory) {
+  Table(
+      RootVersion version,
+      SpaceMap space,
+      SegmentFetcher fetcher,
+      MemoryAccount memory,
+      WorkRows work) {
     this.resident = new Tree(version.getResident(), false, memory);
     this.paged = new Tree(version.getPaged(), true, memory);
     this.space = space;
     this.fetcher = fetcher;
     this.memory = memory;
+    this.work = work;
   }
 
   public ExpiryIndex getExpiries() {
@@ -149,6 +156,7 @@ public final class Table {
                   ResidentRow loaded = getOrAddResident(row.getKey());
                   markSaved(loaded, row.getEntry());
                   expiries.updateRow(loaded, null);
+                  work.replaceRow(loaded.key, null, loaded.entry);
                 }
               }
               if (page.next() == null) {
@@ -194,6 +202,10 @@ public final class Table {
   void replaceLayers(Tree tree, List<Layer> replaced, StoredLayer merged) {
     tree.replaceLayers(replaced, merged);
     replaced.forEach(layer -> layer.getSegments().forEach(this::releaseSegment));
+  }
+
+  void close() {
+    work.close(residentRows.values());
   }
 
   void releaseSegment(SegmentRef segment) {
@@ -244,6 +256,7 @@ public final class Table {
     row.entry = entry;
     countPayloads(previous, entry);
     expiries.updateRow(row, previous);
+    work.replaceRow(row.key, previous, entry);
     changeCount++;
     if (!row.isChanged) {
       row.isChanged = true;

@@ -318,7 +318,9 @@ public final class Gateway {
           || result.hasFailure()
           || memory
               .responses()
-              .hasSpace(byteCount, operation.isUrgent() ? 1 : LARGE_RESPONSE_FRACTION)) {
+              .hasSpace(
+                  Math.min(byteCount, memory.responses().getCapacityBytes() / 2),
+                  operation.isUrgent() ? 1 : LARGE_RESPONSE_FRACTION)) {
         return result;
       }
       Failure failure =

@@ -49,7 +49,7 @@ public record Operation(
   }
 
   public boolean isUrgent() {
-    return options.getPriority() == OperationOptions.Priority.URGENT;
+    return options.getPriority() != OperationOptions.Priority.NORMAL;
   }
 
   private static Operation createOperation(FieldDescriptor field) {

@@ -25,9 +25,13 @@ public final class RequestMemory {
   private final MemoryPool.Reservation reservation;
   private final boolean isUrgent;
 
+  /** On a small heap, the largest legal request exceeds the pool. One at a time is admitted. */
+  private final long maxCountedBytes;
+
   RequestMemory(MemoryPool pool, boolean isUrgent) {
     this.reservation = pool.openReservation();
     this.isUrgent = isUrgent;
+    this.maxCountedBytes = pool.getCapacityBytes() * 2 / 3;
   }
 
   public static void checkFieldCount(int fieldCount) throws RefusedException {
@@ -47,7 +51,8 @@ public final class RequestMemory {
 
   /** Raises the reservation to that of {@code fieldCount} values, whose bytes exist only once. */
   public void reserveParsed(long byteCount, int fieldCount) throws RefusedException {
-    long totalBytes = CALL_BYTES + byteCount + (long) FIELD_BYTES * fieldCount;
+    long totalBytes =
+        Math.min(maxCountedBytes, CALL_BYTES + byteCount + (long) FIELD_BYTES * fieldCount);
     if (!reservation.tryGrowTo(totalBytes, getMaxFraction(totalBytes))) {
       throw new RefusedException(
           FailureCode.OVERLOADED,

@@ -13,7 +13,6 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetQueueRequest;
@@ -46,22 +45,6 @@ final class Audit {
     this.cluster = cluster;
     this.clients = clients;
     this.namesPartitions = scheduler.getRandom().nextBoolean();
-  }
-
-  /** Verifies that the servers can load the root of each key and of each queue's partitions. */
-  void verifyRootsLoad(List<String> keys, List<String> queues) {
-    for (String key : keys) {
-      clients.createCall(GetLeaseRequest.newBuilder().setKey(key)).awaitSuccess();
-    }
-    for (String queue : queues) {
-      Response response =
-          clients.createCall(GetQueueRequest.newBuilder().setQueue(queue)).awaitResponse();
-      verify(
-          response.hasGetQueue() || response.getFailure().getCode() == FailureCode.NOT_FOUND,
-          "No progress: reading %s failed with %s",
-          queue,
-          response);
-    }
   }
 
   /** Waits for the leases that would outlast the other checks' timeouts. */

@@ -111,13 +111,7 @@ final class Simulation {
     verify(scheduler.runUntil(clients::isIdle, 600_000), "No progress: calls are still open");
 
     scheduler.traceEvent("run", "the audit starts");
-    if (cluster.getScenario().lacksMemory()) {
-      cluster.killAllServers();
-      cluster.startAllServers();
-      audit.verifyRootsLoad(workload.getKeys(), workload.getQueues());
-    }
     if (random.nextBoolean() || cluster.getScenario().lacksMemory()) {
-      cluster.setScenario(cluster.getScenario().withSufficientMemory());
       cluster.killAllServers();
       cluster.startAllServers();
     }

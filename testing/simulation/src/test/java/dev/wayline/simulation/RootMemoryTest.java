@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.Delivery;
-import dev.wayline.api.v1.GetClusterStatusRequest;
-import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.Collections;
 import java.util.List;
@@ -19,7 +17,7 @@ final class RootMemoryTest {
   @EnumSource(Layout.class)
   void deletedQueuesLeaveMemory(Layout layout) {
     ScriptedCluster script = new ScriptedCluster(layout);
-    long initialBytes = sumRootBytes(script);
+    long initialBytes = script.sumRootBytes();
     int queueCount = 50;
     for (int index = 0; index < queueCount; index++) {
       script.createEnqueue("queue-" + index, List.of(script.createMessage(""))).awaitSuccess();
@@ -32,7 +30,7 @@ final class RootMemoryTest {
     script.scheduler.runForMillis(30_000);
 
     // A loaded partition takes 4,000 bytes. Its inline rows remain until the next flush.
-    assertThat(sumRootBytes(script) - initialBytes).isLessThan(2500L * queueCount);
+    assertThat(script.sumRootBytes() - initialBytes).isLessThan(2500L * queueCount);
   }
 
   @ParameterizedTest
@@ -45,7 +43,7 @@ final class RootMemoryTest {
         script.dequeueMessages(
             ScriptedCluster.newDequeue(ScriptedCluster.QUEUE).setMaxMessages(messageCount));
     script.scheduler.runForMillis(10_000);
-    long reservedBytes = sumRootBytes(script);
+    long reservedBytes = script.sumRootBytes();
 
     script
         .createAck(
@@ -54,14 +52,6 @@ final class RootMemoryTest {
     script.scheduler.runForMillis(10_000);
 
     assertThat(batch).hasSize(messageCount);
-    assertThat(sumRootBytes(script)).isLessThan(2 * reservedBytes);
-  }
-
-  private static long sumRootBytes(ScriptedCluster script) {
-    Response response =
-        script.clients.createCall(GetClusterStatusRequest.newBuilder()).awaitSuccess();
-    return response.getGetClusterStatus().getServersList().stream()
-        .mapToLong(server -> server.getMemoryBytesOrThrow("roots"))
-        .sum();
+    assertThat(script.sumRootBytes()).isLessThan(2 * reservedBytes);
   }
 }

@@ -11,12 +11,14 @@ import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.port.Layout;
@@ -177,6 +179,14 @@ final class ScriptedCluster {
     }
     cluster.startAllServers();
     scheduler.runForMillis(10_000);
+  }
+
+  /** Returns the memory that the running servers report for their roots. */
+  long sumRootBytes() {
+    Response response = clients.createCall(GetClusterStatusRequest.newBuilder()).awaitSuccess();
+    return response.getGetClusterStatus().getServersList().stream()
+        .mapToLong(server -> server.getMemoryBytesOrDefault("roots", 0))
+        .sum();
   }
 
   long measureMillisUntil(BooleanSupplier condition) {

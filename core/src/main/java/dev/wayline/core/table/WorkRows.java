@@ -1,0 +1,50 @@
+package dev.wayline.core.table;
+
+import dev.wayline.core.objectstore.StateMemory;
+import dev.wayline.core.port.TenantUsage;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Lease;
+import org.jspecify.annotations.Nullable;
+
+/** Charges one root's leases and deliveries to their tenants: a queue, or a lease's owner. */
+final class WorkRows {
+  private static final int ROW_BYTES = 700;
+
+  private final TenantUsage tenants;
+  private final int leaseBytes;
+  private boolean isClosed;
+
+  /** {@code rootBytesPerLease} is the memory of a root that is loaded only for its one lease. */
+  WorkRows(TenantUsage tenants, int rootBytesPerLease) {
+    this.tenants = tenants;
+    this.leaseBytes = ROW_BYTES + rootBytesPerLease;
+  }
+
+  /** Null means no row. */
+  void replaceRow(RowKey key, @Nullable Entry previous, @Nullable Entry entry) {
+    chargeRow(key, entry, 1);
+    chargeRow(key, previous, -1);
+  }
+
+  void close(Iterable<ResidentRow> rows) {
+    rows.forEach(row -> chargeRow(row.key, row.entry, -1));
+    isClosed = true;
+  }
+
+  private void chargeRow(RowKey key, @Nullable Entry entry, long sign) {
+    if (entry == null || isClosed) {
+      return;
+    }
+    if (entry.hasMessage()) {
+      int messageCount = Math.max(1, entry.getMessage().getBodyLengthsCount());
+      tenants.addBytes(key.getDigest().high(), sign * messageCount * ROW_BYTES);
+    } else if (entry.getKey().hasLease()) {
+      Lease lease = entry.getKey().getLease();
+      tenants.addBytes(
+          lease.hasTask()
+              ? lease.getTask().getPartition().getHigh()
+              : StateMemory.hashOwner(lease.getOwner()),
+          sign * (leaseBytes + entry.getKey().getName().length()));
+    }
+  }
+}

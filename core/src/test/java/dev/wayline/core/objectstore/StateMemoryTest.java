@@ -1,0 +1,37 @@
+package dev.wayline.core.objectstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class StateMemoryTest {
+  private static final long BUDGET_BYTES = 64 << 20;
+
+  private final StateMemory memory = new StateMemory(BUDGET_BYTES);
+
+  @Test
+  void floodOfUrgentCallsIsBoundedAndLeavesMemoryForRenewals() {
+    long recordBytes = 0;
+    while (memory.tryAdmitRecord(Priority.URGENT, 0) && recordBytes < 4 * BUDGET_BYTES) {
+      memory.addBytes(40);
+      memory.addRecordBytes(40);
+      recordBytes += 40;
+    }
+
+    assertThat(recordBytes).isBetween(2 * BUDGET_BYTES, BUDGET_BYTES * 9 / 4);
+    assertThat(memory.tryAdmitRecord(Priority.RENEWAL, 0)).isTrue();
+    assertThat(memory.tryAdmitRecord(Priority.URGENT, 10)).isTrue();
+  }
+
+  @Test
+  void leasesOfDistinctOwnersNeverExceedTheBudget() {
+    for (int second = 0; second < 200_000; second++) {
+      if (memory.tryAdmitWork(second, 1000L * second)) {
+        memory.addBytes(1000);
+        memory.getTenants().addBytes(second, 1000);
+      }
+    }
+
+    assertThat(memory.getTenants().getTotalBytes()).isBetween(BUDGET_BYTES, BUDGET_BYTES + 1000);
+  }
+}
