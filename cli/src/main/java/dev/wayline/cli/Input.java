@@ -1,20 +1,61 @@
 package dev.wayline.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
+import java.io.BufferedReader;
+import java.io.Closeable;
 import java.io.FileInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the files that options name, up to a limit. The name {@code -} is standard input. */
 final class Input {
   static final Path STANDARD_INPUT = Path.of("-");
 
   private Input() {}
+
+  /** Reads UTF-8 lines of a bounded length, without byte order marks. */
+  static final class LineReader implements Closeable {
+    private final BufferedReader reader;
+    private long lineBytes;
+
+    LineReader(Path file) throws IOException {
+      InputStream bounded =
+          new FilterInputStream(openFile(file)) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+              int readCount = in.read(buffer, offset, length);
+              lineBytes += readCount;
+              if (lineBytes > Limits.MAX_FRAME_BYTES) {
+                throw new IllegalArgumentException(
+                    "the line exceeds " + Limits.MAX_FRAME_BYTES + " bytes");
+              }
+              return readCount;
+            }
+          };
+      reader = new BufferedReader(new InputStreamReader(bounded, UTF_8.newDecoder()));
+    }
+
+    @Nullable String readLine() throws IOException {
+      lineBytes = 0;
+      String line = reader.readLine();
+      return line != null && line.startsWith("\uFEFF") ? line.substring(1) : line;
+    }
+
+    @Override
+    public void close() throws IOException {
+      reader.close();
+    }
+  }
 
   static ByteString readBytes(Path file, int maxBytes) throws IOException {
     ByteString.Output bytes = ByteString.newOutput();
@@ -56,10 +97,13 @@ final class Input {
   }
 
   private static void copyBytes(Path file, OutputStream output, long maxBytes) throws IOException {
-    try (InputStream input =
-        file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file.toFile())) {
+    try (InputStream input = openFile(file)) {
       checkSize(file, ByteStreams.limit(input, maxBytes + 1).transferTo(output), maxBytes);
     }
+  }
+
+  private static InputStream openFile(Path file) throws IOException {
+    return file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file.toFile());
   }
 
   private static void checkSize(Path file, long size, long maxBytes) {

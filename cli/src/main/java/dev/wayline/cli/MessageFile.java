@@ -1,6 +1,6 @@
 package dev.wayline.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
@@ -9,6 +9,8 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.Strictness;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
@@ -16,10 +18,12 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.NewMessage;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -33,35 +37,76 @@ final class MessageFile {
 
   private MessageFile() {}
 
-  static List<NewMessage> readMessages(Path file) throws IOException {
-    return readLines(file, NewMessage::newBuilder).stream().map(NewMessage.Builder::build).toList();
+  /** Receives the content of one line. */
+  interface Sink<T> {
+    void accept(T value) throws IOException;
+  }
+
+  /** Reads any number of messages, and refuses one that a server would refuse. */
+  static void readMessages(Path file, Sink<NewMessage> sink) throws IOException {
+    readLines(
+        file,
+        NewMessage::newBuilder,
+        message -> {
+          checkLimit("the body's byte count", message.getBody().size(), Limits.MAX_MESSAGE_BYTES);
+          checkLimit("the key's byte count", message.getKeyBytes().size(), Limits.MAX_KEY_BYTES);
+          checkLimit(
+              "delay_ms", Integer.toUnsignedLong(message.getDelayMs()), Limits.MAX_DELAY_MILLIS);
+          sink.accept(message.build());
+        });
   }
 
   static List<FollowUp> readFollowUps(Path file) throws IOException {
-    return readLines(file, FollowUp::newBuilder).stream().map(FollowUp.Builder::build).toList();
+    List<FollowUp> followUps = new ArrayList<>();
+    AtomicLong byteCount = new AtomicLong();
+    readLines(
+        file,
+        FollowUp::newBuilder,
+        followUp -> {
+          followUps.add(followUp.build());
+          checkLimit("the number of follow-ups", followUps.size(), Limits.MAX_BATCH_COUNT);
+          checkLimit(
+              "the follow-ups' byte count",
+              byteCount.addAndGet(followUps.getLast().getSerializedSize()),
+              Limits.MAX_FRAME_BYTES);
+        });
+    return followUps;
   }
 
-  private static <B extends Message.Builder> List<B> readLines(Path file, Supplier<B> newBuilder)
-      throws IOException {
-    List<String> lines = Input.readText(file).lines().toList();
-    List<B> builders = new ArrayList<>();
-    for (int index = 0; index < lines.size(); index++) {
-      if (lines.get(index).isBlank()) {
-        continue;
-      }
-      try {
-        if (builders.size() == Limits.MAX_BATCH_COUNT) {
-          throw new IllegalArgumentException("the limit is " + builders.size() + " messages");
+  private static <B extends Message.Builder> void readLines(
+      Path file, Supplier<B> newBuilder, Sink<B> sink) throws IOException {
+    long lineNumber = 1;
+    try (Input.LineReader reader = new Input.LineReader(file)) {
+      for (String line = reader.readLine(); line != null; lineNumber++, line = reader.readLine()) {
+        if (!line.isBlank()) {
+          sink.accept(parseLine(line, newBuilder.get()));
         }
-        B builder = newBuilder.get();
-        JsonFormat.parser().merge(convertBody(parseObject(lines.get(index))).toString(), builder);
-        builders.add(builder);
-      } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            "line %d of %s: %s".formatted(index + 1, Input.describeFile(file), e.getMessage()), e);
       }
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(Input.describeFile(file) + " is not UTF-8 text", e);
+    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "line %d of %s: %s".formatted(lineNumber, Input.describeFile(file), e.getMessage()), e);
     }
-    return builders;
+  }
+
+  private static <B extends Message.Builder> B parseLine(String line, B builder)
+      throws InvalidProtocolBufferException {
+    JsonObject object = parseObject(line);
+    Descriptor type = builder.getDescriptorForType();
+    builder.setField(type.findFieldByName("body"), removeBody(object));
+    // JsonFormat parses its input again, which the usual line can avoid.
+    if (object.get("key") instanceof JsonPrimitive key && key.isString()) {
+      builder.setField(type.findFieldByName("key"), object.remove("key").getAsString());
+    }
+    if (!object.isEmpty()) {
+      JsonFormat.parser().merge(object.toString(), builder);
+    }
+    return builder;
+  }
+
+  private static void checkLimit(String subject, long value, long limit) {
+    checkArgument(value <= limit, "%s is %s; the limit is %s", subject, value, limit);
   }
 
   private static JsonObject parseObject(String line) {
@@ -72,20 +117,19 @@ final class MessageFile {
     }
   }
 
-  private static JsonObject convertBody(JsonObject object) {
+  private static ByteString removeBody(JsonObject object) {
     JsonElement text = object.remove("body_text");
     JsonElement base64 = object.remove("body_base64");
-    if (object.has("body") || (text != null && base64 != null)) {
-      throw new IllegalArgumentException("give the body as either body_text or body_base64");
-    }
-    if (text instanceof JsonPrimitive primitive && primitive.isString()) {
-      object.addProperty(
-          "body", Base64.getEncoder().encodeToString(primitive.getAsString().getBytes(UTF_8)));
-    } else if (base64 instanceof JsonPrimitive primitive && primitive.isString()) {
-      object.add("body", primitive);
-    } else if (text != null || base64 != null) {
+    checkArgument(
+        !object.has("body") && (text == null) != (base64 == null),
+        "give the body, even an empty one, as either body_text or body_base64");
+    if (!((text != null ? text : base64) instanceof JsonPrimitive body && body.isString())) {
       throw new IllegalArgumentException("the body must be a JSON string");
     }
-    return object;
+    // As in the API, base64 may have either alphabet.
+    return text != null
+        ? ByteString.copyFromUtf8(body.getAsString())
+        : ByteString.copyFrom(
+            Base64.getDecoder().decode(body.getAsString().replace('-', '+').replace('_', '/')));
   }
 }

@@ -53,10 +53,18 @@ final class Progress implements AutoCloseable {
     };
   }
 
+  /** Shows {@code text} in place of the previous one. */
+  void showText(String text) {
+    visible = true;
+    terminal.printf("\r%s", text).flush();
+  }
+
   @Override
   public void close() {
     if (visible) {
-      printLine();
+      if (byteCount > 0) {
+        printLine();
+      }
       terminal.println();
     }
   }
@@ -70,8 +78,7 @@ final class Progress implements AutoCloseable {
   }
 
   private void printLine() {
-    visible = true;
-    terminal.printf("\r%9s %s", formatSize(byteCount), label).flush();
+    showText("%9s %s".formatted(formatSize(byteCount), label));
   }
 
   private static String formatSize(long bytes) {

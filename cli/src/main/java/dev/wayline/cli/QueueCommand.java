@@ -12,7 +12,6 @@ import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
-import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.NackRequest;
@@ -93,13 +92,14 @@ final class QueueCommand extends QueueAdministrationCommand {
             .setKey(key == null ? "" : key)
             .setDelayMs(toMillis(delay.value))
             .build();
-    sendMessages(queue, List.of(message), requestId);
+    new BatchEnqueuer(this, queue, requestId.value, null)
+        .sendRequest(EnqueueRequest.newBuilder().addMessages(message).build());
   }
 
   @Command(
       name = "enqueue-batch",
       description = {
-        "Enqueues the messages of a JSON Lines file, all or none.",
+        "Enqueues the messages of a JSON Lines file: all or none, if they fit one request.",
         "Each line is an object with body_text or body_base64, and optionally key and delay_ms."
       })
   void enqueueBatch(
@@ -110,9 +110,14 @@ final class QueueCommand extends QueueAdministrationCommand {
               defaultValue = "-",
               description = "Default: standard input.")
           Path file,
+      @Option(
+              names = "--resume-after",
+              paramLabel = "COUNT",
+              description = "Continues a split input after a failure, as its error message says.")
+          @Nullable Long resumeCount,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
-    sendMessages(queue, MessageFile.readMessages(file), requestId);
+    new BatchEnqueuer(this, queue, requestId.value, resumeCount).enqueueFile(file);
   }
 
   @Command(name = "dequeue", description = "Receives messages. Prints none if the queue is empty.")
@@ -231,17 +236,6 @@ final class QueueCommand extends QueueAdministrationCommand {
       request.addAllFollowUps(MessageFile.readFollowUps(followUpsFile));
     }
     printResult(sendRequest(Request.newBuilder().setComplete(request)).getComplete());
-  }
-
-  private void sendMessages(String queue, List<NewMessage> messages, RequestId requestId)
-      throws IOException, InterruptedException {
-    EnqueueRequest.Builder request =
-        EnqueueRequest.newBuilder()
-            .setQueue(queue)
-            .addAllMessages(messages)
-            .setRequestId(requestId.value);
-    EnqueueResponse result = sendRequest(Request.newBuilder().setEnqueue(request)).getEnqueue();
-    printResult(result, () -> String.join("\n", result.getMessageIdsList()) + "\n");
   }
 
   /** Returns the exit status of the last receipt that failed, or 0. */

@@ -23,6 +23,8 @@ class MessageFileTest {
       {"queue": "load", "key": "größe", "body_text": "load", "delay_ms": 5}
       {"queue": "audit", "body_base64": "AP8="}""";
 
+  private static final String EMPTY_MESSAGE = "{\"body_text\": \"\"}\n";
+
   @TempDir Path directory;
 
   static Stream<String> listVariants() {
@@ -48,19 +50,21 @@ class MessageFileTest {
       delimiter = '|',
       textBlock =
           """
+          {"key": "a"}                           | body_text or body_base64
           {"body": "load"}                       | body_text or body_base64
           {"body_text": "", "body_base64": ""}   | body_text or body_base64
           {"body_text": {"row_count": 1}}        | must be a JSON string
           {"body_base64": "not base64"}          | character
-          {"queue": "load"}                      | queue
-          {"delay_ms": -1}                       | -1
+          {"queue": "load", "body_text": ""}     | queue
+          {"delay_ms": -1, "body_text": ""}      | -1
+          {"delay_ms": 2e9, "body_text": ""}     | delay_ms is 2000000000
           {"key": "a"} {"key": "b"}              | one JSON object
           {                                      | one JSON object
           null                                   | one JSON object
           """)
   void namesTheLineAndTheCause(String line, String expectedCause) throws IOException {
-    Path file = writeFile("{}\n" + line);
-    assertThatThrownBy(() -> MessageFile.readMessages(file))
+    Path file = writeFile(EMPTY_MESSAGE + line);
+    assertThatThrownBy(() -> MessageFile.readMessages(file, _ -> {}))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("line 2 of " + file, expectedCause);
   }
@@ -73,10 +77,17 @@ class MessageFileTest {
 
   @Test
   void enforcesTheBatchLimit() throws IOException {
-    String fullBatch = "{}\n".repeat(Limits.MAX_BATCH_COUNT);
-    assertThat(MessageFile.readMessages(writeFile(fullBatch))).hasSize(Limits.MAX_BATCH_COUNT);
-    Path file = writeFile(fullBatch + "{}");
-    assertThatThrownBy(() -> MessageFile.readMessages(file)).hasMessageContaining("limit is 10000");
+    String fullBatch = EMPTY_MESSAGE.repeat(Limits.MAX_BATCH_COUNT);
+    assertThat(MessageFile.readFollowUps(writeFile(fullBatch))).hasSize(Limits.MAX_BATCH_COUNT);
+    Path file = writeFile(fullBatch + EMPTY_MESSAGE);
+    assertThatThrownBy(() -> MessageFile.readFollowUps(file))
+        .hasMessageContaining("limit is 10000");
+  }
+
+  @Test
+  void refusesAnEndlessLine() {
+    assertThatThrownBy(() -> MessageFile.readMessages(Path.of("/dev/zero"), _ -> {}))
+        .hasMessageContaining("line 1 of /dev/zero: the line exceeds");
   }
 
   private Path writeFile(String text) throws IOException {

@@ -97,6 +97,27 @@ class CliCommandsTest extends CliFixture {
   }
 
   @Test
+  void splitsALargeInputAndResumesIt() throws Exception {
+    shell.runScript(
+        """
+        jq -nc 'range(50001) | {body_text: tostring}' >batch
+        wayline queue enqueue-batch split --file batch --request-id once >ids
+        test "$(sort -u ids | wc -l)" = 50001
+        wayline queue enqueue-batch split --file batch --request-id once --resume-after 40000 >rest
+        tail -n 10001 ids | cmp - rest
+        """);
+    shell.assertFailure(
+        "(cat batch; echo '{}') | wayline queue enqueue-batch split", 2, "line 50002");
+    shell.assertFailure(
+        "wayline queue enqueue-batch split --file batch --resume-after 7",
+        2,
+        "--resume-after is 7");
+
+    assertThat(shell.runScript("wayline queue get split --json | jq -r .ready_count"))
+        .isEqualTo("50001");
+  }
+
+  @Test
   void completesATaskWithStagedStateAndFollowUps() throws Exception {
     shell.runScript(
         """

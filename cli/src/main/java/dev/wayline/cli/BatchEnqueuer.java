@@ -1,0 +1,172 @@
+package dev.wayline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import dev.wayline.api.RequestIds;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetClusterTimeRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.client.Reply;
+import dev.wayline.client.WaylineException;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enqueues a message file, after checking all of it. An input that exceeds one request is sent in
+ * <em>groups</em> of concurrent requests, whose IDs derive from the group's, so that a failed group
+ * can be repeated.
+ */
+final class BatchEnqueuer {
+  private static final int REQUESTS_PER_GROUP = 4;
+
+  private final ClientCommand command;
+  private final String queue;
+  private final String requestId;
+  private final @Nullable Long resumeCount;
+  private EnqueueRequest.Builder openRequest = EnqueueRequest.newBuilder();
+  private long openBytes;
+  private long messageCount;
+  private long requestCount;
+
+  /** {@code resumeCount} is the number of messages that an earlier, failed run has enqueued. */
+  BatchEnqueuer(ClientCommand command, String queue, String requestId, @Nullable Long resumeCount) {
+    this.command = command;
+    this.queue = queue;
+    this.requestId = requestId;
+    this.resumeCount = resumeCount;
+  }
+
+  void enqueueFile(Path file) throws IOException, InterruptedException {
+    Path spool = Input.createTemporaryFile();
+    spoolRequests(file, spool);
+    checkArgument(messageCount > 0, "%s has no message", Input.describeFile(file));
+    try (InputStream requests = new BufferedInputStream(Files.newInputStream(spool))) {
+      if (requestCount == 1 && resumeCount == null) {
+        sendRequest(EnqueueRequest.parseDelimitedFrom(requests));
+      } else {
+        sendGroups(requests);
+      }
+    }
+  }
+
+  void sendRequest(EnqueueRequest messages) throws IOException, InterruptedException {
+    printIds(command.sendRequest(createRequest(messages, requestId)));
+  }
+
+  private void spoolRequests(Path file, Path spool) throws IOException {
+    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(spool));
+        Progress progress = new Progress(command.getErrors())) {
+      MessageFile.readMessages(
+          file,
+          message -> {
+            int byteCount = message.getBody().size() + message.getKeyBytes().size();
+            if (openRequest.getMessagesCount() == Limits.MAX_BATCH_COUNT
+                || openBytes + byteCount > Limits.MAX_BATCH_BYTES) {
+              closeRequest(output);
+              progress.showText(messageCount + " messages read");
+            }
+            openRequest.addMessages(message);
+            openBytes += byteCount;
+            messageCount++;
+          });
+      closeRequest(output);
+      if (requestCount > 1) {
+        progress.showText(messageCount + " messages read");
+      }
+    }
+  }
+
+  private void closeRequest(OutputStream output) throws IOException {
+    openRequest.build().writeDelimitedTo(output);
+    openRequest = EnqueueRequest.newBuilder();
+    openBytes = 0;
+    requestCount++;
+  }
+
+  private void sendGroups(InputStream requests) throws IOException, InterruptedException {
+    long enqueuedCount = 0;
+    while (resumeCount != null && enqueuedCount != resumeCount) {
+      checkArgument(
+          enqueuedCount < Math.min(resumeCount, messageCount),
+          "--resume-after is %s, but no request of this input starts there",
+          resumeCount);
+      enqueuedCount += EnqueueRequest.parseDelimitedFrom(requests).getMessagesCount();
+    }
+
+    String groupId = requestId;
+    try (Progress progress = new Progress(command.getErrors())) {
+      while (enqueuedCount < messageCount) {
+        groupId = groupId.isEmpty() ? generateGroupId() : groupId;
+        enqueuedCount = sendGroup(requests, groupId, enqueuedCount);
+        progress.showText(enqueuedCount + " of " + messageCount + " messages enqueued");
+        // A generated ID serves one group only, because servers refuse it after some minutes.
+        groupId = resumeCount == null ? requestId : "";
+      }
+    } catch (WaylineException e) {
+      String remedy =
+          "; at least %d messages are enqueued. To continue, repeat the command now with --resume-after=%d%s"
+              .formatted(
+                  enqueuedCount,
+                  enqueuedCount,
+                  groupId.isEmpty() ? "" : " --request-id=" + groupId);
+      Failure failure = e.getFailure();
+      // The status of a refusal would say that a plain repeat is safe.
+      FailureCode code =
+          Failures.isRetryable(failure.getCode()) ? FailureCode.OUTCOME_UNKNOWN : failure.getCode();
+      throw new WaylineException(Failures.create(code, failure.getMessage() + remedy));
+    }
+  }
+
+  private String generateGroupId() throws IOException, InterruptedException {
+    Response time =
+        command.sendRequest(
+            Request.newBuilder().setGetClusterTime(GetClusterTimeRequest.getDefaultInstance()));
+    return RequestIds.generateId(time.getGetClusterTime().getTimeMs(), new SecureRandom());
+  }
+
+  /** Sends the group that starts at message {@code startIndex}, and returns the index after it. */
+  private long sendGroup(InputStream requests, String groupId, long startIndex) throws IOException {
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    long index = startIndex;
+    while (replies.size() < REQUESTS_PER_GROUP && index < messageCount) {
+      EnqueueRequest messages = EnqueueRequest.parseDelimitedFrom(requests);
+      replies.add(
+          command
+              .getClient()
+              .getExchangeClient()
+              .send(createRequest(messages, groupId + "." + index).build()));
+      index += messages.getMessagesCount();
+    }
+    // A failed group prints nothing, because its repeat prints all of its IDs.
+    for (Response response :
+        replies.stream().map(reply -> reply.join().toOutcome().getOrThrow()).toList()) {
+      printIds(response);
+    }
+    return index;
+  }
+
+  private Request.Builder createRequest(EnqueueRequest messages, String id) {
+    return Request.newBuilder().setEnqueue(messages.toBuilder().setQueue(queue).setRequestId(id));
+  }
+
+  private void printIds(Response response) throws IOException {
+    EnqueueResponse result = response.getEnqueue();
+    command.printResult(result, () -> String.join("\n", result.getMessageIdsList()) + "\n");
+  }
+}
