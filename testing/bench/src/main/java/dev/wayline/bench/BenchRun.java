@@ -164,7 +164,7 @@ final class BenchRun {
       return options.findsMaximum
           ? runner.findMaximum(
               workload, new RateSearch(options.expectedRateFactor), report.putArray("search"))
-          : runner.runTrial(workload, /* rampSeconds= */ 0);
+          : runner.runTrial(workload, options.rampSeconds);
     }
   }
 
@@ -208,8 +208,10 @@ final class BenchRun {
     json.put("api", options.api.toString());
     json.put("protocol", options.protocol.toString());
     json.put("enqueue_batch", options.enqueueBatchSize);
+    json.put("task_batch", options.taskBatchSize);
     json.put("scale", options.scale);
     json.put("rate_factor", options.rateFactor);
+    json.put("ramp_seconds", options.rampSeconds);
     json.put("seed", workload.seed());
     target.describeCluster(json);
     json.put("generators", group.getSize());

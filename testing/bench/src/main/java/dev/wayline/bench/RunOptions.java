@@ -52,11 +52,25 @@ final class RunOptions {
       description = "Tasks in each enqueue call. Default: ${DEFAULT-VALUE}.")
   int enqueueBatchSize = 1;
 
+  @Option(
+      names = "--task-batch",
+      paramLabel = "N",
+      description =
+          "Tasks that a worker takes in one dequeue, and runs at the same time. Default: ${DEFAULT-VALUE}.")
+  int taskBatchSize = 1;
+
   @Option(names = "--seed", paramLabel = "N", description = "Overrides the file's seed.")
   @Nullable Long seed;
 
   @Option(names = "--warmup", paramLabel = "SECONDS", description = "Overrides warmup_seconds.")
   @Nullable Integer warmupSeconds;
+
+  @Option(
+      names = "--ramp",
+      paramLabel = "SECONDS",
+      description =
+          "Raises the rate from 0 during this part of the warm-up, to measure warm servers.")
+  int rampSeconds;
 
   @Option(names = "--duration", paramLabel = "SECONDS", description = "Overrides duration_seconds.")
   @Nullable Integer durationSeconds;
@@ -122,6 +136,11 @@ final class RunOptions {
         rateFactor);
     checkArgument(
         taskQueueCount >= 1, "--task-queues is %s; it must be at least 1", taskQueueCount);
+    checkArgument(
+        taskBatchSize >= 1 && taskBatchSize <= Limits.MAX_BATCH_COUNT,
+        "--task-batch is %s; it must be from 1 to %s",
+        taskBatchSize,
+        Limits.MAX_BATCH_COUNT);
     Workload file = WorkloadReader.readWorkload(workloadFile);
     checkArgument(
         !findsMaximum || file.getPeakCyclesPerSecond() + file.queues().enqueuesPerSecond() > 0,
@@ -143,11 +162,17 @@ final class RunOptions {
                 Objects.requireNonNullElse(warmupSeconds, file.warmupSeconds()),
                 Objects.requireNonNullElse(durationSeconds, file.durationSeconds()))
             .withScale(scale, scale, scale);
+    checkArgument(
+        rampSeconds <= workload.warmupSeconds(),
+        "--ramp is %s; it must be at most the warm-up of %s s",
+        rampSeconds,
+        workload.warmupSeconds());
+    checkArgument(rampSeconds == 0 || !findsMaximum, "--find-max has its own ramps; omit --ramp");
     return rateFactor == 1 ? workload : TrialRunner.scaleLoad(workload, rateFactor);
   }
 
   Generator.CallSettings getCallSettings() {
-    return new Generator.CallSettings(api, enqueueBatchSize);
+    return new Generator.CallSettings(api, enqueueBatchSize, taskBatchSize);
   }
 
   /** Returns the plan for all generators together. */

@@ -30,7 +30,7 @@ class BenchSmokeTest {
     "smoke, --layout=objects",
     "smoke, --layout=objects --protocol=http --secure",
     "smoke, --layout=objects --api=steps --secure",
-    "smoke, --layout=packed --generator-count=2 --enqueue-batch=5",
+    "smoke, --layout=packed --generator-count=2 --enqueue-batch=5 --task-batch=5",
     "smoke, --layout=packed --api=steps",
     "smoke-outage, --layout=packed --protocol=http --connections=200 --enqueue-batch=20",
     "smoke-crash, --layout=objects",

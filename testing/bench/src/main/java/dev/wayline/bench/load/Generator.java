@@ -32,6 +32,7 @@ public final class Generator implements AutoCloseable {
   final Workload workload;
   final Api api;
   final int enqueueBatchSize;
+  final int taskBatchSize;
   final Topology topology;
   final GeneratorGroup group;
   final RunClock clock;
@@ -70,13 +71,14 @@ public final class Generator implements AutoCloseable {
       PrintWriter log) {}
 
   /** How the clients make their calls. */
-  public record CallSettings(Api api, int enqueueBatchSize) {}
+  public record CallSettings(Api api, int enqueueBatchSize, int taskBatchSize) {}
 
   public Generator(
       Workload workload, CallSettings calls, Topology topology, Environment environment) {
     this.workload = workload;
     api = calls.api;
     enqueueBatchSize = calls.enqueueBatchSize;
+    taskBatchSize = calls.taskBatchSize;
     this.topology = topology;
     group = environment.group;
     clock = environment.clock;

@@ -9,7 +9,9 @@ record QueueConsumer(
     Generator generator, Measurements measurements, Session session, long coldStartMicros) {
   void consumeQueue(Topology.QueueSpec queue, int readerIndex, StopSignal stop) {
     int batchSize = generator.workload.queues().dequeueBatch();
-    QueueReader reader = new QueueReader(generator, session, queue, readerIndex, batchSize, stop);
+    QueueReader reader =
+        new QueueReader(
+            generator, session, queue, readerIndex, batchSize, /* isWorker= */ false, stop);
     while (reader.isOpen()) {
       List<Delivery> messages = reader.receiveMessages(Requests.LONG_POLL_MILLIS).messages();
       if (!messages.isEmpty()) {

@@ -30,7 +30,15 @@ record QueueDrain(Generator generator, IntFunction<Session> sessions) {
   }
 
   private Runnable createConsumer(Session session, Topology.QueueSpec queue) {
-    var reader = new QueueReader(generator, session, queue, 0, AUDIT_BATCH_SIZE, new StopSignal());
+    var reader =
+        new QueueReader(
+            generator,
+            session,
+            queue,
+            0,
+            AUDIT_BATCH_SIZE,
+            /* isWorker= */ false,
+            new StopSignal());
     return () -> {
       List<Delivery> messages = reader.receiveMessages(POLL_MILLIS).messages();
       if (!messages.isEmpty()) {

@@ -22,6 +22,10 @@ final class QueueReader {
   private final StopSignal stop;
   private final DequeueRequest.Builder dequeue;
   private final NextMessages next;
+
+  /** Whether several threads end the messages of a batch, so that no call can take the next. */
+  private final boolean endsConcurrently;
+
   private @Nullable Batch nextBatch;
 
   /**
@@ -36,10 +40,12 @@ final class QueueReader {
       Topology.QueueSpec queue,
       int readerIndex,
       int batchSize,
+      boolean isWorker,
       StopSignal stop) {
     this.generator = generator;
     this.session = session;
     this.stop = stop;
+    endsConcurrently = isWorker && batchSize > 1;
     int visibilityMillis = generator.workload.queues().visibilityMillis();
     dequeue =
         DequeueRequest.newBuilder()
@@ -85,7 +91,7 @@ final class QueueReader {
   Reply acknowledgeMessages(List<Delivery> messages) {
     var ack = AckRequest.newBuilder().setQueue(getQueue());
     messages.forEach(message -> ack.addReceipts(message.getReceipt()));
-    if (!stop.isRaised()) {
+    if (requestsNext()) {
       ack.setNext(next);
     }
     long startMicros = generator.clock.getMicros();
@@ -97,7 +103,7 @@ final class QueueReader {
   /** {@code stagedSha256} is the digest of the request's {@code staged_state}, or empty. */
   Reply completeTask(CompleteRequest.Builder complete, Delivery task, String stagedSha256) {
     complete.setQueue(getQueue()).setReceipt(task.getReceipt());
-    if (!stop.isRaised()) {
+    if (requestsNext()) {
       complete.setNext(next);
     }
     long startMicros = generator.clock.getMicros();
@@ -105,6 +111,10 @@ final class QueueReader {
         session.runComplete(Request.newBuilder().setComplete(complete).build(), task, stagedSha256);
     retainBatch(readBatch(reply.response().getComplete().getNext(), reply, startMicros));
     return reply;
+  }
+
+  private boolean requestsNext() {
+    return !endsConcurrently && !stop.isRaised();
   }
 
   private Batch readBatch(DequeueResponse response, Reply reply, long startMicros) {

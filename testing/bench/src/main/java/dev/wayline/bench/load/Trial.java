@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -124,7 +125,10 @@ public final class Trial {
   private ClientGroup startWorkers() {
     ClientGroup workers = new ClientGroup();
     List<Topology.QueueSpec> queues = generator.topology.taskQueues();
-    int workerCount = Math.max(queues.size(), generator.group.countOwned(workload.workers()));
+    int workerCount =
+        Math.max(
+            queues.size(),
+            generator.group.countOwned(Math.ceilDiv(workload.workers(), generator.taskBatchSize)));
     // Shuffled, or a worker's partition would determine the server that it connects to.
     List<Integer> indexes = new ArrayList<>(IntStream.range(0, workerCount).boxed().toList());
     Collections.shuffle(indexes, new SplittableRandom(workload.seed()));
@@ -138,22 +142,39 @@ public final class Trial {
   }
 
   private void runWorker(Session session, Topology.QueueSpec queue, int index, StopSignal stop) {
-    QueueReader reader = new QueueReader(generator, session, queue, index, 1, stop);
+    QueueReader reader =
+        new QueueReader(
+            generator, session, queue, index, generator.taskBatchSize, /* isWorker= */ true, stop);
     var worker =
         new JobAttempt.Worker(
             generator, measurements, events, session, reader, coldStartMicros, this::recordCrash);
     long idleSinceMicros = generator.clock.getMicros();
     while (reader.isOpen()) {
       QueueReader.Batch batch = reader.receiveMessages(Requests.LONG_POLL_MILLIS);
-      for (Delivery task : batch.messages()) {
-        JobAttempt attempt =
-            generator.api == Api.TASKS
-                ? new TasksAttempt(worker, task)
-                : new StepsAttempt(worker, task);
+      if (!batch.messages().isEmpty()) {
         // A call that ends one task and delivers the next counts toward the waits of both.
-        attempt.runAttempt(batch.reply(), Math.min(idleSinceMicros, batch.startMicros()));
+        runAttempts(worker, batch, Math.min(idleSinceMicros, batch.startMicros()));
         idleSinceMicros = generator.clock.getMicros();
       }
+    }
+  }
+
+  private void runAttempts(
+      JobAttempt.Worker worker, QueueReader.Batch batch, long idleSinceMicros) {
+    IntConsumer runAttempt =
+        index -> {
+          Delivery task = batch.messages().get(index);
+          JobAttempt attempt =
+              generator.api == Api.TASKS
+                  ? new TasksAttempt(worker, task)
+                  : new StepsAttempt(worker, task);
+          attempt.runAttempt(batch.reply(), idleSinceMicros);
+        };
+    int taskCount = batch.messages().size();
+    if (taskCount == 1) {
+      runAttempt.accept(0);
+    } else {
+      generator.supervisor.runInParallel(taskCount, taskCount, runAttempt);
     }
   }
 
