@@ -7,10 +7,13 @@
 | Cause | Change |
 |---|---|
 | The generator count allowed two files for each connection, and none for anything else. A client without a healthy endpoint connects to all three, which is what 30,000 clients do when handshakes are slow | One socket for each client and server, and 1,000 files in reserve: 5 generators, not 3 |
-| HTTP pools never closed a socket, so each kept its highest count on every server that it had used | A socket that was idle for 10 s is closed, except the last one used |
 | Scheduled enqueues open a socket each while the cluster stalls: up to 240,000 in one call timeout | A permit for each socket. Without one, the attempt is refused as `OVERLOADED` and retried, and the delay counts against the result |
 | Only a third of the file limit could poll at a time, which hid idle workers from the servers | Removed |
 | The library pings a silent connection. Over HTTP that takes a second socket and 13,000 requests/s for 10,000 idle workers, which no HTTP client sends | No ping while a request is open; its timeout ends it, as in the Python library |
+
+**Tried and dropped: closing a client's second socket after 10 idle seconds.** Once calls took seconds, every completion overlapped a renewal and
+opened a socket again, and TLS handshakes took 43% of a server's CPU time. The Python library keeps its idle sockets, and so does the bench now.
+The JDK's TLS took 22% of the generator in the same run, so its sockets use BoringSSL, without session resumption.
 
 ## Batches depended on the generator count
 

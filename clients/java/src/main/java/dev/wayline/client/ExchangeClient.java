@@ -73,7 +73,8 @@ public final class ExchangeClient implements AutoCloseable {
     return putState(header, source, /* isResumable= */ false);
   }
 
-  Reply putState(PutStateRequest header, StateSource source, boolean isResumable)
+  /** With {@code isResumable}, it is retried for as long as {@link #sendResumable}. */
+  public Reply putState(PutStateRequest header, StateSource source, boolean isResumable)
       throws IOException, InterruptedException {
     PutStateRequest.Builder builder = header.toBuilder();
     if (header.getSha256().isEmpty()) {
@@ -94,7 +95,8 @@ public final class ExchangeClient implements AutoCloseable {
     return getState(key, sink, /* isResumable= */ false);
   }
 
-  Reply getState(String key, StateSink sink, boolean isResumable)
+  /** With {@code isResumable}, it is retried for as long as {@link #sendResumable}. */
+  public Reply getState(String key, StateSink sink, boolean isResumable)
       throws IOException, InterruptedException {
     return BlockingTransfer.runCall(
         dispatcher,

@@ -29,24 +29,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Keep-alive HTTP/1.1 sockets to one server, one for each open request. Confined to the loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's futures return themselves, for chaining.
 final class SocketPool {
-  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private final EventLoop loop;
   private final Semaphore permits;
   private final Bootstrap bootstrap;
   private final HttpHeaders commonHeaders = new DefaultHttpHeaders();
   private final ChannelGroup sockets;
-
-  /** The most recently used one is first. */
-  private final Deque<IdleSocket> idleSockets = new ArrayDeque<>();
-
-  private record IdleSocket(Channel channel, long sinceNanos) {}
+  private final Deque<Channel> idleSockets = new ArrayDeque<>();
 
   SocketPool(String address, EventLoop loop, SocketSettings settings) {
     SslContext tls = settings.tls();
@@ -110,7 +103,7 @@ final class SocketPool {
     return response.addListener(
         _ -> {
           if (response.isSuccess() && HttpUtil.isKeepAlive(response.getNow())) {
-            releaseSocket(socket);
+            idleSockets.push(socket);
           } else {
             socket.close();
           }
@@ -122,9 +115,9 @@ final class SocketPool {
   }
 
   private @Nullable ChannelFuture acquireSocket() {
-    for (IdleSocket idle; (idle = idleSockets.poll()) != null; ) {
-      if (idle.channel.isActive()) {
-        return idle.channel.newSucceededFuture();
+    for (Channel socket; (socket = idleSockets.poll()) != null; ) {
+      if (socket.isActive()) {
+        return socket.newSucceededFuture();
       }
     }
     if (!permits.tryAcquire()) {
@@ -133,15 +126,6 @@ final class SocketPool {
     ChannelFuture connection = bootstrap.connect();
     connection.channel().closeFuture().addListener(_ -> permits.release());
     return connection;
-  }
-
-  /** Keeps {@code socket} for the next request, and closes those that only a past burst needed. */
-  private void releaseSocket(Channel socket) {
-    long nowNanos = System.nanoTime();
-    idleSockets.push(new IdleSocket(socket, nowNanos));
-    while (nowNanos - idleSockets.getLast().sinceNanos > IDLE_TIMEOUT_NANOS) {
-      idleSockets.removeLast().channel.close();
-    }
   }
 
   private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {

@@ -7,6 +7,7 @@ import dev.wayline.bench.http.SocketSettings;
 import dev.wayline.bench.measure.Measurements;
 import dev.wayline.client.ClientOptions;
 import dev.wayline.client.ExchangeClient;
+import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -30,7 +31,10 @@ public final class ConnectionPool implements AutoCloseable {
     if (plan.protocol() == Protocol.HTTP) {
       var settings =
           new SocketSettings(
-              generator.credentials.createTlsContext().orElse(null),
+              generator
+                  .credentials
+                  .createTlsContext(SslContext.defaultClientProvider())
+                  .orElse(null),
               generator.credentials.readBearerToken().orElse(null),
               new Semaphore(ConnectionPlan.getSocketLimit()));
       options.setChannelFactory((address, loop) -> new HttpChannel(address, loop, settings));

@@ -60,7 +60,7 @@ final class HotKey {
         new Renewer(
             generator,
             ttlMillis,
-            () -> session.runCall(Requests.createRenew(key, lease.getToken())),
+            callback -> session.startCall(Requests.createRenew(key, lease.getToken()), callback),
             _ -> {});
     renewer.startRenewing(grant, lease.getValidForMs());
     generator.clock.sleepUntil(

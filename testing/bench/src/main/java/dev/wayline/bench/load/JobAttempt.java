@@ -16,12 +16,14 @@ import dev.wayline.bench.measure.Measurements;
 import dev.wayline.bench.measure.TaskEvent;
 import dev.wayline.bench.measure.TaskEventExchange;
 import dev.wayline.bench.workload.Workload;
+import dev.wayline.client.Call;
 import dev.wayline.client.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -194,7 +196,8 @@ abstract class JobAttempt {
     worker.events.addEvent(keyIndex, event);
   }
 
-  final Renewer addRenewer(int periodMillis, Supplier<Reply> renewal, LongConsumer expiryListener) {
+  final Renewer addRenewer(
+      int periodMillis, Function<Consumer<Reply>, Call> renewal, LongConsumer expiryListener) {
     renewers.add(new Renewer(generator, periodMillis, renewal, expiryListener));
     return renewers.getLast();
   }
@@ -205,10 +208,11 @@ abstract class JobAttempt {
     Renewer renewer =
         addRenewer(
             visibilityMillis,
-            () ->
-                session.runCall(
+            callback ->
+                session.startCall(
                     Requests.createExtend(worker.reader.getQueue(), task, visibilityMillis),
-                    List.of(task)),
+                    List.of(task),
+                    callback),
             expiryListener);
     renewer.startRenewing(dequeueReply, task.getValidForMs());
     return renewer;
@@ -254,7 +258,7 @@ abstract class JobAttempt {
 
   final boolean readCheckpoint(State state) {
     return !Session.needsDownload(state)
-        || checkSuccess(timeCall(() -> session.downloadState(key)));
+        || checkSuccess(timeCall(() -> session.downloadState(key, /* isResumable= */ true)));
   }
 
   final boolean writeCheckpoint() {

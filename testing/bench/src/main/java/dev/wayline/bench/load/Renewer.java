@@ -1,14 +1,15 @@
 package dev.wayline.bench.load;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
+import dev.wayline.client.Call;
 import dev.wayline.client.Reply;
 import io.netty.util.Timeout;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Renewer {
   /** The libraries' default. */
-  static final Duration RESUME_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private enum Phase {
     HELD,
@@ -29,10 +32,12 @@ final class Renewer {
 
   private final Generator generator;
   private final int periodMillis;
-  private final Supplier<Reply> renewal;
+  private final Function<Consumer<Reply>, Call> renewal;
   private final LongConsumer expiryListener;
   private @Nullable Timeout timeout;
-  private @Nullable Thread renewingThread;
+  private Call newestCall = () -> {};
+  private int openCallCount;
+  private long renewAtNanos;
   private Phase phase = Phase.HELD;
   private long validUntilNanos;
   private boolean hasLapsed;
@@ -40,12 +45,15 @@ final class Renewer {
   /**
    * Creates a renewer.
    *
-   * @param renewal makes a renew call, or an extend call for one receipt
+   * @param renewal starts a renew call, or an extend call for one receipt
    * @param expiryListener gets the lease's latest possible expiry, on the run's clock, after each
    *     grant or renewal
    */
   Renewer(
-      Generator generator, int periodMillis, Supplier<Reply> renewal, LongConsumer expiryListener) {
+      Generator generator,
+      int periodMillis,
+      Function<Consumer<Reply>, Call> renewal,
+      LongConsumer expiryListener) {
     this.generator = generator;
     this.periodMillis = periodMillis;
     this.renewal = renewal;
@@ -53,11 +61,8 @@ final class Renewer {
   }
 
   synchronized void startRenewing(Reply grant, int validForMillis) {
-    validUntilNanos = grant.getValidUntilNanos(validForMillis);
-    if (phase == Phase.HELD) {
-      expiryListener.accept(generator.clock.getMicros() + periodMillis * 1000L);
-    }
-    scheduleRenewal();
+    setValidity(grant.getValidUntilNanos(validForMillis));
+    scheduleRenewal(validUntilNanos - 2 * getIntervalNanos());
   }
 
   synchronized void beginEnding() {
@@ -68,20 +73,17 @@ final class Renewer {
 
   synchronized void stopRenewing() {
     phase = Phase.STOPPED;
+    newestCall.cancel();
     if (timeout != null) {
       timeout.cancel();
     }
   }
 
-  /** Stops, and waits for a renewal in flight, whose result belongs in the history. */
-  void awaitTermination() {
-    Thread thread;
-    synchronized (this) {
-      stopRenewing();
-      thread = renewingThread;
-    }
-    if (thread != null) {
-      Uninterruptibles.joinUninterruptibly(thread);
+  /** Stops, and waits for the renewals in flight, whose results belong in the history. */
+  synchronized void awaitTermination() {
+    stopRenewing();
+    while (openCallCount > 0) {
+      awaitReply(Long.MAX_VALUE);
     }
   }
 
@@ -106,11 +108,7 @@ final class Renewer {
       if (timeoutNanos <= 0) {
         phase = Phase.LOST;
       }
-      try {
-        TimeUnit.NANOSECONDS.timedWait(this, timeoutNanos);
-      } catch (InterruptedException e) {
-        throw new IllegalStateException("A suspended worker was interrupted", e);
-      }
+      awaitReply(timeoutNanos);
     }
     return phase == Phase.LOST ? 0 : Long.MAX_VALUE;
   }
@@ -119,43 +117,69 @@ final class Renewer {
     return phase == Phase.HELD || phase == Phase.ENDING;
   }
 
-  private void scheduleRenewal() {
-    long periodNanos = periodMillis * 1_000_000L;
-    long delayNanos = validUntilNanos - System.nanoTime() - periodNanos * 2 / 3;
-    timeout =
-        generator.timer.newTimeout(
-            _ -> startRenewal(),
-            Math.clamp(delayNanos, periodNanos / 30, periodNanos / 3),
-            TimeUnit.NANOSECONDS);
+  private long getIntervalNanos() {
+    return periodMillis * 1_000_000L / 3;
   }
 
+  private void awaitReply(long timeoutNanos) {
+    try {
+      TimeUnit.NANOSECONDS.timedWait(this, timeoutNanos);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("The holder of a lease was interrupted", e);
+    }
+  }
+
+  private void setValidity(long untilNanos) {
+    validUntilNanos = untilNanos;
+    if (phase == Phase.HELD) {
+      expiryListener.accept(generator.clock.getMicros() + periodMillis * 1000L);
+    }
+  }
+
+  private void scheduleRenewal(long atNanos) {
+    if (timeout != null) {
+      timeout.cancel();
+    }
+    renewAtNanos = atNanos;
+    timeout =
+        generator.timer.newTimeout(
+            _ -> startRenewal(), atNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
+  /** A slow renewal is not waited for: it stops retrying, and its reply still counts. */
   private synchronized void startRenewal() {
     if (isRenewing()) {
-      renewingThread = generator.supervisor.startVirtualThread(() -> handleReply(renewal.get()));
+      newestCall.cancel();
+      openCallCount++;
+      newestCall = renewal.apply(this::handleReply);
+      scheduleRenewal(System.nanoTime() + getIntervalNanos());
     }
   }
 
   private synchronized void handleReply(Reply reply) {
+    openCallCount--;
+    notifyAll();
     if (!isRenewing()) {
       return;
     }
     Response response = reply.response();
-    int validForMillis =
-        response.getExtend().getResultsCount() > 0
-            ? response.getExtend().getResults(0).getValidForMs()
-            : response.getRenew().getValidForMs();
-    FailureCode code =
-        response.getExtend().getResultsCount() > 0
-            ? response.getExtend().getResults(0).getError().getCode()
-            : response.getFailure().getCode();
-    hasLapsed = hasLapsed();
-    if (validForMillis > 0 && reply.getValidUntilNanos(validForMillis) - validUntilNanos > 0) {
-      startRenewing(reply, validForMillis);
-    } else if (code == FailureCode.FENCED) {
-      phase = phase == Phase.HELD ? Phase.LOST : Phase.STOPPED;
-    } else {
-      scheduleRenewal();
+    FailureCode code = response.getFailure().getCode();
+    int validForMillis = response.getRenew().getValidForMs();
+    if (response.hasExtend()) {
+      code = response.getExtend().getResults(0).getError().getCode();
+      validForMillis = response.getExtend().getResults(0).getValidForMs();
     }
-    notifyAll();
+    hasLapsed = hasLapsed();
+    if (code == FailureCode.FENCED) {
+      phase = phase == Phase.HELD ? Phase.LOST : Phase.STOPPED;
+      return;
+    }
+    if (validForMillis > 0 && reply.getValidUntilNanos(validForMillis) - validUntilNanos > 0) {
+      setValidity(reply.getValidUntilNanos(validForMillis));
+    }
+    long nowNanos = System.nanoTime();
+    if (openCallCount == 0 && validUntilNanos - nowNanos < 2 * getIntervalNanos()) {
+      scheduleRenewal(nowNanos + Math.min(renewAtNanos - nowNanos, RETRY_DELAY_NANOS));
+    }
   }
 }

@@ -63,17 +63,6 @@ final class Requests {
     return Request.newBuilder().setExtend(extend.setVisibilityMs(visibilityMillis)).build();
   }
 
-  /** {@code request} is a dequeue or a completion that was sent with {@code requestId} before. */
-  static Request createRepetition(Request request, String requestId) {
-    Request.Builder repetition = request.toBuilder();
-    if (request.hasDequeue()) {
-      repetition.getDequeueBuilder().setRequestId(requestId);
-    } else {
-      repetition.getCompleteBuilder().setRequestId(requestId);
-    }
-    return repetition.build();
-  }
-
   static Request createConfigureQueue(Topology.QueueSpec queue) {
     var settings = QueueSettings.newBuilder().setPartitions(queue.partitionCount());
     return Request.newBuilder()

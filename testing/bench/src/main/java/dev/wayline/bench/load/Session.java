@@ -28,9 +28,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** One connection. Every call is recorded and measured. */
 final class Session {
@@ -70,22 +69,9 @@ final class Session {
     }
 
     Reply runCall() {
-      return endCall(
-          settleCall(sent -> client.send(sent).join(), () -> false), /* isCancelled= */ false);
-    }
-
-    /** Repeats a dequeue or a completion with an unknown outcome, as the libraries' workers do. */
-    Reply settleCall(Function<Request, Reply> send, BooleanSupplier isCancelled) {
-      long deadlineMicros = startMicros + Renewer.RESUME_TIMEOUT.toMillis() * 1000;
-      Reply reply = send.apply(request);
-      while ((request.hasDequeue() || request.hasComplete())
-          && reply.response().getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN
-          && !isCancelled.getAsBoolean()
-          && generator.clock.getMicros() < deadlineMicros) {
-        generator.backOffIfFailed(reply);
-        reply = send.apply(Requests.createRepetition(request, reply.requestId()));
-      }
-      return reply;
+      CompletableFuture<Reply> reply = new CompletableFuture<>();
+      sendRequest(request, reply::complete);
+      return endCall(reply.join(), /* isCancelled= */ false);
     }
 
     Reply endCall(Reply reply, boolean isCancelled) {
@@ -94,6 +80,13 @@ final class Session {
       // A cancelled call is not retried, so its failure is not the cluster's.
       if (!isCancelled) {
         measureCall(operation, startMicros, mayBlock, reply);
+      } else if (!mayBlock) {
+        measurements.recordCall(
+            operation,
+            startMicros,
+            generator.clock.getMicros(),
+            /* mayBlock= */ false,
+            /* hasFailed= */ false);
       }
       countMessages(request, reply.response());
       attempt.end(reply.response());
@@ -105,17 +98,29 @@ final class Session {
    * Starts a call. {@code callback} runs on the event loop, which saves waking a thread, and must
    * not block.
    */
-  void startCall(Request request, Consumer<Reply> callback) {
-    RecordedCall call = new RecordedCall(request, recorder.begin(request));
-    client.send(
-        request,
-        reply -> {
-          try {
-            callback.accept(call.endCall(reply, /* isCancelled= */ false));
-          } catch (RuntimeException e) {
-            generator.supervisor.failRun(e);
-          }
-        });
+  @CanIgnoreReturnValue
+  Call startCall(Request request, Consumer<Reply> callback) {
+    return startCall(request, List.of(), callback);
+  }
+
+  /** Starts a call that carries the receipts of {@code deliveries}. */
+  Call startCall(Request request, List<Delivery> deliveries, Consumer<Reply> callback) {
+    RecordedCall recorded = new RecordedCall(request, recorder.begin(request, deliveries));
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    Call call =
+        sendRequest(
+            request,
+            reply -> {
+              try {
+                callback.accept(recorded.endCall(reply, isCancelled.get()));
+              } catch (RuntimeException e) {
+                generator.supervisor.failRun(e);
+              }
+            });
+    return () -> {
+      isCancelled.set(true);
+      call.cancel();
+    };
   }
 
   @CanIgnoreReturnValue
@@ -135,17 +140,21 @@ final class Session {
 
   Reply runLongPoll(Request request, StopSignal stop) {
     RecordedCall recorded = new RecordedCall(request, recorder.begin(request));
-    Reply reply = recorded.settleCall(sent -> sendUntilStopped(sent, stop), stop::isRaised);
-    return recorded.endCall(reply, stop.isRaised());
-  }
-
-  private Reply sendUntilStopped(Request request, StopSignal stop) {
     CompletableFuture<Reply> future = new CompletableFuture<>();
-    Call call = client.send(request, future::complete);
+    Call call = sendRequest(request, future::complete);
     stop.addCall(call);
     Reply reply = future.join();
     stop.removeCall(call);
-    return reply;
+    return recorded.endCall(reply, stop.isRaised());
+  }
+
+  /** The calls that outlast an outage are those of the Java library's workers. */
+  @CanIgnoreReturnValue
+  private Call sendRequest(Request request, Consumer<Reply> callback) {
+    return switch (request.getOperationCase()) {
+      case DEQUEUE, PUT_STATE, COMPLETE, ACK -> client.sendResumable(request, callback);
+      default -> client.send(request, callback);
+    };
   }
 
   Reply writeState(PutStateRequest.Builder put, ByteString data) {
@@ -160,7 +169,7 @@ final class Session {
         runTransfer(
             "put_state (streamed)",
             Request.newBuilder().setPutState(header).build(),
-            () -> client.putState(header, data::newInput));
+            () -> client.putState(header, data::newInput, /* isResumable= */ true));
     measurements.recordTransfer(true, data.size(), startMicros, generator.clock.getMicros());
     return reply;
   }
@@ -169,20 +178,22 @@ final class Session {
   @CanIgnoreReturnValue
   Reply readState(String key) {
     Reply reply = runCall(Requests.createGetState(key));
-    return needsDownload(reply.response().getGetState()) ? downloadState(key) : reply;
+    return needsDownload(reply.response().getGetState())
+        ? downloadState(key, /* isResumable= */ false)
+        : reply;
   }
 
   static boolean needsDownload(State state) {
     return state.getSize() > 0 && !state.hasData();
   }
 
-  Reply downloadState(String key) {
+  Reply downloadState(String key, boolean isResumable) {
     long startMicros = generator.clock.getMicros();
     Reply reply =
         runTransfer(
             "get_state (streamed)",
             Requests.createGetState(key),
-            () -> client.getState(key, OutputStream::nullOutputStream));
+            () -> client.getState(key, OutputStream::nullOutputStream, isResumable));
     long size = reply.response().getGetState().getSize();
     measurements.recordTransfer(false, size, startMicros, generator.clock.getMicros());
     return reply;

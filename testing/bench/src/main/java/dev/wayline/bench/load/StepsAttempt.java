@@ -61,7 +61,7 @@ final class StepsAttempt extends JobAttempt {
     keyRenewer =
         addRenewer(
             ttlMillis,
-            () -> session.runCall(Requests.createRenew(key, grant.getToken())),
+            callback -> session.startCall(Requests.createRenew(key, grant.getToken()), callback),
             this::setKeyHeldUntil);
     keyRenewer.startRenewing(reply, grant.getValidForMs());
     return true;

@@ -4,7 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.wayline.client.ClientOptions;
 import dev.wayline.cluster.ClusterSecrets;
-import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
@@ -98,11 +99,11 @@ public final class Credentials {
   }
 
   /** Returns the context for HTTP connections, or nothing for plain text. */
-  public Optional<JdkSslContext> createTlsContext() {
+  public Optional<SslContext> createTlsContext(SslProvider provider) {
     if (!usesTls()) {
       return Optional.empty();
     }
-    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(provider);
     if (authorityFile != null) {
       builder.trustManager(authorityFile.toFile());
     }
@@ -110,7 +111,12 @@ public final class Credentials {
       builder.keyManager(certificateFile.toFile(), keyFile.toFile());
     }
     try {
-      return Optional.of((JdkSslContext) builder.endpointIdentificationAlgorithm("HTTPS").build());
+      SslContext context = builder.endpointIdentificationAlgorithm("HTTPS").build();
+      // The sockets stand for separate processes, which cannot resume each other's sessions.
+      if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+        sessions.setSessionCacheEnabled(false);
+      }
+      return Optional.of(context);
     } catch (SSLException e) {
       throw new IllegalArgumentException("The TLS files are invalid: " + e.getMessage(), e);
     }

@@ -3,6 +3,8 @@ package dev.wayline.bench.target;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.wayline.bench.measure.Usage;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -55,7 +57,9 @@ final class ServerMonitor implements AutoCloseable {
 
   ServerMonitor(Credentials credentials) {
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    credentials.createTlsContext().ifPresent(tls -> builder.sslContext(tls.context()));
+    credentials
+        .createTlsContext(SslProvider.JDK)
+        .ifPresent(tls -> builder.sslContext(((JdkSslContext) tls).context()));
     credentials
         .readBearerToken()
         .ifPresent(token -> requestTemplate.header("Authorization", "Bearer " + token));
