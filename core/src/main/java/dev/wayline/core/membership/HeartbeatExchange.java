@@ -201,7 +201,7 @@ final class HeartbeatExchange {
 
   private void acceptHeartbeat(Peer peer, Heartbeat heartbeat) {
     if (heartbeat.getHasRecentCommit()) {
-      storage.store().getRollbackDetector().recordPeerCommit();
+      storage.store().getGuard().recordPeerCommit();
     }
     ProcessClocks clocks = storage.processClocks();
     clocks.importReadings(loop, heartbeat.getClockReadings());

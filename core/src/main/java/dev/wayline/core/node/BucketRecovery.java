@@ -2,9 +2,9 @@ package dev.wayline.core.node;
 
 import dev.wayline.core.objectstore.Backoff;
 import dev.wayline.core.objectstore.Counters;
-import dev.wayline.core.objectstore.RollbackDetector;
 import dev.wayline.core.objectstore.ServerFence;
 import dev.wayline.core.objectstore.StoreClient;
+import dev.wayline.core.objectstore.StoreGuard;
 import dev.wayline.core.objectstore.StoredAlarm;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
@@ -32,7 +32,7 @@ public final class BucketRecovery {
   public BucketRecovery(Loop loop, ObjectStore store, Consumer<String> onRefused) {
     this.loop = loop;
     this.bucket = new BucketFormat(loop, store, onRefused);
-    StoreClient client = new StoreClient(loop, store, new Counters(), new RollbackDetector());
+    StoreClient client = new StoreClient(loop, store, new Counters(), StoreGuard.NONE);
     this.alarm = new StoredAlarm(client);
     this.fence = new ServerFence(client, store.getEndpointCount());
     this.onRefused = onRefused;

@@ -22,15 +22,21 @@ final class RollbackGuard {
 
   private final Storage storage;
   private final ObjectStore store;
+  private final RollbackDetector detector;
   private final Runnable stopServing;
   private final Consumer<String> onRefused;
   private final StoredAlarm alarm;
   private @Nullable Format openFormat;
 
   RollbackGuard(
-      Storage storage, ObjectStore store, Runnable stopServing, Consumer<String> onRefused) {
+      Storage storage,
+      ObjectStore store,
+      RollbackDetector detector,
+      Runnable stopServing,
+      Consumer<String> onRefused) {
     this.storage = storage;
     this.store = store;
+    this.detector = detector;
     this.stopServing = stopServing;
     this.onRefused = onRefused;
     this.alarm = new StoredAlarm(storage.store());
@@ -49,14 +55,13 @@ final class RollbackGuard {
             confirmAlarm(format, onOpen);
           } else {
             // The recovery that wrote this format may have fenced the new witnesses.
-            getDetector().checkWitnesses(storage.loop(), () -> confirmAlarm(format, onOpen));
+            detector.checkWitnesses(storage.loop(), () -> confirmAlarm(format, onOpen));
           }
         };
-    getDetector().start(storage, store, this::handleAlarm);
-    getDetector()
-        .checkWitnesses(
-            storage.loop(),
-            () -> new BucketFormat(storage.loop(), store, onRefused).confirmFormat(onFormat));
+    detector.start(storage, store, this::handleAlarm);
+    detector.checkWitnesses(
+        storage.loop(),
+        () -> new BucketFormat(storage.loop(), store, onRefused).confirmFormat(onFormat));
   }
 
   private void confirmAlarm(Format format, Consumer<Format> onOpen) {
@@ -64,9 +69,9 @@ final class RollbackGuard {
         minGeneration -> {
           if (format.getGeneration() < minGeneration) {
             onRefused.accept(RollbackDetector.ALARM_MESSAGE);
-          } else if (!getDetector().isAlarmed()) {
+          } else if (!detector.isAlarmed()) {
             openFormat = format;
-            getDetector().setGeneration(format.getGeneration());
+            detector.setGeneration(format.getGeneration());
             onOpen.accept(format);
           }
         });
@@ -108,9 +113,5 @@ final class RollbackGuard {
             alarm.raiseAlarm(format.getGeneration() + 1, _ -> onStored.run());
           }
         });
-  }
-
-  private RollbackDetector getDetector() {
-    return storage.store().getRollbackDetector();
   }
 }

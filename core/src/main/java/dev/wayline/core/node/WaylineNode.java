@@ -47,6 +47,7 @@ public final class WaylineNode implements Node {
   private final ChunkCache chunks;
   private final int controlIndex;
   private final Loop controlLoop;
+  private final RollbackDetector rollbackDetector = new RollbackDetector();
   private final List<Storage> storages = new ArrayList<>();
   private final List<LoopService> services = new ArrayList<>();
   private final List<Router> routers = new ArrayList<>();
@@ -89,7 +90,6 @@ public final class WaylineNode implements Node {
     ProcessClocks processClocks = new ProcessClocks(controlLoop.getRandom().nextLong());
     StateMemory stateMemory = new StateMemory(config.limits().stateBytes());
     FeatureLevel featureLevel = new FeatureLevel(maxFeatureLevel);
-    RollbackDetector rollbackDetector = new RollbackDetector();
     // The last third is for blocks of rows.
     long payloadCacheBytes = config.cacheBytes() * 2 / 3 / controlIndex;
     for (LoopResources loop : resources) {
@@ -116,7 +116,12 @@ public final class WaylineNode implements Node {
           onFirstReady = onReady;
           LoopResources control = resources.getLast();
           RollbackGuard guard =
-              new RollbackGuard(storages.getLast(), control.store(), this::refuseCalls, onRefused);
+              new RollbackGuard(
+                  storages.getLast(),
+                  control.store(),
+                  rollbackDetector,
+                  this::refuseCalls,
+                  onRefused);
           new BucketOpener(
                   storages.getLast(),
                   control.peers(),

@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
  *
  * <p>Every loop may call it. The checks and the waiters belong to {@code mainLoop}.
  */
-final class CommitBarrier {
+final class CommitBarrier implements StoreGuard.Barrier {
 
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 16;
 
@@ -55,7 +55,8 @@ final class CommitBarrier {
     this.silenceStartMillis = mainLoop.getMonotonicMillis();
   }
 
-  boolean isOpen() {
+  @Override
+  public boolean isOpen() {
     return checkedInterruptionCount == interruptionCount.get();
   }
 
@@ -67,7 +68,8 @@ final class CommitBarrier {
   }
 
   /** Starts the check that a commit will need, so that the two overlap. */
-  void prepareCommit(long nowMillis) {
+  @Override
+  public void prepareCommit(long nowMillis) {
     checkSilence(nowMillis);
     if (!isOpen()) {
       mainLoop.execute(this::startCheck);
@@ -78,19 +80,21 @@ final class CommitBarrier {
     }
   }
 
-  /** Follows each {@link #prepareCommit}, whatever the result. */
-  void finishCommit() {
+  @Override
+  public void finishCommit() {
     sentCommitCount.decrementAndGet();
   }
 
-  void recordAnswer(long nowMillis) {
+  @Override
+  public void recordAnswer(long nowMillis) {
     endSilence(nowMillis);
     if (consecutiveFailureCount.get() > 0) {
       consecutiveFailureCount.set(0);
     }
   }
 
-  void recordFailure() {
+  @Override
+  public void recordFailure() {
     if (consecutiveFailureCount.incrementAndGet() >= MAX_CONSECUTIVE_FAILURE_COUNT) {
       interruptionCount.incrementAndGet();
     }
@@ -100,14 +104,15 @@ final class CommitBarrier {
     interruptionCount.incrementAndGet();
   }
 
-  void recordCommit() {
+  @Override
+  public void recordCommit() {
     if (!hasUncheckedCommit.get() && !hasUncheckedCommit.getAndSet(true)) {
       mainLoop.execute(this::scheduleCheck);
     }
   }
 
-  /** Runs {@code task} on {@code loop} once every earlier interruption has had its verdict. */
-  void awaitCheck(Loop loop, Runnable task) {
+  @Override
+  public void awaitCheck(Loop loop, Runnable task) {
     Waiter waiter = new Waiter(interruptionCount.get(), loop, task);
     mainLoop.execute(() -> releaseOrAddWaiter(waiter));
   }

@@ -46,7 +46,7 @@ public final class ObjectNames {
   }
 
   public static String getRootName(RootId root) {
-    return getPrefix(root.getStableHash()) + formatRoot(root, '/');
+    return getPrefix(root.getStableHash()) + root.formatName('/');
   }
 
   public static String getDataName(RootId root, DataObject object) {
@@ -119,17 +119,6 @@ public final class ObjectNames {
   }
 
   private static String formatData(RootId root, long fence, long nonce) {
-    return formatRoot(root, '-') + '_' + fence + '-' + HexFormat.of().toHexDigits(nonce);
-  }
-
-  private static String formatRoot(RootId root, char separator) {
-    Digest digest = new Digest(root.high(), root.low());
-    return switch (root.kind()) {
-      case KEY -> "key" + separator + digest.toHex();
-      case SHARD -> "shard" + separator + root.index();
-      case QUEUE -> "queue" + separator + digest.toHex() + '.' + root.index();
-      case CATALOG -> "catalog" + separator + root.index();
-      case UNRECOGNIZED -> throw new IllegalArgumentException("unrecognized root kind");
-    };
+    return root.formatName('-') + '_' + fence + '-' + HexFormat.of().toHexDigits(nonce);
   }
 }

@@ -36,8 +36,8 @@ final class RequestScheduler {
   private final CongestionController controller;
 
   /** A queue of small and one of large requests for each priority, the highest first. */
-  private final List<SequencedSet<StoreRequest<?>>> queues =
-      Stream.<SequencedSet<StoreRequest<?>>>generate(LinkedHashSet::new)
+  private final List<SequencedSet<Request>> queues =
+      Stream.<SequencedSet<Request>>generate(LinkedHashSet::new)
           .limit(2L * Priority.COUNT)
           .toList();
 
@@ -51,6 +51,15 @@ final class RequestScheduler {
   private long pacedUntilMillis;
   private boolean isDrainScheduled;
 
+  /** A request whose attempts wait for their turn. */
+  abstract static class Request {
+    abstract Priority getPriority();
+
+    abstract int getByteCount();
+
+    abstract void sendAttempt();
+  }
+
   RequestScheduler(Loop loop) {
     this.loop = loop;
     this.refillMillis = loop.getMonotonicMillis();
@@ -59,7 +68,7 @@ final class RequestScheduler {
   }
 
   /** Sends an attempt of {@code request} when it may start. */
-  void submitRequest(StoreRequest<?> request) {
+  void submitRequest(Request request) {
     if (queuedCount == 0 && hasCapacity(request) && tryAcquireToken()) {
       sendRequest(request);
     } else if (getQueue(request).add(request)) {
@@ -69,14 +78,14 @@ final class RequestScheduler {
     }
   }
 
-  void removeRequest(StoreRequest<?> request) {
+  void removeRequest(Request request) {
     if (queuedCount > 0 && getQueue(request).remove(request)) {
       queuedCount--;
       queuedBytes -= request.getByteCount();
     }
   }
 
-  void recordResult(StoreRequest<?> request, @Nullable Failed failure, long sentMillis) {
+  void recordResult(Request request, @Nullable Failed failure, long sentMillis) {
     inFlightCount--;
     inFlightBytesBySizeClass[getSizeClass(request)] -= request.getByteCount();
     if (failure == null) {
@@ -117,33 +126,33 @@ final class RequestScheduler {
     return controller.getRateLimit(loop.getMonotonicMillis());
   }
 
-  private SequencedSet<StoreRequest<?>> getQueue(StoreRequest<?> request) {
+  private SequencedSet<Request> getQueue(Request request) {
     return queues.get(2 * request.getPriority().rank + getSizeClass(request));
   }
 
   private void drainQueues() {
     for (int index = 0; queuedCount > 0 && index < queues.size(); index++) {
-      SequencedSet<StoreRequest<?>> queue = queues.get(index);
+      SequencedSet<Request> queue = queues.get(index);
       while (!queue.isEmpty() && hasCapacity(queue.getFirst())) {
         if (!tryAcquireToken()) {
           scheduleDrain();
           return;
         }
-        StoreRequest<?> request = queue.getFirst();
+        Request request = queue.getFirst();
         removeRequest(request);
         sendRequest(request);
       }
     }
   }
 
-  private void sendRequest(StoreRequest<?> request) {
+  private void sendRequest(Request request) {
     inFlightCount++;
     inFlightBytesBySizeClass[getSizeClass(request)] += request.getByteCount();
     controller.recordSend();
     request.sendAttempt();
   }
 
-  private boolean hasCapacity(StoreRequest<?> request) {
+  private boolean hasCapacity(Request request) {
     return inFlightCount < MAX_IN_FLIGHT_COUNT
         && inFlightBytesBySizeClass[getSizeClass(request)] < MAX_IN_FLIGHT_BYTES;
   }
@@ -179,7 +188,7 @@ final class RequestScheduler {
     }
   }
 
-  private static int getSizeClass(StoreRequest<?> request) {
+  private static int getSizeClass(Request request) {
     return request.getByteCount() > MAX_SMALL_BYTES ? 1 : 0;
   }
 }

@@ -2,6 +2,7 @@ package dev.wayline.core.objectstore;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.objectstore.StoreGuard.Barrier;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
@@ -15,12 +16,13 @@ import org.jspecify.annotations.Nullable;
  * or another process has stored an alarm. All loops share one instance. See
  * journal/rollback-detection.md.
  */
-public final class RollbackDetector {
+public final class RollbackDetector implements StoreGuard {
   public static final String ALARM_MESSAGE =
       "The bucket is out of service, because its store lost acknowledged writes or a recovery began."
           + " Stop the workers, run `wayline recover`, and restart the servers";
 
-  static final Failed ALARM_FAILURE = new Failed(true, ALARM_MESSAGE, Failed.Cause.PERMANENT);
+  private static final Failed ALARM_FAILURE =
+      new Failed(true, ALARM_MESSAGE, Failed.Cause.PERMANENT);
 
   /** Commits need no reads, so an unreadable alarm must not hold them up. */
   private static final long ALARM_READ_TIMEOUT_MILLIS = 300;
@@ -72,21 +74,26 @@ public final class RollbackDetector {
         });
   }
 
-  /** An idle server inherits an alarmed peer's roots, so its witnesses must be as recent. */
+  @Override
+  public @Nullable Failed getAlarm() {
+    return isAlarmed ? ALARM_FAILURE : null;
+  }
+
+  @Override
   public void recordPeerCommit() {
     barriers.forEach(CommitBarrier::recordCommit);
   }
 
-  /** Returns the barrier of the endpoint that has {@code name}, or null before the start. */
-  @Nullable CommitBarrier findBarrier(String name) {
+  @Override
+  public @Nullable Barrier findBarrier(String name) {
     List<CommitBarrier> current = barriers;
     return current.isEmpty()
         ? null
         : current.get(ObjectNames.getEndpointIndex(name.charAt(0), current.size()));
   }
 
-  /** Runs {@code task} once no endpoint has an interruption without a verdict. */
-  void awaitAllEndpoints(Loop loop, Runnable task) {
+  @Override
+  public void awaitAllEndpoints(Loop loop, Runnable task) {
     Join.runAll(
         barriers,
         (CommitBarrier barrier, Consumer<Boolean> onChecked, Consumer<Failure> _) -> {

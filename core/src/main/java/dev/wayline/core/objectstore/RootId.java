@@ -79,6 +79,18 @@ public record RootId(RootRef.Kind kind, long high, long low, int index) {
 
   @Override
   public String toString() {
-    return ObjectNames.getRootName(this);
+    return formatName('/');
+  }
+
+  /** Returns the part of an object's name that identifies this root. */
+  String formatName(char separator) {
+    Digest digest = new Digest(high, low);
+    return switch (kind) {
+      case KEY -> "key" + separator + digest.toHex();
+      case SHARD -> "shard" + separator + index;
+      case QUEUE -> "queue" + separator + digest.toHex() + '.' + index;
+      case CATALOG -> "catalog" + separator + index;
+      case UNRECOGNIZED -> throw new IllegalArgumentException("unrecognized root kind");
+    };
   }
 }

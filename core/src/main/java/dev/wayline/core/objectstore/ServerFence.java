@@ -36,7 +36,7 @@ public final class ServerFence {
 
   public void fenceServers(Runnable onFenced) {
     Runnable awaitEffect =
-        () -> store.loop.schedule(witnessNames.isEmpty() ? 0 : EFFECT_MILLIS, onFenced);
+        () -> store.getLoop().schedule(witnessNames.isEmpty() ? 0 : EFFECT_MILLIS, onFenced);
     Runnable onSourceRead =
         Join.afterTwoCalls(
             () -> Pipeline.runSteps(witnessNames, CONCURRENCY, this::writeMarker, awaitEffect));

@@ -27,9 +27,9 @@ public record Storage(
       ProcessClocks processClocks,
       StateMemory stateMemory,
       FeatureLevel featureLevel,
-      RollbackDetector rollbackDetector,
+      StoreGuard guard,
       long cacheBytes) {
-    StoreClient store = new StoreClient(loop, objectStore, counters, rollbackDetector);
+    StoreClient store = new StoreClient(loop, objectStore, counters, guard);
     return new Storage(
         loop,
         config,

@@ -38,17 +38,16 @@ public final class StoreClient {
   private static final long PACED_BATCH_DELAY_MILLIS = 300;
   private static final int MAX_NOT_FOUND_COUNT = 10;
   private static final int MAX_TIMED_WRITE_BYTES = 1 << 20;
-  private static final long LOG_INTERVAL_MILLIS = 10_000;
 
   final Loop loop;
   final Counters counters;
   private final ObjectStore store;
-  private final RollbackDetector detector;
+  private final StoreGuard guard;
+  private final RequestContext context;
   private final RequestScheduler reads;
   private final RequestScheduler writes;
   private final LatencyEstimator readLatency = new LatencyEstimator();
   private final LatencyEstimator writeLatency = new LatencyEstimator();
-  private long nextLogMillis = Long.MIN_VALUE;
 
   /** Verifies the bytes of a read, and returns what the caller needs of them. */
   @FunctionalInterface
@@ -56,8 +55,9 @@ public final class StoreClient {
     T decodeBody(ByteString body) throws CorruptObjectException;
   }
 
-  public StoreClient(Loop loop, ObjectStore store, Counters counters, RollbackDetector detector) {
-    this.detector = detector;
+  public StoreClient(Loop loop, ObjectStore store, Counters counters, StoreGuard guard) {
+    this.guard = guard;
+    this.context = new RequestContext(loop, counters, guard);
     this.loop = loop;
     this.store = store;
     this.counters = counters;
@@ -65,8 +65,12 @@ public final class StoreClient {
     this.writes = new RequestScheduler(loop);
   }
 
-  public RollbackDetector getRollbackDetector() {
-    return detector;
+  public Loop getLoop() {
+    return loop;
+  }
+
+  public StoreGuard getGuard() {
+    return guard;
   }
 
   /** Returns whether so many requests are queued that new work should be refused. */
@@ -131,11 +135,12 @@ public final class StoreClient {
     var operation = new Operation<>(names.getFirst(), writes, sender, null, 0, false);
     // After a rollback, roots reference these objects again. The request must not queue after the
     // check.
-    detector.awaitAllEndpoints(
+    guard.awaitAllEndpoints(
         loop,
         () -> {
-          if (detector.isAlarmed()) {
-            onResult.accept(RollbackDetector.ALARM_FAILURE);
+          Failed alarm = guard.getAlarm();
+          if (alarm != null) {
+            onResult.accept(alarm);
           } else {
             startRequest(operation, Priority.CONTROL, handler);
           }
@@ -223,24 +228,14 @@ public final class StoreClient {
     return Failures.create(FailureCode.DATA_CORRUPTED, message);
   }
 
-  void recordFailure(Failed failed) {
-    counters.incrementCounter(Counter.STORE_FAILURES);
-    if (failed.cause() == Failed.Cause.THROTTLED) {
-      counters.incrementCounter(Counter.STORE_THROTTLED_REQUESTS);
-    }
-    if (loop.getMonotonicMillis() >= nextLogMillis) {
-      nextLogMillis = loop.getMonotonicMillis() + LOG_INTERVAL_MILLIS;
-      logger.warn("A store request failed: {}", failed.reason());
-    }
-  }
-
   private Operation<PutResult> createWrite(
       String name, ByteString body, Precondition precondition) {
     boolean isCommit = ObjectNames.isRootName(name);
     Consumer<Consumer<PutResult>> sender =
         callback -> {
-          if (isCommit && detector.isAlarmed()) {
-            loop.execute(() -> callback.accept(RollbackDetector.ALARM_FAILURE));
+          Failed alarm = guard.getAlarm();
+          if (isCommit && alarm != null) {
+            loop.execute(() -> callback.accept(alarm));
             return;
           }
           if (body.size() > ObjectStore.MAX_OBJECT_BYTES) {
@@ -286,7 +281,7 @@ public final class StoreClient {
 
   private <R> StoreRequest<R> startRequest(
       Operation<R> operation, Priority priority, Handler<R> handler) {
-    StoreRequest<R> request = new StoreRequest<>(this, operation, priority, handler);
+    StoreRequest<R> request = new StoreRequest<>(context, operation, priority, handler);
     request.submitAttempt();
     return request;
   }

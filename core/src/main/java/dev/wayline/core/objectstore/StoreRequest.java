@@ -1,6 +1,7 @@
 package dev.wayline.core.objectstore;
 
 import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.objectstore.StoreGuard.Barrier;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Written;
@@ -11,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  * The server's only retry layer. It repeats one store request, after a backoff when an attempt
  * fails and as a hedge when an attempt is slow, until its handler accepts a result.
  */
-public final class StoreRequest<R> implements Cancellable {
+public final class StoreRequest<R> extends RequestScheduler.Request implements Cancellable {
   /** A stale read is no sign of overload, and the next one may reach another replica. */
   private static final int PROMPT_REREAD_COUNT = 3;
 
-  private final StoreClient client;
+  private final RequestContext context;
   private final Operation<R> operation;
   private final Priority priority;
   private final Handler<R> handler;
-  private final @Nullable CommitBarrier barrier;
+  private final @Nullable Barrier barrier;
   private Cancellable nextAttempt = Cancellable.NONE;
   private Cancellable timeout = Cancellable.NONE;
   private int inFlightCount;
@@ -45,12 +46,13 @@ public final class StoreRequest<R> implements Cancellable {
       int byteCount,
       boolean isCommit) {}
 
-  StoreRequest(StoreClient client, Operation<R> operation, Priority priority, Handler<R> handler) {
-    this.client = client;
+  StoreRequest(
+      RequestContext context, Operation<R> operation, Priority priority, Handler<R> handler) {
+    this.context = context;
     this.operation = operation;
     this.priority = priority;
     this.handler = handler;
-    this.barrier = client.getRollbackDetector().findBarrier(operation.name);
+    this.barrier = context.guard.findBarrier(operation.name);
   }
 
   /** Returns whether an attempt other than the one being handled may have been applied. */
@@ -65,7 +67,7 @@ public final class StoreRequest<R> implements Cancellable {
   /** Ends the request and runs {@code onTimeout}, unless a result is accepted in time. */
   public void setTimeout(long timeoutMillis, Runnable onTimeout) {
     timeout =
-        client.loop.schedule(
+        context.loop.schedule(
             timeoutMillis,
             () -> {
               cancel();
@@ -91,17 +93,20 @@ public final class StoreRequest<R> implements Cancellable {
     operation.scheduler.submitRequest(this);
   }
 
+  @Override
   Priority getPriority() {
     return priority;
   }
 
+  @Override
   int getByteCount() {
     return operation.byteCount;
   }
 
+  @Override
   void sendAttempt() {
     inFlightCount++;
-    long startMillis = client.loop.getMonotonicMillis();
+    long startMillis = context.loop.getMonotonicMillis();
     if (operation.isCommit && barrier != null) {
       barrier.prepareCommit(startMillis);
     }
@@ -114,13 +119,13 @@ public final class StoreRequest<R> implements Cancellable {
       long delayMillis = operation.latency.getHedgeDelayMillis(operation.byteCount);
       nextAttempt.cancel();
       nextAttempt =
-          client.loop.schedule(delayMillis * inFlightCount * inFlightCount, this::sendHedge);
+          context.loop.schedule(delayMillis * inFlightCount * inFlightCount, this::sendHedge);
     }
   }
 
   private void sendHedge() {
     if (operation.scheduler.tryAcquireHedge()) {
-      client.counters.incrementCounter(Counter.STORE_HEDGES);
+      context.counters.incrementCounter(Counter.STORE_HEDGES);
       submitAttempt();
     } else {
       scheduleHedge();
@@ -134,14 +139,14 @@ public final class StoreRequest<R> implements Cancellable {
     operation.scheduler.recordResult(this, failure, startMillis);
     if (failure != null) {
       hasUnknownAttempt |= failure.mayBeApplied();
-      client.recordFailure(failure);
+      context.recordFailure(failure);
     } else {
-      long latencyMillis = client.loop.getMonotonicMillis() - startMillis;
+      long latencyMillis = context.loop.getMonotonicMillis() - startMillis;
       if (operation.latency != null) {
         operation.latency.recordLatency(latencyMillis, operation.byteCount);
       }
-      client.counters.addToCounter(Counter.STORE_LATENCY_MILLISECONDS, latencyMillis);
-      client.counters.incrementCounter(Counter.STORE_SUCCESSES);
+      context.counters.addToCounter(Counter.STORE_LATENCY_MILLISECONDS, latencyMillis);
+      context.counters.incrementCounter(Counter.STORE_SUCCESSES);
     }
     if (operation.isCommit && barrier != null) {
       barrier.finishCommit();
@@ -156,8 +161,8 @@ public final class StoreRequest<R> implements Cancellable {
     }
   }
 
-  private void passBarrier(CommitBarrier endpointBarrier, R result) {
-    endpointBarrier.recordAnswer(client.loop.getMonotonicMillis());
+  private void passBarrier(Barrier endpointBarrier, R result) {
+    endpointBarrier.recordAnswer(context.loop.getMonotonicMillis());
     if (operation.isCommit) {
       endpointBarrier.recordCommit();
     }
@@ -167,7 +172,7 @@ public final class StoreRequest<R> implements Cancellable {
       nextAttempt.cancel();
       hasHeldSuccess |= result instanceof Written;
       endpointBarrier.awaitCheck(
-          client.loop,
+          context.loop,
           () -> {
             // The loser of a hedge would make the handler prove the winner with another commit.
             if (hasHeldSuccess && !(result instanceof Written)) {
@@ -182,18 +187,16 @@ public final class StoreRequest<R> implements Cancellable {
   private void deliverResult(R storeResult) {
     inFlightCount--;
     resultCount++;
+    Failed alarm = operation.isCommit ? context.guard.getAlarm() : null;
     @SuppressWarnings("unchecked") // Failed is a result of every operation.
-    R result =
-        operation.isCommit && client.getRollbackDetector().isAlarmed()
-            ? (R) RollbackDetector.ALARM_FAILURE
-            : storeResult;
+    R result = alarm != null ? (R) alarm : storeResult;
     if (!isFinished && handler.acceptResult(result, this)) {
       cancel();
     } else if (!isFinished) {
       nextAttempt.cancel();
       int failureCount =
           result instanceof Failed ? resultCount : Math.max(0, resultCount - PROMPT_REREAD_COUNT);
-      nextAttempt = Backoff.scheduleRetry(client.loop, failureCount, this::submitAttempt);
+      nextAttempt = Backoff.scheduleRetry(context.loop, failureCount, this::submitAttempt);
     }
   }
 }

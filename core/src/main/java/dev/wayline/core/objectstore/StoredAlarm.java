@@ -44,7 +44,7 @@ public final class StoredAlarm {
     Runnable retry =
         () ->
             Backoff.scheduleRetry(
-                store.loop,
+                store.getLoop(),
                 attemptCount,
                 () -> raiseAlarm(minGeneration, onStored, attemptCount + 1));
     readVersion(
@@ -65,7 +65,7 @@ public final class StoredAlarm {
     Runnable retry =
         () ->
             Backoff.scheduleRetry(
-                store.loop, attemptCount, () -> confirmAlarm(onConfirmed, attemptCount + 1));
+                store.getLoop(), attemptCount, () -> confirmAlarm(onConfirmed, attemptCount + 1));
     // Another starting server may just have created the object. Its MD5 tag needs no fresh read.
     Runnable tryPredictedTag =
         () ->

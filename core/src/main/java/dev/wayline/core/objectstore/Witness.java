@@ -171,7 +171,7 @@ final class Witness {
         Precondition precondition,
         Consumer<String> onWritten,
         Runnable onRejected) {
-      long startMillis = store.loop.getMonotonicMillis();
+      long startMillis = store.getLoop().getMonotonicMillis();
       StoreRequest<?> write =
           store.putObject(
               name,
@@ -181,7 +181,7 @@ final class Witness {
               (result, _) -> {
                 isStoreSlow =
                     !(result instanceof Failed)
-                        && store.loop.getMonotonicMillis() - startMillis > SLOW_WRITE_MILLIS;
+                        && store.getLoop().getMonotonicMillis() - startMillis > SLOW_WRITE_MILLIS;
                 switch (result) {
                   case Written(String tag) -> onWritten.accept(tag);
                   case PreconditionFailed _ -> onRejected.run();

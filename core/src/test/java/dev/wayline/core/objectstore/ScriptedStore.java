@@ -48,7 +48,7 @@ public final class ScriptedStore implements ObjectStore, Loop {
       String name, Range range, ByteString body, Precondition precondition, long sentMillis) {}
 
   StoreClient createClient(Counters counters) {
-    return new StoreClient(this, this, counters, new RollbackDetector());
+    return new StoreClient(this, this, counters, StoreGuard.NONE);
   }
 
   /** Returns storage without a payload cache. */
@@ -65,7 +65,7 @@ public final class ScriptedStore implements ObjectStore, Loop {
         new ProcessClocks(1),
         new StateMemory(limits.stateBytes()),
         new FeatureLevel(FeatureLevel.LATEST),
-        new RollbackDetector(),
+        StoreGuard.NONE,
         0);
   }
 

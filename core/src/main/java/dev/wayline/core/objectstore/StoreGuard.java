@@ -1,0 +1,65 @@
+package dev.wayline.core.objectstore;
+
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.ObjectStore.Failed;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a commit's result may be believed, and whether a deletion may be sent. All loops
+ * share one instance.
+ */
+public interface StoreGuard {
+  /** For commands that commit no root. */
+  StoreGuard NONE =
+      new StoreGuard() {
+        @Override
+        public @Nullable Failed getAlarm() {
+          return null;
+        }
+
+        @Override
+        public @Nullable Barrier findBarrier(String name) {
+          return null;
+        }
+
+        @Override
+        public void awaitAllEndpoints(Loop loop, Runnable task) {
+          task.run();
+        }
+
+        @Override
+        public void recordPeerCommit() {}
+      };
+
+  /** Sees the requests to one endpoint, and holds back its commits after an interruption. */
+  interface Barrier {
+    /** Precedes each attempt of a commit. */
+    void prepareCommit(long nowMillis);
+
+    /** Follows each {@link #prepareCommit}, whatever the result. */
+    void finishCommit();
+
+    void recordAnswer(long nowMillis);
+
+    void recordFailure();
+
+    void recordCommit();
+
+    boolean isOpen();
+
+    /** Runs {@code task} on {@code loop} once every earlier interruption has had its verdict. */
+    void awaitCheck(Loop loop, Runnable task);
+  }
+
+  /** Returns the result of every commit and deletion from now on, or null if there is no alarm. */
+  @Nullable Failed getAlarm();
+
+  /** Returns the barrier of the endpoint that has {@code name}, or null before the start. */
+  @Nullable Barrier findBarrier(String name);
+
+  /** Runs {@code task} once no endpoint has an interruption without a verdict. */
+  void awaitAllEndpoints(Loop loop, Runnable task);
+
+  /** An idle server inherits an alarmed peer's roots, so its witnesses must be as recent. */
+  void recordPeerCommit();
+}
