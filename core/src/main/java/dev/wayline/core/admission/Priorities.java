@@ -10,7 +10,7 @@ import com.google.protobuf.Descriptors.MethodDescriptor;
 import dev.wayline.api.v1.OperationOptions;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.WaylineProto;
-import dev.wayline.core.objectstore.Priority;
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.CommandProto;
 import java.util.EnumMap;

@@ -2,12 +2,12 @@ package dev.wayline.core.gc;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.key.KeyRules;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
-import dev.wayline.core.objectstore.Pipeline;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;

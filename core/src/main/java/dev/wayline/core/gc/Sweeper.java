@@ -1,9 +1,9 @@
 package dev.wayline.core.gc;
 
+import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
-import dev.wayline.core.objectstore.Pipeline;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.ListedObject;

@@ -1,7 +1,7 @@
 package dev.wayline.core.membership;
 
+import dev.wayline.core.clock.ProcessClocks;
 import dev.wayline.core.objectstore.FeatureLevel;
-import dev.wayline.core.objectstore.ProcessClocks;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.PeerTransport;

@@ -1,7 +1,7 @@
 package dev.wayline.core.membership;
 
-import dev.wayline.core.objectstore.Counters;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Health;
 import java.util.ArrayDeque;

@@ -1,11 +1,11 @@
 package dev.wayline.core.membership;
 
 import com.google.common.primitives.Ints;
-import dev.wayline.core.objectstore.Backoff;
+import dev.wayline.core.async.Backoff;
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.objectstore.Priority;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.GetResult;

@@ -1,11 +1,11 @@
 package dev.wayline.core.membership;
 
 import com.google.protobuf.ByteString;
-import dev.wayline.core.objectstore.Counters;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.async.Priority;
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.objectstore.Priority;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.proto.Heartbeat.StoreStatus;

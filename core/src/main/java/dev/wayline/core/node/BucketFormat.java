@@ -1,6 +1,6 @@
 package dev.wayline.core.node;
 
-import dev.wayline.core.objectstore.Backoff;
+import dev.wayline.core.async.Backoff;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;

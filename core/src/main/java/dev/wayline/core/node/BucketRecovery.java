@@ -1,14 +1,14 @@
 package dev.wayline.core.node;
 
-import dev.wayline.core.objectstore.Backoff;
-import dev.wayline.core.objectstore.Counters;
-import dev.wayline.core.objectstore.ServerFence;
+import dev.wayline.core.async.Backoff;
+import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.objectstore.StoreClient;
 import dev.wayline.core.objectstore.StoreGuard;
-import dev.wayline.core.objectstore.StoredAlarm;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.rollback.ServerFence;
+import dev.wayline.core.rollback.StoredAlarm;
 import java.util.function.Consumer;
 
 /**

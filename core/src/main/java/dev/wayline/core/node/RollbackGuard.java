@@ -1,10 +1,10 @@
 package dev.wayline.core.node;
 
-import dev.wayline.core.objectstore.RollbackDetector;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.objectstore.StoredAlarm;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.rollback.RollbackDetector;
+import dev.wayline.core.rollback.StoredAlarm;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -3,7 +3,7 @@ package dev.wayline.core.node;
 import dev.wayline.api.v1.ClusterStatus;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ServerStatus;
-import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.Command.Empty;

@@ -1,7 +1,8 @@
 package dev.wayline.core.objectstore;
 
 import com.google.protobuf.ByteString;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.Counters.Counter;
 
 /**
  * Tells damage in transit from damage in the store, for the attempts of one read. Only a damaged

@@ -1,6 +1,7 @@
 package dev.wayline.core.objectstore;
 
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.async.Backoff;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Deleted;

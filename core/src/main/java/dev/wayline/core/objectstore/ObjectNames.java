@@ -72,11 +72,11 @@ public final class ObjectNames {
         && !name.startsWith("witness/", 2);
   }
 
-  static String getWitnessName(int endpointIndex, long processId) {
+  public static String getWitnessName(int endpointIndex, long processId) {
     return getWitnessPrefix(endpointIndex) + HexFormat.of().toHexDigits(processId);
   }
 
-  static String getWitnessPrefix(int endpointIndex) {
+  public static String getWitnessPrefix(int endpointIndex) {
     return getPrefix(endpointIndex) + "witness/";
   }
 

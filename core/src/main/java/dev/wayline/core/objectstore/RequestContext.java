@@ -1,6 +1,7 @@
 package dev.wayline.core.objectstore;
 
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore.Failed;
 import org.slf4j.Logger;

@@ -1,5 +1,6 @@
 package dev.wayline.core.objectstore;
 
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore.Failed;
 import java.util.LinkedHashSet;

@@ -1,5 +1,9 @@
 package dev.wayline.core.objectstore;
 
+import dev.wayline.core.clock.ClusterClock;
+import dev.wayline.core.clock.ProcessClocks;
+import dev.wayline.core.memory.StateMemory;
+import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.ObjectStore;

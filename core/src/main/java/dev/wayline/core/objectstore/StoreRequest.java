@@ -1,6 +1,8 @@
 package dev.wayline.core.objectstore;
 
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.async.Backoff;
+import dev.wayline.core.async.Priority;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.StoreGuard.Barrier;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;

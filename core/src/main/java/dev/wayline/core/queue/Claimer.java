@@ -2,7 +2,7 @@ package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.proto.ClaimId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;

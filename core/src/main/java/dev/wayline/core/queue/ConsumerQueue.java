@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Transfer;

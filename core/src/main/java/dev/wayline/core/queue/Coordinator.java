@@ -2,9 +2,9 @@ package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.objectstore.Counters.Counter;
-import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Command;

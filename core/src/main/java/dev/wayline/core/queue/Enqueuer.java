@@ -1,6 +1,6 @@
 package dev.wayline.core.queue;
 
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.NewRun;

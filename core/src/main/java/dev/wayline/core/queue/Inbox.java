@@ -1,9 +1,9 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.proto.Command.Relay.Part;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NewRun;

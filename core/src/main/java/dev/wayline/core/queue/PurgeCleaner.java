@@ -1,7 +1,7 @@
 package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
-import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.table.RowKey;
 
 /** Removes the rows that purges have made unreachable, a bounded number in each commit. */

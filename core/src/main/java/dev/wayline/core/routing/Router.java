@@ -5,7 +5,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.membership.View;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;

@@ -5,7 +5,7 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.admission.Priorities;
-import dev.wayline.core.objectstore.Priority;
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;

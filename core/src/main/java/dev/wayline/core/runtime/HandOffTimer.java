@@ -1,6 +1,6 @@
 package dev.wayline.core.runtime;
 
-import dev.wayline.core.objectstore.Priority;
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.port.Loop;
 import org.jspecify.annotations.Nullable;
 

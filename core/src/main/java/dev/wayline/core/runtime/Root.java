@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.async.Join;
+import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.Join;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.objectstore.TaskScope;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Entry;

@@ -1,11 +1,11 @@
 package dev.wayline.core.runtime;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.objectstore.Priority;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.objectstore.StoreRequest;

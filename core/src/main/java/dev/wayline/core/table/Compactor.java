@@ -1,8 +1,8 @@
 package dev.wayline.core.table;
 
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.async.TaskScope;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.objectstore.TaskScope;
 import dev.wayline.core.table.SpaceMap.Usage;
 import java.util.Comparator;
 import java.util.HashMap;

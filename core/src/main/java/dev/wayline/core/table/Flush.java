@@ -3,7 +3,7 @@ package dev.wayline.core.table;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
-import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.StoredLayer;

@@ -2,7 +2,7 @@ package dev.wayline.core.table;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.objectstore.TaskScope;
+import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;

@@ -1,6 +1,6 @@
 package dev.wayline.core.table;
 
-import dev.wayline.core.objectstore.StateMemory;
+import dev.wayline.core.memory.StateMemory;
 
 /** One root's part of the server's {@link StateMemory}. */
 public final class MemoryAccount {

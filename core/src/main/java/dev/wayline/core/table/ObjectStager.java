@@ -2,10 +2,10 @@ package dev.wayline.core.table;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.objectstore.TaskScope;
 import dev.wayline.core.proto.DataObject;
 import java.util.function.Consumer;
 

@@ -2,14 +2,14 @@ package dev.wayline.core.table;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.async.TaskScope;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.CorruptObjectException;
-import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.objectstore.TaskScope;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.SegmentIndex;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.objectstore.Join;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.SegmentRef;
 import dev.wayline.core.table.BlockCache.Address;

@@ -1,6 +1,6 @@
 package dev.wayline.core.table;
 
-import dev.wayline.core.objectstore.StateMemory;
+import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.port.TenantUsage;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Lease;

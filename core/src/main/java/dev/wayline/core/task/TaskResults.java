@@ -3,8 +3,8 @@ package dev.wayline.core.task;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.objectstore.Backoff;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.async.Backoff;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;

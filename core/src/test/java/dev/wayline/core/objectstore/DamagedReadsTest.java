@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.async.Priority;
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.proto.DataObject;

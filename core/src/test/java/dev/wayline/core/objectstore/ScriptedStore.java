@@ -1,6 +1,10 @@
 package dev.wayline.core.objectstore;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.clock.ClusterClock;
+import dev.wayline.core.clock.ProcessClocks;
+import dev.wayline.core.memory.StateMemory;
+import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;

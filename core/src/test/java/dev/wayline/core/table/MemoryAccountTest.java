@@ -2,7 +2,7 @@ package dev.wayline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wayline.core.objectstore.StateMemory;
+import dev.wayline.core.memory.StateMemory;
 import org.junit.jupiter.api.Test;
 
 class MemoryAccountTest {

@@ -3,8 +3,8 @@ package dev.wayline.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.objectstore.Digests;
-import dev.wayline.core.objectstore.StateMemory;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.Outcomes;

@@ -1,9 +1,9 @@
 package dev.wayline.simulation;
 
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.node.BucketFormat;
 import dev.wayline.core.node.WaylineNode;
-import dev.wayline.core.objectstore.Counters;
-import dev.wayline.core.objectstore.Counters.Counter;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;

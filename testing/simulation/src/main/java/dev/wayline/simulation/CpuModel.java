@@ -1,7 +1,7 @@
 package dev.wayline.simulation;
 
-import dev.wayline.core.objectstore.Counters;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.Counters.Counter;
 
 /**
  * The CPU time of a warm server's work, as a linear function of its counters. A loop starts no task

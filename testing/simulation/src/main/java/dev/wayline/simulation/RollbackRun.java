@@ -7,7 +7,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.objectstore.RollbackDetector;
+import dev.wayline.core.rollback.RollbackDetector;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.ObjectSummary;

@@ -5,7 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.base.Throwables;
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Multiset;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters.Counter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

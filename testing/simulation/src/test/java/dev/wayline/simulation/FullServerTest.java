@@ -16,7 +16,7 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.RevokeRequest;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -11,7 +11,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;

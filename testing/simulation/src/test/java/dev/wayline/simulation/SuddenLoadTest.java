@@ -7,7 +7,7 @@ import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.Collections;

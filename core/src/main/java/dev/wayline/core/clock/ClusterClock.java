@@ -1,4 +1,4 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.clock;
 
 import dev.wayline.core.port.Loop;
 import java.util.concurrent.atomic.AtomicLong;

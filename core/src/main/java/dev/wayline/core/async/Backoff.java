@@ -1,4 +1,4 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.async;
 
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;

@@ -1,5 +1,7 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.rollback;
 
+import dev.wayline.core.async.Backoff;
+import dev.wayline.core.objectstore.StoreGuard;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import java.util.ArrayList;

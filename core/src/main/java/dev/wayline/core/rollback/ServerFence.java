@@ -1,5 +1,12 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.rollback;
 
+import dev.wayline.core.async.Join;
+import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.async.Priority;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.StoreClient;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;

@@ -1,4 +1,4 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.async;
 
 import java.util.Iterator;
 import java.util.function.BiConsumer;

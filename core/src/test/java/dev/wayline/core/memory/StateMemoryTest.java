@@ -1,7 +1,8 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.core.async.Priority;
 import org.junit.jupiter.api.Test;
 
 class StateMemoryTest {

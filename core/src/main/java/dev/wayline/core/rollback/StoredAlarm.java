@@ -1,6 +1,14 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.rollback;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.async.Backoff;
+import dev.wayline.core.async.Priority;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.StoreClient;
+import dev.wayline.core.objectstore.StoreRequest;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.GetResult;

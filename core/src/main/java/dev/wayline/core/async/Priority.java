@@ -1,4 +1,4 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.async;
 
 /** The order in which work gets CPU time, memory and store requests while they are short. */
 public enum Priority {
@@ -11,9 +11,9 @@ public enum Priority {
   /** Work that starts a job. */
   NORMAL(3);
 
-  static final int COUNT = values().length;
+  public static final int COUNT = values().length;
 
-  final int rank;
+  public final int rank;
 
   Priority(int rank) {
     this.rank = rank;

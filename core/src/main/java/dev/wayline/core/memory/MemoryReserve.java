@@ -1,4 +1,4 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.memory;
 
 import dev.wayline.api.Limits;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,4 +1,4 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.metrics;
 
 import static java.util.Objects.requireNonNull;
 

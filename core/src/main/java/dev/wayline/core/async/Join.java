@@ -1,4 +1,4 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.async;
 
 import dev.wayline.api.v1.Failure;
 import java.util.ArrayList;

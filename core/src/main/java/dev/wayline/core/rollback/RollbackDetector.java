@@ -1,8 +1,13 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.rollback;
 
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.objectstore.Counters.Counter;
+import dev.wayline.core.async.Join;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.StoreGuard;
 import dev.wayline.core.objectstore.StoreGuard.Barrier;
+import dev.wayline.core.objectstore.StoreRequest;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;

@@ -1,6 +1,7 @@
-package dev.wayline.core.objectstore;
+package dev.wayline.core.memory;
 
 import dev.wayline.api.Limits;
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.TenantUsage;
 import java.util.concurrent.atomic.AtomicLong;
