@@ -15,7 +15,7 @@ final class JobCycleModelTest {
     Map<String, Double> large = measureCluster(12);
 
     assertThat(large.get("partitions")).isEqualTo(24);
-    for (String name : List.of("commands", "commits", "written_kb", "cycle_p99")) {
+    for (String name : List.of("commands", "commits", "store_written_bytes", "cycle_p99")) {
       assertThat(large.get(name)).as(name).isLessThan(1.25 * small.get(name));
     }
   }
