@@ -78,8 +78,12 @@ final class ConnectionOptions {
       description = "The private key of --tls-cert (PKCS #8 PEM).")
   @Nullable Path privateKey;
 
+  /** Set by the commands that have {@link Job.Options}. */
+  Duration resumeTimeout = Duration.ZERO;
+
   ClientOptions createClientOptions() throws IOException {
-    ClientOptions.Builder builder = ClientOptions.newBuilder(endpoints);
+    ClientOptions.Builder builder =
+        ClientOptions.newBuilder(endpoints).setResumeTimeout(resumeTimeout);
     if (timeout != null) {
       builder.setCallTimeout(timeout);
     }

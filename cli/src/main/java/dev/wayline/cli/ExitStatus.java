@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.ExitCode;
 
 /**
@@ -13,6 +14,9 @@ import picocli.CommandLine.ExitCode;
  * distinguishable from the status of a user's command.
  */
 final class ExitStatus {
+  /** The status of {@code timeout(1)}. */
+  private static final int TIMED_OUT = 124;
+
   private ExitStatus() {}
 
   static int fromCode(FailureCode code) {
@@ -42,6 +46,7 @@ final class ExitStatus {
     return switch (exception) {
       case WaylineException failure -> fromCode(failure.getFailure().getCode());
       case IllegalArgumentException _ -> ExitCode.USAGE;
+      case TimeoutException _ -> TIMED_OUT;
       case IOException _ -> ExitCode.SOFTWARE;
       default -> {
         exception.printStackTrace(errors);

@@ -6,7 +6,9 @@ import com.google.common.io.Resources;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.client.BootClock;
+import dev.wayline.client.Grant;
 import dev.wayline.client.WaylineException;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -15,10 +17,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Runs one command in a session that does not outlive a lease.
+ * Runs one command in a session that runs only while a lease is valid: it is stopped while the
+ * lease is suspended, and killed when the lease is lost.
  *
  * <p>This process can be killed or frozen, so a watchdog process holds the lease's deadline. The
  * deadline is absolute, because a duration would be too long after a pause before its transmission.
@@ -29,31 +35,42 @@ final class GuardedCommand implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int POLLS_PER_GROUP_SCAN = 4;
 
-  /** Its arguments are the directory, this process's ID and the command. */
+  /**
+   * Its arguments are the directory, this process's ID and the command. The trap runs only if
+   * {@code exec} fails, which the exit status cannot tell from a failure inside the command.
+   */
   private static final String START_SCRIPT =
       """
-      until test -e "$1/guarded"; do kill -0 "$2" && sleep 0.01 || exit; done
-      echo $$ >"$1/session" && test -e "$1/permit" && shift 2 && exec "$@"
+      wayline_directory=$1
+      trap ': >"$wayline_directory/not-started"' EXIT
+      test -z "$BASH_VERSION" || shopt -s execfail
+      echo $$ >"$1/session" || exit
+      until test -e "$1/guarded" && test -s "$1/permit"; do kill -0 "$2" && sleep 0.01 || exit; done
+      shift 2
+      exec "$@"
       """;
 
-  private final Supplier<Duration> remainingTime;
+  private final Supplier<Optional<Duration>> remainingTime;
   private final long marginCentis;
   private final Path directory;
+  private final File permitFile;
   private final Process watchdog;
   private final PrintStream deadlines;
   private long deadlineCentis;
 
   /**
-   * Starts the watchdog. It kills the command a tenth of {@code ttl} before the lease ends.
+   * Starts the watchdog. It stops the command a tenth of {@code ttl} before the lease lapses, and
+   * kills it {@code resumeTimeout} later.
    *
-   * @param remainingTime how long the lease stays valid without a renewal; zero once it is lost
+   * @param remainingTime see {@link Grant#peekRemainingTime}
    */
-  GuardedCommand(Supplier<Duration> remainingTime, Duration ttl) throws IOException {
+  GuardedCommand(Supplier<Optional<Duration>> remainingTime, Duration ttl, Duration resumeTimeout)
+      throws IOException {
     this.remainingTime = remainingTime;
     marginCentis = toCentis(ttl) / 10;
     directory = Files.createTempDirectory("wayline-");
-    Files.createFile(directory.resolve("permit"));
-    watchdog = startWatchdog(directory);
+    permitFile = Files.createFile(directory.resolve("permit")).toFile();
+    watchdog = startWatchdog(directory, resumeTimeout);
     deadlines = new PrintStream(watchdog.getOutputStream(), /* autoFlush= */ true, UTF_8);
   }
 
@@ -71,11 +88,12 @@ final class GuardedCommand implements AutoCloseable {
   /**
    * Runs the command and returns its exit status. However this method ends, the session is killed.
    *
-   * @param gracePeriod the time between SIGTERM and SIGKILL when the thread is interrupted
+   * @param timeout the limit on the command's running time, which leaves out suspensions
+   * @param gracePeriod the time between SIGTERM and SIGKILL after an interrupt or the timeout
    * @throws WaylineException with {@code FENCED} if the lease could not be kept
    */
-  int runCommand(ProcessBuilder builder, Duration gracePeriod)
-      throws IOException, InterruptedException {
+  int runCommand(ProcessBuilder builder, Duration timeout, Duration gracePeriod)
+      throws IOException, InterruptedException, TimeoutException {
     List<String> command =
         new ArrayList<>(
             List.of("setsid", "sh", "-c", START_SCRIPT, "wayline", directory.toString()));
@@ -89,14 +107,19 @@ final class GuardedCommand implements AutoCloseable {
       try {
         session.guardLeader();
         Files.createFile(directory.resolve("guarded"));
-        superviseProcess(process, session, Long.MAX_VALUE);
-      } catch (InterruptedException e) {
+        if (superviseProcess(process, session, timeout, () -> permitFile.length() > 0)) {
+          throw new TimeoutException(
+              "the command exceeded --task-timeout of " + timeout.toMillis() + " ms");
+        }
+      } catch (InterruptedException | TimeoutException e) {
+        // A stopped process gets the signal only if the watchdog continues it.
         session.guardNewGroups();
         session.signalGroups(SessionKiller.SIGTERM);
-        superviseProcess(process, session, gracePeriod.toNanos());
+        superviseProcess(process, session, gracePeriod, () -> true);
         throw e;
       } finally {
-        // The leader is killed by its ID, in case it has not yet created the session.
+        session.signalGroups(SessionKiller.SIGKILL);
+        // The leader is also killed by its ID, in case it has not yet created the session.
         process.destroyForcibly();
       }
     } finally {
@@ -107,24 +130,37 @@ final class GuardedCommand implements AutoCloseable {
     return process.waitFor();
   }
 
+  /** Returns whether the command's program may have been executed. */
+  boolean hasStarted() {
+    return Files.exists(directory.resolve("guarded"))
+        && !Files.exists(directory.resolve("not-started"));
+  }
+
   @Override
   public void close() {
     deadlines.close();
     watchdog.onExit().join();
   }
 
-  private void superviseProcess(Process process, SessionKiller session, long timeoutNanos)
+  /** Returns whether {@code timeout} ended. It advances only while {@code isTimed} holds. */
+  private boolean superviseProcess(
+      Process process, SessionKiller session, Duration timeout, BooleanSupplier isTimed)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    int pollCount = 0;
-    while (isGuarded()
-        && System.nanoTime() - startNanos < timeoutNanos
-        && !process.waitFor(POLL_INTERVAL)) {
+    Duration elapsed = Duration.ZERO;
+    long polledNanos = System.nanoTime();
+    for (int pollCount = 0; isGuarded() && !process.waitFor(POLL_INTERVAL); pollCount++) {
+      long nowNanos = System.nanoTime();
+      elapsed = isTimed.getAsBoolean() ? elapsed.plusNanos(nowNanos - polledNanos) : elapsed;
+      polledNanos = nowNanos;
+      if (elapsed.compareTo(timeout) >= 0) {
+        return true;
+      }
       extendDeadline();
-      if (pollCount++ % POLLS_PER_GROUP_SCAN == 0) {
+      if (pollCount % POLLS_PER_GROUP_SCAN == 0) {
         session.guardNewGroups();
       }
     }
+    return false;
   }
 
   private void checkLease() throws IOException {
@@ -141,27 +177,27 @@ final class GuardedCommand implements AutoCloseable {
   }
 
   private boolean isGuarded() {
-    return remainingTime.get().isPositive()
-        && watchdog.isAlive()
-        && Files.exists(directory.resolve("permit"));
+    return remainingTime.get().isPresent() && watchdog.isAlive() && permitFile.exists();
   }
 
   private void extendDeadline() throws IOException {
     // The clock is read first, so that a pause between the two reads makes the deadline earlier.
     long nowCentis = BootClock.readUptimeMillis() / 10;
-    long newDeadlineCentis = nowCentis + toCentis(remainingTime.get()) - marginCentis;
-    if (newDeadlineCentis > deadlineCentis) {
+    Duration remaining = remainingTime.get().orElse(Duration.ZERO);
+    long newDeadlineCentis = nowCentis + toCentis(remaining) - marginCentis;
+    if (remaining.isPositive() && newDeadlineCentis > deadlineCentis) {
       deadlineCentis = newDeadlineCentis;
       deadlines.print(deadlineCentis + "\n");
     }
   }
 
-  private static Process startWatchdog(Path directory) throws IOException {
+  private static Process startWatchdog(Path directory, Duration resumeTimeout) throws IOException {
     String script =
         Resources.toString(Resources.getResource(GuardedCommand.class, "watchdog.sh"), UTF_8);
     // In its own session, it does not get the signals that are sent to this process's group.
     ProcessBuilder builder =
         new ProcessBuilder("setsid", "bash", "-c", script, "watchdog", directory.toString());
+    builder.command().add(Long.toString(toCentis(resumeTimeout)));
     // Variables such as BASH_ENV and TMOUT would change what the shell does.
     builder.environment().keySet().removeIf(name -> !name.equals("PATH"));
     return builder.redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD).start();

@@ -3,10 +3,10 @@ package dev.wayline.cli;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.State;
 import dev.wayline.client.Checkpoint;
+import dev.wayline.client.ClientOptions;
 import dev.wayline.client.Completion;
 import dev.wayline.client.Grant;
 import dev.wayline.client.StateSource;
-import dev.wayline.client.WaylineClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Option;
 
 /** One run of a user's command: the variables and files that it gets, and those that it returns. */
@@ -32,6 +33,13 @@ final class Job implements AutoCloseable {
         description =
             "The time from SIGTERM to SIGKILL when this process is stopped. On SIGTERM, `work` first lets its commands run for as long. Default: 10s.")
     Duration gracePeriod = Duration.ofSeconds(10);
+
+    @Option(
+        names = "--resume-timeout",
+        paramLabel = "DURATION",
+        description =
+            "How long the command stays stopped after its lease has lapsed, waiting for a renewal; 0 kills it at once. Default: 5m.")
+    Duration resumeTimeout = ClientOptions.DEFAULT_RESUME_TIMEOUT;
   }
 
   private final Options options;
@@ -46,13 +54,13 @@ final class Job implements AutoCloseable {
     builder = new ProcessBuilder(command).inheritIO();
     builder.environment().putAll(environment);
     restoreLocale();
-    guard = new GuardedCommand(grant::getRemainingTime, options.ttl);
+    guard = new GuardedCommand(grant::peekRemainingTime, options.ttl, options.resumeTimeout);
     newStateFile = guard.getDirectory().resolve("new-state");
     followUpsFile = guard.getDirectory().resolve("follow-ups.jsonl");
     setVariable("WAYLINE_NEW_STATE_FILE", newStateFile);
   }
 
-  void provideKey(WaylineClient client, String key, long token, Checkpoint checkpoint)
+  void provideKey(String key, long token, Checkpoint checkpoint)
       throws IOException, InterruptedException {
     Path stateFile = guard.getDirectory().resolve("state");
     State state = checkpoint.getGrantedState().orElse(State.getDefaultInstance());
@@ -60,7 +68,7 @@ final class Job implements AutoCloseable {
       Files.write(
           stateFile, checkpoint.getState().getOrThrow().orElse(state).getData().toByteArray());
     } else {
-      client.downloadState(key, stateFile).getOrThrow();
+      checkpoint.downloadState(stateFile).getOrThrow();
     }
     setVariable("WAYLINE_KEY", key);
     setVariable("WAYLINE_FENCING_TOKEN", token);
@@ -80,8 +88,12 @@ final class Job implements AutoCloseable {
   }
 
   /** See {@link GuardedCommand#runCommand}. */
-  int runCommand() throws IOException, InterruptedException {
-    return guard.runCommand(builder, options.gracePeriod);
+  int runCommand(Duration timeout) throws IOException, InterruptedException, TimeoutException {
+    return guard.runCommand(builder, timeout, options.gracePeriod);
+  }
+
+  boolean hasStarted() {
+    return guard.hasStarted();
   }
 
   Optional<StateSource> getNewState() {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +20,7 @@ import picocli.CommandLine.ParentCommand;
     name = "run",
     showEndOfOptionsDelimiterInUsageHelp = true,
     description = {
-      "Runs a command under a lease, and kills it if the lease is lost.",
+      "Runs a command under a lease. Stops it while the lease is suspended, and kills it if the lease is lost.",
       "The command gets WAYLINE_KEY, WAYLINE_FENCING_TOKEN, WAYLINE_STATE_VERSION and"
           + " WAYLINE_STATE_FILE. If it writes WAYLINE_NEW_STATE_FILE and exits with 0, that file"
           + " becomes the key's state. Its exit status is passed on."
@@ -44,15 +45,16 @@ final class LeaseRunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     GuardedCommand.checkPlatform();
+    parent.connection.resumeTimeout = options.resumeTimeout;
     return Signals.runInterruptibly(this::runJob);
   }
 
-  private int runJob() throws IOException, InterruptedException {
+  private int runJob() throws IOException, InterruptedException, TimeoutException {
     WaylineClient client = parent.getClient();
     try (Lease lease = client.acquireLease(key, options.ttl, wait).getOrThrow();
         Job job = new Job(lease, options, command, parent.connection.toEnvironment())) {
-      job.provideKey(client, key, lease.getToken(), lease.getCheckpoint());
-      int status = job.runCommand();
+      job.provideKey(key, lease.getToken(), lease.getCheckpoint());
+      int status = job.runCommand(DurationConverter.UNLIMITED);
       Optional<StateSource> newState = job.getNewState();
       if (status == 0 && newState.isPresent()) {
         lease.releaseWithState(newState.get()).getOrThrow();

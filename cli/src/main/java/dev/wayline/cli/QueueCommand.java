@@ -168,13 +168,28 @@ final class QueueCommand extends QueueAdministrationCommand {
   }
 
   @Command(name = "nack", description = "Returns delivered messages to the queue.")
-  int nackMessages(@Mixin Deliveries deliveries, @Mixin Delay delay, @Mixin RequestId requestId)
+  int nackMessages(
+      @Mixin Deliveries deliveries,
+      @Mixin Delay delay,
+      @Option(
+              names = "--error",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "Why the attempt failed; stored with the messages.")
+          String error,
+      @Option(
+              names = "--refund-attempt",
+              description = "Do not count the attempt toward the queue's max_attempts.")
+          boolean refundsAttempt,
+      @Mixin RequestId requestId)
       throws IOException, InterruptedException {
     NackRequest.Builder request =
         NackRequest.newBuilder()
             .setQueue(deliveries.queue)
             .addAllReceipts(deliveries.receipts)
             .setDelayMs(toMillis(delay.value))
+            .setError(error)
+            .setRefundAttempt(refundsAttempt)
             .setRequestId(requestId.value);
     return printReceiptResults(
         deliveries, sendRequest(Request.newBuilder().setNack(request)).getNack());

@@ -2,8 +2,9 @@ package dev.wayline.cli;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.util.Objects.requireNonNull;
+import static java.util.Comparator.comparingInt;
 
+import com.google.common.primitives.Ints;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -11,23 +12,29 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * Has the Linux kernel kill a session's process groups when this object is closed or this process
  * ends, however it ends.
  *
  * <p>For each group this process holds both ends of a pipe, set to send SIGKILL to the group on an
- * I/O event. Whichever end is closed first is such an event for the other. See
- * journal/process-group-kill.md.
+ * I/O event. Whichever end is closed first is such an event for the other.
+ *
+ * <p>The kernel continues a stopped group whose parent exits, so newer groups are always killed
+ * first. See journal/process-group-kill.md.
  */
 final class SessionKiller implements AutoCloseable {
-  static final int SIGTERM = 15;
+  private record Pipe(int lowerDescriptor, int higherDescriptor) {}
 
-  private static final int SIGKILL = 9;
+  static final int SIGTERM = 15;
+  static final int SIGKILL = 9;
+
   private static final int F_SETFL = 4;
   private static final int F_SETOWN = 8;
   private static final int F_SETSIG = 10;
@@ -51,7 +58,11 @@ final class SessionKiller implements AutoCloseable {
           Linker.Option.firstVariadicArg(2));
 
   private final int sessionId;
-  private final Map<Integer, int[]> pipesByGroupId = new HashMap<>();
+
+  /** Newest first. */
+  private final List<Integer> groupIds = new ArrayList<>();
+
+  private final List<Pipe> pipes = new ArrayList<>();
 
   /** The process {@code leaderId} need not have created its session yet. */
   SessionKiller(long leaderId) {
@@ -68,7 +79,7 @@ final class SessionKiller implements AutoCloseable {
     if (names == null) {
       throw new IOException("/proc could not be listed");
     }
-    Set<Integer> emptyGroupIds = new HashSet<>(pipesByGroupId.keySet());
+    Set<Integer> emptyGroupIds = new HashSet<>(groupIds);
     emptyGroupIds.remove(sessionId);
     boolean hasNewGroup = false;
     for (String name : names) {
@@ -76,7 +87,7 @@ final class SessionKiller implements AutoCloseable {
       if (processId > 0 && callFunction(GETSID, processId) == sessionId) {
         int groupId = callFunction(GETPGID, processId);
         emptyGroupIds.remove(groupId);
-        if (groupId > 0 && !pipesByGroupId.containsKey(groupId)) {
+        if (groupId > 0 && !groupIds.contains(groupId)) {
           guardGroup(groupId);
           hasNewGroup = true;
         }
@@ -85,14 +96,14 @@ final class SessionKiller implements AutoCloseable {
     for (int groupId : emptyGroupIds) {
       // The listing misses a group whose only process forked and exited meanwhile.
       if (callFunction(KILL, -groupId, 0) < 0) {
-        closePipe(groupId);
+        removeGroup(groupId);
       }
     }
     return hasNewGroup;
   }
 
   void signalGroups(int signal) {
-    pipesByGroupId.keySet().forEach(groupId -> callFunction(KILL, -groupId, signal));
+    groupIds.forEach(groupId -> callFunction(KILL, -groupId, signal));
   }
 
   /** Kills the session. */
@@ -103,7 +114,8 @@ final class SessionKiller implements AutoCloseable {
         signalGroups(SIGKILL);
       } while (guardNewGroups());
     } finally {
-      Set.copyOf(pipesByGroupId.keySet()).forEach(this::closePipe);
+      signalGroups(SIGKILL);
+      pipes.forEach(SessionKiller::closePipe);
     }
   }
 
@@ -116,21 +128,51 @@ final class SessionKiller implements AutoCloseable {
       }
       pipe = descriptors.toArray(JAVA_INT);
     }
-    pipesByGroupId.put(groupId, pipe);
+    pipes.add(new Pipe(Ints.min(pipe), Ints.max(pipe)));
+    groupIds.addFirst(groupId);
     for (int descriptor : pipe) {
-      // F_SETOWN fails only if the group has ended.
-      if (callFunction(FCNTL, descriptor, F_SETOWN, -groupId) == 0
-          && (callFunction(FCNTL, descriptor, F_SETSIG, SIGKILL) < 0
-              || callFunction(FCNTL, descriptor, F_SETFL, O_ASYNC) < 0)) {
+      if (callFunction(FCNTL, descriptor, F_SETSIG, SIGKILL) < 0
+          || callFunction(FCNTL, descriptor, F_SETFL, O_ASYNC) < 0) {
         throw new IOException("fcntl failed to set SIGKILL for process group " + groupId);
+      }
+    }
+    assignOwners();
+  }
+
+  private void removeGroup(Integer groupId) {
+    groupIds.remove(/* element */ groupId);
+    Pipe surplus = pipes.removeLast();
+    assignOwners();
+    closePipe(surplus);
+  }
+
+  /**
+   * Closing one end signals the owner of the other. Depending on its version, Linux releases a
+   * process's descriptors in ascending or in descending order, and both orders follow {@code
+   * groupIds}.
+   */
+  private void assignOwners() {
+    assignOwners(comparingInt(Pipe::lowerDescriptor), Pipe::higherDescriptor);
+    assignOwners(comparingInt(Pipe::higherDescriptor).reversed(), Pipe::lowerDescriptor);
+  }
+
+  private void assignOwners(Comparator<Pipe> closingOrder, ToIntFunction<Pipe> getSignalledEnd) {
+    pipes.sort(closingOrder);
+    for (int index = 0; index < pipes.size(); index++) {
+      int descriptor = getSignalledEnd.applyAsInt(pipes.get(index));
+      // F_SETOWN fails only if the group has ended.
+      if (callFunction(FCNTL, descriptor, F_SETOWN, -groupIds.get(index)) < 0) {
+        callFunction(FCNTL, descriptor, F_SETOWN, 0);
       }
     }
   }
 
-  private void closePipe(int groupId) {
-    for (int descriptor : requireNonNull(pipesByGroupId.remove(groupId))) {
-      callFunction(CLOSE, descriptor);
-    }
+  /** Closes {@code pipe} without a signal. */
+  private static void closePipe(Pipe pipe) {
+    callFunction(FCNTL, pipe.higherDescriptor, F_SETOWN, 0);
+    callFunction(FCNTL, pipe.lowerDescriptor, F_SETOWN, 0);
+    callFunction(CLOSE, pipe.lowerDescriptor);
+    callFunction(CLOSE, pipe.higherDescriptor);
   }
 
   @SuppressWarnings("restricted")

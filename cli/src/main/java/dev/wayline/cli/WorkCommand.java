@@ -8,6 +8,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.client.Completion;
+import dev.wayline.client.FailureBackoff;
 import dev.wayline.client.ReceivedMessage;
 import dev.wayline.client.WaylineException;
 import dev.wayline.client.WorkQueue;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -24,6 +26,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,10 +42,22 @@ import picocli.CommandLine.Parameters;
       "The body is on standard input. A task also gives WAYLINE_KEY, WAYLINE_FENCING_TOKEN and"
           + " WAYLINE_STATE_FILE. Exit status 0 completes it, with WAYLINE_NEW_STATE_FILE and"
           + " WAYLINE_FOLLOW_UPS_FILE if the command wrote them. Any other status returns it to the"
-          + " queue. The command is killed if the lease is lost."
+          + " queue. The command is stopped while the lease is suspended, and killed if it is lost."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class WorkCommand extends ClientCommand implements Callable<Integer> {
+  /** What a delivery's end says about its message and this worker. */
+  private enum Ending {
+    COMPLETED,
+    FAILED,
+    /** The worker is at fault, so the attempt is refunded. */
+    NOT_STARTED,
+    /** The infrastructure or an operator ended the command, so the attempt is refunded. */
+    INTERRUPTED
+  }
+
+  private record JobResult(Ending ending, int status, String error) {}
+
   private static final int MAX_RETRY_DELAY_DOUBLINGS = 6;
 
   @Mixin Job.Options options;
@@ -71,6 +86,13 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
       description = "The delay after a first failure. It doubles up to 6 times. Default: 1s.")
   Duration retryDelay = Duration.ofSeconds(1);
 
+  @Option(
+      names = "--task-timeout",
+      paramLabel = "DURATION",
+      description =
+          "Terminate a command that runs longer, and fail its attempt. Default: no limit.")
+  Duration taskTimeout = DurationConverter.UNLIMITED;
+
   @Parameters(index = "0", paramLabel = "QUEUE")
   String queueName;
 
@@ -78,6 +100,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   List<String> command;
 
   private final AtomicLong dequeueCount = new AtomicLong();
+  private final FailureBackoff failureBackoff = new FailureBackoff();
   private final Set<Thread> pollingThreads = new HashSet<>();
   private volatile boolean isDraining;
   private volatile int lastFailureStatus;
@@ -86,7 +109,9 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     checkArgument(concurrency > 0, "--concurrency is %s; it must be positive", concurrency);
     checkArgument(maxMessages > 0, "--max-messages is %s; it must be positive", maxMessages);
+    checkArgument(taskTimeout.isPositive(), "--task-timeout is 0; it must be positive");
     GuardedCommand.checkPlatform();
+    connection.resumeTimeout = options.resumeTimeout;
     Signals.delayTermination(options.gracePeriod, this::startDrain);
     return Signals.runInterruptibly(this::runConsumers);
   }
@@ -121,12 +146,16 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   }
 
   /** Returns empty after {@code --wait}, and as soon as the drain starts. */
-  private Optional<ReceivedMessage> pollMessage(WorkQueue queue) {
+  private Optional<ReceivedMessage> pollMessage(WorkQueue queue, Duration pause) {
     synchronized (this) {
       pollingThreads.add(Thread.currentThread());
     }
     try {
-      return isDraining ? Optional.empty() : dequeueMessage(queue).stream().findFirst();
+      if (isDraining) {
+        return Optional.empty();
+      }
+      Thread.sleep(pause);
+      return dequeueMessage(queue).stream().findFirst();
     } catch (InterruptedException _) {
       return Optional.empty();
     } finally {
@@ -164,19 +193,21 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
     return Duration.ofMillis(Math.min(millis, Limits.MAX_DELAY_MILLIS));
   }
 
-  private void reportDelivery(Delivery delivery, int status) throws IOException {
+  private void reportDelivery(Delivery delivery, JobResult result) throws IOException {
     if (json) {
       JsonObject report = new JsonObject();
       report.addProperty("message_id", delivery.getMessageId());
       report.addProperty("key", delivery.getKey());
       report.addProperty("attempt", delivery.getAttempt());
-      report.addProperty("exit_status", status);
+      report.addProperty("exit_status", result.status);
+      report.addProperty("error", result.error);
       printText(report + "\n");
-    } else if (status != 0) {
-      getErrors()
-          .printf(
-              "wayline: attempt %d of message %s failed with exit status %d%n",
-              delivery.getAttempt(), delivery.getMessageId(), status);
+    } else if (result.status != 0) {
+      String text =
+          "wayline: attempt %d of message %s with key \"%s\" failed: %s"
+              .formatted(
+                  delivery.getAttempt(), delivery.getMessageId(), delivery.getKey(), result.error);
+      getErrors().println(Output.escapeControls(text));
     }
   }
 
@@ -184,6 +215,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   private final class ConsumerLoop {
     private final WorkQueue queue;
     private Optional<ReceivedMessage> next = Optional.empty();
+    private Duration pause = Duration.ZERO;
 
     /** Whether the next delivery has been counted toward {@code --max-messages}. */
     private boolean hasReservation;
@@ -194,21 +226,43 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
 
     void consumeMessages() throws IOException, InterruptedException {
       while (reserveDelivery()) {
-        Optional<ReceivedMessage> received = next.or(() -> pollMessage(queue));
+        Optional<ReceivedMessage> received = next.or(() -> pollMessage(queue, pause));
         if (received.isEmpty()) {
           return;
         }
         next = Optional.empty();
         hasReservation = false;
         try (ReceivedMessage message = received.get()) {
-          int status = runJob(message);
-          if (status != 0) {
-            lastFailureStatus = status;
-            // If this fails too, the message returns when its delivery lease ends.
-            message.nack(computeRetryDelay(message.getDelivery().getAttempt()));
+          JobResult result = runJob(message);
+          settleMessage(message, result);
+          reportDelivery(message.getDelivery(), result);
+          // The refunded message would keep arriving, so --wait would never end.
+          if (result.ending == Ending.NOT_STARTED && !wait.equals(DurationConverter.UNLIMITED)) {
+            return;
           }
-          reportDelivery(message.getDelivery(), status);
         }
+      }
+    }
+
+    /** If a nack fails, the message returns when its delivery lease ends. */
+    private void settleMessage(ReceivedMessage message, JobResult result)
+        throws InterruptedException {
+      Delivery delivery = message.getDelivery();
+      switch (result.ending) {
+        case COMPLETED -> failureBackoff.recordSuccess();
+        case FAILED -> {
+          failureBackoff.recordFailure(delivery.getMessageId());
+          message.nack(computeRetryDelay(delivery.getAttempt()), result.error);
+        }
+        case NOT_STARTED -> {
+          failureBackoff.recordFailure(delivery.getReceipt());
+          message.refundAttempt(Duration.ZERO, result.error);
+        }
+        case INTERRUPTED -> message.refundAttempt(Duration.ZERO, result.error);
+      }
+      pause = failureBackoff.drawPause();
+      if (result.status != 0) {
+        lastFailureStatus = result.status;
       }
     }
 
@@ -218,23 +272,48 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
       return hasReservation;
     }
 
-    /** Returns 0 only if the message was completed. */
-    private int runJob(ReceivedMessage message) throws InterruptedException {
-      Delivery delivery = message.getDelivery();
+    private JobResult runJob(ReceivedMessage message) throws InterruptedException {
       try (Job job = new Job(message, options, command, connection.toEnvironment())) {
-        job.provideMessage(queueName, delivery);
-        if (message.isTask()) {
-          job.provideKey(
-              getClient(), delivery.getKey(), delivery.getToken(), message.getCheckpoint());
+        try {
+          return runCommand(message, job);
+        } catch (IOException e) {
+          return reportFailure(job.hasStarted() ? Ending.FAILED : Ending.NOT_STARTED, e);
         }
-        int status = job.runCommand();
-        if (status == 0) {
-          completeMessage(message, job.readCompletion(message.isTask()));
-        }
-        return status;
-      } catch (WaylineException | IllegalArgumentException | IOException e) {
-        return ExitStatus.reportException(e, getErrors());
+      } catch (IOException e) {
+        return reportFailure(Ending.NOT_STARTED, e);
+      } catch (WaylineException e) {
+        FailureCode code = e.getFailure().getCode();
+        boolean isInterruption = code == FailureCode.FENCED || Failures.isRetryable(code);
+        return reportFailure(isInterruption ? Ending.INTERRUPTED : Ending.FAILED, e);
+      } catch (TimeoutException | RuntimeException e) {
+        return reportFailure(Ending.FAILED, e);
+      } catch (InterruptedException e) {
+        message.refundAttempt(Duration.ZERO, "the worker was stopped");
+        throw e;
       }
+    }
+
+    private JobResult runCommand(ReceivedMessage message, Job job)
+        throws IOException, InterruptedException, TimeoutException {
+      Delivery delivery = message.getDelivery();
+      job.provideMessage(queueName, delivery);
+      if (message.isTask()) {
+        job.provideKey(delivery.getKey(), delivery.getToken(), message.getCheckpoint());
+      }
+      int status = job.runCommand(taskTimeout);
+      if (status == 0) {
+        completeMessage(message, job.readCompletion(message.isTask()));
+        return new JobResult(Ending.COMPLETED, 0, "");
+      }
+      return job.hasStarted()
+          ? new JobResult(Ending.FAILED, status, "exit status " + status)
+          : new JobResult(Ending.NOT_STARTED, status, command.getFirst() + " could not be started");
+    }
+
+    private JobResult reportFailure(Ending ending, Exception exception) {
+      int status = ExitStatus.reportException(exception, getErrors());
+      return new JobResult(
+          ending, status, Objects.toString(exception.getMessage(), exception.toString()));
     }
 
     private void completeMessage(ReceivedMessage message, Completion completion)

@@ -7,22 +7,43 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class GuardedCommandTest {
   private static final Duration TTL = Duration.ofMinutes(10);
 
+  /** Three nested process groups. The innermost logs signals, and ends when `finish` exists. */
+  private static final String NESTED_SCRIPT =
+      """
+      echo $$ >leader
+      timeout 100 sh -c 'timeout 100 bash -c "$0"; exit $?' '
+        trap "echo >>signals" HUP TERM
+        echo $$ >new; mv new child
+        until test -e finish; do sleep 0.01; done'
+      exit $?
+      """;
+
   @TempDir Path directory;
+  private Duration timeout = TTL;
+  private volatile long validUntilNanos = System.nanoTime() + TTL.toNanos();
+  private volatile boolean isRenewed = true;
+  private volatile boolean isLost;
 
   @Test
   void doesNotStartTheCommandWithoutALease() throws IOException {
-    try (GuardedCommand guard = new GuardedCommand(() -> Duration.ZERO, TTL)) {
+    try (GuardedCommand guard = new GuardedCommand(Optional::empty, TTL, TTL)) {
       assertThatThrownBy(() -> runScript(guard, "touch started")).hasMessageContaining("FENCED");
     }
     assertThat(directory).isEmptyDirectory();
@@ -30,7 +51,8 @@ class GuardedCommandTest {
 
   @Test
   void killsTheCommandWhileTheLeaseIsStillValid() throws IOException {
-    try (GuardedCommand guard = new GuardedCommand(() -> TTL.dividedBy(11), TTL)) {
+    try (GuardedCommand guard =
+        new GuardedCommand(() -> Optional.of(TTL.dividedBy(11)), TTL, Duration.ZERO)) {
       assertThatThrownBy(() -> runScript(guard, "sleep 600")).hasMessageContaining("FENCED");
     }
   }
@@ -39,14 +61,14 @@ class GuardedCommandTest {
   void killsACommandThatIgnoresSigtermAfterTheGracePeriod() throws Exception {
     Path pidFile = directory.resolve("pid");
     AtomicInteger interruptCount = new AtomicInteger();
-    Supplier<Duration> interruptOnceStarted =
+    Supplier<Optional<Duration>> interruptOnceStarted =
         () -> {
           if (Files.exists(pidFile) && interruptCount.getAndIncrement() == 0) {
             Thread.currentThread().interrupt();
           }
-          return TTL;
+          return Optional.of(TTL);
         };
-    try (GuardedCommand guard = new GuardedCommand(interruptOnceStarted, TTL)) {
+    try (GuardedCommand guard = new GuardedCommand(interruptOnceStarted, TTL, TTL)) {
       assertThatThrownBy(
               () -> runScript(guard, "trap '' TERM; echo $$ >new; mv new pid; sleep 600"))
           .isInstanceOf(InterruptedException.class);
@@ -67,26 +89,150 @@ class GuardedCommandTest {
         timeout 100 sh -c 'touch started; sleep 100' &
         until test -e started; do sleep 0.01; done
         """;
-    try (GuardedCommand guard = new GuardedCommand(() -> TTL, TTL)) {
+    try (GuardedCommand guard = createGuard()) {
       assertThat(runScript(guard, script)).isZero();
     }
-    try (GuardedCommand guard = new GuardedCommand(() -> TTL, TTL)) {
+    try (GuardedCommand guard = createGuard()) {
       assertThat(runScript(guard, "flock --timeout 20 lock true")).isZero();
     }
   }
 
   @Test
   void returnsTheExitStatusAndDeletesItsDirectory() throws Exception {
-    GuardedCommand guard = new GuardedCommand(() -> TTL, TTL);
+    GuardedCommand guard = createGuard();
     try (guard) {
       assertThat(runScript(guard, "exit 7")).isEqualTo(7);
     }
     assertThat(guard.getDirectory()).doesNotExist();
   }
 
+  @Test
+  void stopsEveryGroupDuringASuspensionThatDoesNotCountTowardTheTimeout() throws Exception {
+    timeout = Duration.ofSeconds(5);
+    try (GuardedCommand guard = createSuspendingGuard(TTL)) {
+      Future<Integer> status = startAndSuspend(guard);
+      Files.createFile(directory.resolve("finish"));
+      Thread.sleep(timeout);
+      assertThat(status).isNotDone();
+
+      isRenewed = true;
+
+      assertThat(status.get()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"loss", "interrupt", "resume timeout"})
+  void killsAStoppedCommandWithoutContinuingIt(String cause) throws Exception {
+    Duration resumeTimeout = cause.equals("resume timeout") ? Duration.ofSeconds(3) : TTL;
+    try (GuardedCommand guard = createSuspendingGuard(resumeTimeout)) {
+      Future<Integer> status = startAndSuspend(guard);
+
+      isLost = cause.equals("loss");
+      if (cause.equals("interrupt")) {
+        status.cancel(/* mayInterruptIfRunning= */ true);
+      }
+
+      waitForState("child", 'Z');
+      waitForState("leader", 'Z');
+    }
+    assertThat(directory.resolve("signals")).doesNotExist();
+  }
+
+  @Test
+  void doesNotStartTheCommandWhileTheLeaseIsSuspended() throws Exception {
+    isRenewed = false;
+    validUntilNanos = System.nanoTime();
+    try (GuardedCommand guard = createSuspendingGuard(TTL)) {
+      Future<Integer> status = startScript(guard, "test -e resumed");
+      Thread.sleep(500);
+      Files.createFile(directory.resolve("resumed"));
+      isRenewed = true;
+
+      assertThat(status.get()).isZero();
+    }
+  }
+
+  @Test
+  void terminatesACommandAtItsTimeoutAndDiscardsItsStatus() throws Exception {
+    timeout = Duration.ofMillis(300);
+    try (GuardedCommand guard = createGuard()) {
+      assertThatThrownBy(() -> runScript(guard, "trap 'exit 0' TERM; sleep 600 & wait"))
+          .isInstanceOf(TimeoutException.class);
+    }
+  }
+
+  @Test
+  void distinguishesAFailedStartFromTheSameStatusOfTheCommand() throws Exception {
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(guard.runCommand(new ProcessBuilder("./missing"), TTL, TTL)).isEqualTo(127);
+      assertThat(guard.hasStarted()).isFalse();
+    }
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, "./missing")).isEqualTo(127);
+      assertThat(guard.hasStarted()).isTrue();
+    }
+  }
+
+  private static GuardedCommand createGuard() throws IOException {
+    return new GuardedCommand(() -> Optional.of(TTL), TTL, TTL);
+  }
+
+  /** Its lease lapses 2 s after {@code isRenewed} is cleared. */
+  private GuardedCommand createSuspendingGuard(Duration resumeTimeout) throws IOException {
+    Duration ttl = Duration.ofSeconds(2);
+    Supplier<Optional<Duration>> remainingTime =
+        () -> {
+          long nowNanos = System.nanoTime();
+          if (isRenewed) {
+            validUntilNanos = nowNanos + ttl.toNanos();
+          }
+          return isLost
+              ? Optional.empty()
+              : Optional.of(Duration.ofNanos(Math.max(0, validUntilNanos - nowNanos)));
+        };
+    return new GuardedCommand(remainingTime, ttl, resumeTimeout);
+  }
+
+  private Future<Integer> startAndSuspend(GuardedCommand guard) throws Exception {
+    Future<Integer> status = startScript(guard, NESTED_SCRIPT);
+    while (!Files.exists(directory.resolve("child"))) {
+      Thread.sleep(10);
+    }
+    isRenewed = false;
+    waitForState("leader", 'T');
+    waitForState("child", 'T');
+    return status;
+  }
+
+  /** Waits for a state of proc(5). A process that has been reaped counts as a zombie. */
+  private void waitForState(String pidFileName, char expectedState) throws Exception {
+    Path statFile =
+        Path.of("/proc", Files.readString(directory.resolve(pidFileName)).strip(), "stat");
+    while (readState(statFile) != expectedState) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static char readState(Path statFile) {
+    try {
+      String stat = Files.readString(statFile);
+      return stat.charAt(stat.lastIndexOf(')') + 2);
+    } catch (IOException _) {
+      return 'Z';
+    }
+  }
+
+  private Future<Integer> startScript(GuardedCommand guard, String script) {
+    FutureTask<Integer> status = new FutureTask<>(() -> runScript(guard, script));
+    new Thread(status).start();
+    return status;
+  }
+
   private int runScript(GuardedCommand guard, String script) throws Exception {
     return guard.runCommand(
         new ProcessBuilder("sh", "-c", script).directory(directory.toFile()),
+        timeout,
         Duration.ofMillis(200));
   }
 }

@@ -26,6 +26,8 @@ public final class ClientOptions {
   public static final Duration MAX_CALL_TIMEOUT =
       Duration.ofMillis(Limits.DEDUPLICATION_WINDOW_MILLIS - Limits.MAX_WAIT_MILLIS).dividedBy(2);
 
+  public static final Duration DEFAULT_RESUME_TIMEOUT = Duration.ofMinutes(5);
+
   private static final Pattern ENDPOINT =
       Pattern.compile("(?:[\\w.-]+|\\[(?<ipv6>[0-9a-fA-F:.]+)]):(?<port>[1-9]\\d{0,4})");
 
@@ -94,7 +96,7 @@ public final class ClientOptions {
     private @Nullable String bearerToken;
     private String owner = "java-" + ProcessHandle.current().pid();
     private Duration callTimeout = Duration.ofSeconds(30);
-    private Duration resumeTimeout = Duration.ofMinutes(5);
+    private Duration resumeTimeout = DEFAULT_RESUME_TIMEOUT;
     private @Nullable EventLoops eventLoops;
     private @Nullable BiFunction<String, EventLoop, ManagedChannel> channelFactory;
     private AttemptObserver observer = new AttemptObserver() {};

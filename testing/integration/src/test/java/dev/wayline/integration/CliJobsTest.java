@@ -38,8 +38,11 @@ class CliJobsTest extends CliFixture {
   void killsTheProcessGroupBeforeTheNextHolderRuns(String command, String signal) throws Exception {
     shell.setVariable("NAME", command.replace(' ', '-') + signal);
     shell.runScript("wayline queue enqueue $NAME body --key $NAME");
+    // With a resume timeout, the watchdog of a frozen CLI stops the command, which keeps its lock.
+    String resumeTimeout = signal.equals("STOP") ? " --resume-timeout 0" : "";
     Shell.Script holder =
-        shell.startScript("exec wayline " + command + " $NAME --ttl 5s" + HOLD_LOCK);
+        shell.startScript(
+            "exec wayline " + command + " $NAME --ttl 5s" + resumeTimeout + HOLD_LOCK);
     holder.awaitOutput("locked");
     shell.assertFailure("flock --nonblock --verbose lock true", 1, "failed to get lock");
     Shell.Script successor =
@@ -50,6 +53,29 @@ class CliJobsTest extends CliFixture {
     assertThat(successor.awaitResult()).isEqualTo(new Shell.Result(0, "", ""));
     // The watchdog deletes the job's directory once the CLI has ended.
     holder.process().destroyForcibly().waitFor();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lease run,CONT", "work,CONT", "work,KILL"})
+  void stoppedCommandNeverRunsBesideOrAfterTheNextHolder(String command, String finalSignal)
+      throws Exception {
+    shell.setVariable("NAME", command.replace(' ', '-') + "-suspended-" + finalSignal);
+    shell.setVariable("COMMAND", command);
+    Shell.Script holder =
+        shell.startScript(
+            """
+            wayline queue enqueue $NAME body --key $NAME
+            exec wayline $COMMAND $NAME --ttl 5s -- flock lock timeout 200 sh -c '
+              trap "" HUP; sleep 1; echo locked; while echo >>log; do sleep 0.01; done'
+            """);
+    holder.awaitOutput("locked");
+
+    shell.sendSignal(holder, "STOP");
+
+    String size = shell.runScript("wayline lease run $NAME -- sh -c 'wc -c <log; sleep 1'");
+    shell.assertFailure("flock --nonblock --verbose lock true", 1, "failed to get lock");
+    shell.sendSignal(holder, finalSignal);
+    assertThat(shell.runScript("flock --timeout 60 lock wc -c <log")).isEqualTo(size);
   }
 
   @Test
@@ -100,6 +126,20 @@ class CliJobsTest extends CliFixture {
     shell.assertFailure("wayline state get failing", 83, "NOT_FOUND");
     assertThat(shell.runScript(work + "echo $WAYLINE_ATTEMPT'; wayline state get failing"))
         .isEqualTo("3\nnew");
+  }
+
+  @Test
+  void hungCommandFailsItsAttemptAtTheTaskTimeout() throws Exception {
+    shell.assertFailure(
+        """
+        wayline queue configure hung --max-attempts 1
+        wayline queue enqueue hung body
+        wayline work hung --max-messages 1 --task-timeout 1s -- sleep 600
+        """,
+        124,
+        "exceeded --task-timeout");
+
+    assertThat(shell.runScript("wayline queue get hung --json | jq -r .dead_count")).isEqualTo("1");
   }
 
   @Test
