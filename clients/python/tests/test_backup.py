@@ -21,18 +21,20 @@ def handle_task(task):
     stop.set()
     return wayline.Completion(b"attempt %d" % task.attempt)
 
-wayline.Client().get_queue(sys.argv[1]).run_worker(handle_task, visibility={VISIBILITY}, stop=stop)
+wayline.Client().get_queue(sys.argv[1]).run_worker(
+    handle_task, visibility={VISIBILITY}, stop=stop, task_timeout=float(sys.argv[2]) or None
+)
 """
 
 
 @contextlib.contextmanager
-def start_worker(cluster, queue):
+def start_worker(cluster, queue, task_timeout=0):
     queue.enqueue(b"", key=queue.name)
     environment = create_environment(
         WAYLINE_ENDPOINTS=",".join(cluster.endpoints),
         PYTHONPATH=str(REPOSITORY / "clients/python/src"),
     )
-    command = [sys.executable, "-c", WORKER, queue.name]
+    command = [sys.executable, "-c", WORKER, queue.name, str(task_timeout)]
     with subprocess.Popen(
         command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE
     ) as worker:
@@ -56,4 +58,10 @@ def test_task_of_a_frozen_or_killed_worker_is_not_extended(cluster, client, sign
     queue = client.get_queue(f"gil-{signal_number.name}")
     with start_worker(cluster, queue) as worker:
         worker.send_signal(signal_number)
+        assert [message.attempt for message in queue.dequeue(wait=120)] == [2]
+
+
+def test_task_is_not_extended_past_its_timeout_while_the_gil_is_held(cluster, client):
+    queue = client.get_queue("gil-timeout")
+    with start_worker(cluster, queue, task_timeout=VISIBILITY):
         assert [message.attempt for message in queue.dequeue(wait=120)] == [2]

@@ -35,6 +35,7 @@ def clock(monkeypatch):
     clock = VirtualClock()
     monkeypatch.setattr(_caller, "time", clock)
     monkeypatch.setattr(_caller, "read_clock", clock.monotonic)
+    monkeypatch.setattr(wayline._transport, "read_clock", clock.monotonic)
     return clock
 
 

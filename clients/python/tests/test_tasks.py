@@ -5,10 +5,12 @@ import os
 import signal
 import sys
 import threading
+import time
 from concurrent.futures import Future
 
 import pytest
 from fake_cluster import DISCONNECT, create_failure
+from support import wait_until
 
 import wayline
 
@@ -87,6 +89,8 @@ def test_worker_nacks_a_failed_task_with_backoff_and_continues(fake, queue, capl
     assert 4000 <= delay_ms <= 8000
     assert fake.get_values("complete", "receipt") == ["r1"]
     assert "disk is full" in caplog.text
+    assert fake.get_values("nack", "error")[0].startswith("RuntimeError: disk is full")
+    assert fake.get_values("nack", "refund_attempt") == [None]
 
 
 def test_interrupted_worker_returns_its_task_at_once(fake, queue):
@@ -96,6 +100,7 @@ def test_interrupted_worker_returns_its_task_at_once(fake, queue):
     with pytest.raises(KeyboardInterrupt):
         queue.run_worker(handle_task)
     assert fake.get_values("nack", "delay_ms") == [0]
+    assert fake.get_values("nack", "refund_attempt") == [True]
 
 
 def test_child_that_a_handler_forks_neither_completes_nor_takes_tasks(fake, queue):
@@ -223,3 +228,63 @@ def test_deliveries_expire_while_the_machine_is_suspended(fake, queue, suspend_m
     assert is_lost.wait(60)
     with pytest.raises(wayline.LeaseLostError):
         task.complete()
+
+
+def test_error_is_truncated_to_whole_characters(fake, queue):
+    queue.receive_task().nack(error="\ud800x" + "€" * 2000)
+    assert fake.get_values("nack", "error") == ["?x" + "€" * 1364]
+
+
+def test_worker_pauses_while_distinct_messages_keep_failing(fake, queue, monkeypatch):
+    pauses = []
+    monkeypatch.setattr(wayline._worker.WorkerGroup, "pause_loop", staticmethod(pauses.append))
+    message_ids = [*["repeated"] * 5, "succeeds", *"abcdefghijk", "succeeds", "a"]
+    deliveries = [{"messages": [{**DELIVERY, "message_id": name}]} for name in message_ids]
+    fake.set_replies("dequeue", *deliveries, create_failure("UNAUTHENTICATED"))
+    with pytest.raises(wayline.AccessDeniedError):
+        queue.run_worker(lambda task: task.message_id == "succeeds" or sys.exit())
+    for pause, limit in zip(pauses, [0.5, 1, 2, 4, 8, 16, 32, 32, 32], strict=True):
+        assert limit / 2 <= pause <= limit
+
+
+def loop_forever():
+    while True:
+        with contextlib.suppress(Exception):
+            time.sleep(0.01)
+
+
+@pytest.mark.parametrize(("hang", "concurrency"), [(threading.Event().wait, 1), (loop_forever, 2)])
+def test_task_timeout_ends_the_handler_and_fails_the_attempt(fake, queue, hang, concurrency):
+    stop = threading.Event()
+    queue.run_worker(
+        lambda task: stop.set() or hang(), stop=stop, task_timeout=0.2, concurrency=concurrency
+    )
+    nack = fake.requests["nack"][0].fields
+    assert nack["error"].startswith("TimeoutError: the handler exceeded its task_timeout of 0.2 s")
+    assert hang.__name__ in nack["error"]
+    assert "refund_attempt" not in nack
+
+
+def test_task_timeout_fails_the_attempt_of_a_handler_that_goes_on(fake, queue):
+    stop = threading.Event()
+    fake.set_replies("dequeue", {"messages": [{**DELIVERY, "valid_for_ms": 2000}]})
+
+    def ignore_interrupt(task):
+        stop.set()
+        with contextlib.suppress(BaseException):
+            time.sleep(60)
+        wait_until(lambda: fake.requests["nack"])
+        has_seen_nack.set()
+
+    has_seen_nack = threading.Event()
+    queue.run_worker(ignore_interrupt, visibility=2, stop=stop, task_timeout=0.2)
+    assert has_seen_nack.is_set()
+    assert not fake.requests["complete"]
+
+
+def test_concurrent_handlers_drain_when_one_loop_fails(fake, queue):
+    barrier = threading.Barrier(3, timeout=60)
+    fake.set_replies("dequeue", *[{"messages": [DELIVERY]}] * 3, create_failure("UNAUTHENTICATED"))
+    with pytest.raises(wayline.AccessDeniedError):
+        queue.run_worker(lambda task: time.sleep(barrier.wait() / 10), concurrency=3)
+    assert len(fake.requests["complete"]) == 3

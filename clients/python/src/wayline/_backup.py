@@ -20,7 +20,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from ._caller import Caller, Request
+from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request
 from ._clock import read_clock
 from ._errors import WaylineError
 from ._protocol import Json, compute_expiry, get_single_result
@@ -54,8 +54,21 @@ class Slot:
     memory: mmap.mmap
     index: int
 
-    def publish_renewal(self, request: Request, ttl: float, expires_at: float) -> None:
-        fields = {"request": vars(request), "ttl": ttl, "expires_at": expires_at}
+    def publish_renewal(
+        self,
+        request: Request,
+        ttl: float,
+        expires_at: float,
+        resume_timeout: float,
+        timeout_at: float,
+    ) -> None:
+        fields = {
+            "request": vars(request),
+            "ttl": ttl,
+            "expires_at": expires_at,
+            "resume_timeout": resume_timeout,
+            "timeout_at": timeout_at,
+        }
         _write_record(self.memory, 2 * self.index, fields)
 
     def clear_renewal(self) -> None:
@@ -136,7 +149,8 @@ def run_backup() -> None:
     settings = json.loads(os.environ["WAYLINE_BACKUP_SETTINGS"])
     memory = mmap.mmap(settings["descriptor"], 0)
     tls, bearer_token = resolve_tls(settings["tls"]), settings["bearer_token"]
-    caller = Caller([Endpoint(name, tls, bearer_token) for name in settings["addresses"]], math.inf)
+    endpoints = [Endpoint(name, tls, bearer_token) for name in settings["addresses"]]
+    caller = Caller(endpoints, timeout=math.inf, resume_timeout=0)
     threads: dict[str, threading.Thread] = {}
     while os.getppid() == settings["worker_id"]:
         threads = {receipt: thread for receipt, thread in threads.items() if thread.is_alive()}
@@ -156,9 +170,12 @@ def _find_overdue_renewals(memory: mmap.mmap) -> Iterator[tuple[Slot, Request]]:
             return
         if renewal:
             request = Request(**renewal["request"])
-            request.deadline = max(renewal["expires_at"], slot.read_expiry(request))
+            now = read_clock()
+            expires_at = max(renewal["expires_at"], slot.read_expiry(request))
+            request.deadline = expires_at if now < expires_at else now + MAX_ATTEMPT_TIMEOUT
             # The worker itself renews when two thirds of the TTL are left.
-            if 0 < request.deadline - read_clock() < renewal["ttl"] / 2:
+            is_overdue = -renewal["resume_timeout"] < expires_at - now < renewal["ttl"] / 2
+            if is_overdue and min(now, expires_at) < renewal["timeout_at"]:
                 yield slot, request
 
 

@@ -4,7 +4,6 @@ import itertools
 import json
 import math
 import os
-import random
 import threading
 import time
 import urllib.parse
@@ -13,13 +12,13 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
-from ._clock import read_clock
+from ._clock import jitter, read_clock
 from ._errors import InvalidRequestError, OutcomeUnknownError, UnavailableError, WaylineError
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
 from ._request_ids import ClusterClock, PartitionCounts, generate_request_id
-from ._transport import CHUNK_BYTES, AttemptError, Endpoint, Response
+from ._transport import CHUNK_BYTES, FAILURE_COOLDOWN, AttemptError, Endpoint, Response
 
-# Nothing is sent later than this after the start of an attempt whose outcome is unknown.
+# Only a resumable request is sent later than this after an attempt whose outcome is unknown.
 MAX_RETRY_DURATION = DEDUPLICATION_WINDOW / 2
 
 # The timeout starts low, to leave a frozen server early, and doubles until it exceeds the 10 s
@@ -29,7 +28,8 @@ MAX_ATTEMPT_TIMEOUT = 12.0
 
 _FIRST_BACKOFF = 0.05
 _MAX_BACKOFF = 2.0
-_FAILED_ENDPOINT_COOLDOWN = 60.0
+# After an outage, servers give holders only 3 s more to renew.
+_MAX_RENEWAL_BACKOFF = 0.5
 
 _RETRYABLE_CODES = {"OVERLOADED", "UNAVAILABLE", "OUTCOME_UNKNOWN"}
 # These refusals prove that no attempt of the request was applied. Others, such as
@@ -42,9 +42,6 @@ _SETTLING_CODES = {
     "NOT_FOUND",
     "REQUEST_ID_CONFLICT",
 }
-
-# Workers that all call random.seed(0), or that fork, must not retry in step.
-jitter = random.SystemRandom()
 
 _T = TypeVar("_T")
 
@@ -72,6 +69,15 @@ class Request:
     attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT
     # Exempts a renewal from the retry budget, so that other calls cannot cost a lease.
     is_renewal: bool = False
+    # Adds the resume timeout to the client's timeout, so that a job's call outlasts an outage.
+    is_resumable: bool = False
+    # Makes a dequeue resumable once an attempt may have been applied, while this returns True.
+    may_resume_if_unknown: Callable[[], bool] | None = None
+
+
+def compute_attempt_timeout(ttl: float) -> float:
+    """Returns a first attempt's timeout that leaves time for retries within a lease of `ttl`."""
+    return min(max(ttl / 6, 0.25), FIRST_ATTEMPT_TIMEOUT)
 
 
 class RetryBudget:
@@ -105,10 +111,11 @@ class RetryBudget:
 class Caller:
     """Sends each request until it has a final result or its timeout ends."""
 
-    def __init__(self, endpoints: list[Endpoint], timeout: float) -> None:
+    def __init__(self, endpoints: list[Endpoint], timeout: float, resume_timeout: float) -> None:
+        self.resume_timeout = resume_timeout
         self._endpoints = endpoints
         self._timeout = timeout
-        self._is_closed = False
+        self.is_closed = False
         self._cluster_clock = ClusterClock()
         self.partition_counts = PartitionCounts()
         self.reset_process_state()
@@ -120,7 +127,7 @@ class Caller:
         self._budget = RetryBudget()
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         for endpoint in self._endpoints:
             endpoint.close()
 
@@ -140,16 +147,17 @@ class Caller:
             fields["request_id"] = request.request_id
             fields["first_attempt"] = False
         wait = fields.get("wait_ms", 0) / 1000
-        deadline = min(request.deadline, read_clock() + wait + self._timeout)
+        timeout_at = read_clock() + wait + self._timeout
         attempt_timeout = request.attempt_timeout
         unknown_since = math.inf
+        deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
         self._budget.record_call()
 
         for attempt_count in itertools.count(1):
             endpoint = self._choose_endpoint()
             sent_at = read_clock()
             try:
-                if self._is_closed:
+                if self.is_closed:
                     raise ValueError("the client is closed")
                 if is_mutation and not fields["request_id"]:
                     timeout = max(min(attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
@@ -161,7 +169,7 @@ class Caller:
                     fields["first_attempt"] = True
                     sent_at = read_clock()
                 target, headers, chunks = _encode_request(request, fields)
-                chunks = _stop_at_deadline(chunks, unknown_since + MAX_RETRY_DURATION)
+                chunks = _stop_at_deadline(chunks, settle_by)
                 timeout = max(min(wait + attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
                 with endpoint.send_request(
                     request.method, target, headers, chunks, timeout
@@ -184,7 +192,6 @@ class Caller:
                 fields["first_attempt"] = False
                 if error.code == "OUTCOME_UNKNOWN":
                     unknown_since = min(unknown_since, sent_at)
-                    deadline = min(deadline, unknown_since + MAX_RETRY_DURATION)
                     if cluster_time_ms:
                         break  # The ID is older than the servers' records, which is permanent.
                 elif unknown_since == math.inf and not request.request_id:
@@ -192,6 +199,7 @@ class Caller:
                     count = self.partition_counts.get_count(request.path)
                     if cluster_time_ms or fields.get("partition_count", count) != count:
                         fields["request_id"] = None
+            deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
             if not self._is_retryable(error, attempt_count):
                 break
             endpoint.failed_at = read_clock()
@@ -199,13 +207,27 @@ class Caller:
                 break
 
         # A refusal that comes too late may be from a server that has expired the record.
-        is_timely = read_clock() < unknown_since + MAX_RETRY_DURATION
+        is_timely = read_clock() < settle_by
         is_settled = unknown_since == math.inf or (error.code in _SETTLING_CODES and is_timely)
         if not is_settled or (request.request_id and error.code in _RETRYABLE_CODES):
             raise _create_unknown_error(request, fields, error) from error
         if error.code == "OUTCOME_UNKNOWN":
             raise UnavailableError(error.message, "UNAVAILABLE")  # A read has no outcome.
         raise error
+
+    def _compute_deadlines(
+        self, request: Request, timeout_at: float, unknown_since: float
+    ) -> tuple[float, float]:
+        """Returns the end of the retries, and the last time at which a refusal settles them."""
+        may_resume = request.may_resume_if_unknown
+        is_resumable = request.is_resumable or (
+            unknown_since < math.inf and may_resume and may_resume()
+        )
+        if is_resumable and self.resume_timeout:
+            # Its generated ID has a time, so a server that may have dropped its record says so.
+            return min(request.deadline, timeout_at + self.resume_timeout), math.inf
+        settle_by = unknown_since + MAX_RETRY_DURATION
+        return min(request.deadline, timeout_at, settle_by), settle_by
 
     def _read_cluster_time(self, endpoint: Endpoint, timeout: float) -> int:
         """Returns the cluster time in milliseconds. Asks `endpoint` without a recent sample."""
@@ -221,7 +243,7 @@ class Caller:
 
     def _choose_endpoint(self) -> Endpoint:
         """Returns the first endpoint without a recent failure, else the least recently failed."""
-        cutoff = read_clock() - _FAILED_ENDPOINT_COOLDOWN
+        cutoff = read_clock() - FAILURE_COOLDOWN
         return min(self._endpoints, key=lambda endpoint: max(endpoint.failed_at, cutoff))
 
     def _is_retryable(self, error: WaylineError, attempt_count: int) -> bool:
@@ -233,7 +255,9 @@ class Caller:
         self, request: Request, attempt_count: int, retry_after: float, deadline: float
     ) -> bool:
         """Sleeps until the next attempt is due. Returns False if that is after `deadline`."""
-        max_backoff = min(_MAX_BACKOFF, request.attempt_timeout)
+        max_backoff = min(
+            _MAX_RENEWAL_BACKOFF if request.is_renewal else _MAX_BACKOFF, request.attempt_timeout
+        )
         backoff = min(_FIRST_BACKOFF * 2 ** min(attempt_count - 1, 16), max_backoff)
         delay = retry_after + jitter.uniform(0, max(backoff, retry_after))
         while read_clock() + delay < deadline:

@@ -22,11 +22,13 @@ from ._models import (
     parse_queue_settings,
 )
 from ._protocol import (
+    DEFAULT_RESUME_TIMEOUT,
     DEFAULT_TTL,
     Json,
     compute_expiry,
     compute_wait_deadline,
     compute_wait_ms,
+    encode_duration,
     encode_ttl,
 )
 from ._queue import Queue
@@ -46,6 +48,7 @@ class Client:
         tls: ssl.SSLContext | bool | None = None,
         owner: str | None = None,
         timeout: float = 30,
+        resume_timeout: float = DEFAULT_RESUME_TIMEOUT,
     ) -> None:
         """Connects on first use.
 
@@ -57,13 +60,18 @@ class Client:
                 `WAYLINE_TLS_CA`, `WAYLINE_TLS_CERT` and `WAYLINE_TLS_KEY`.
             owner: The label of this client's leases. The default is `hostname:pid`.
             timeout: The seconds for which a call is retried, in addition to its `wait`.
+            resume_timeout: The seconds for which a suspended lease waits for a renewal. The calls
+                of a lease or task are retried that much longer. 0 ends a lease when it lapses.
         """
         if not timeout > 0:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout}")
+        encode_duration("resume_timeout", resume_timeout)
         addresses = resolve_addresses(endpoints)
         context, bearer_token = resolve_tls(tls), resolve_bearer_token(bearer_token)
         self._caller = Caller(
-            [Endpoint(address, context, bearer_token) for address in addresses], timeout
+            [Endpoint(address, context, bearer_token) for address in addresses],
+            timeout,
+            resume_timeout,
         )
         settings = {"addresses": addresses, "tls": bool(context), "bearer_token": bearer_token}
         self._backup = Backup(None if isinstance(tls, ssl.SSLContext) else settings)

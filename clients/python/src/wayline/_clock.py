@@ -1,6 +1,10 @@
-"""The clock of every deadline in this package."""
+"""The clock of every deadline in this package, and the jitter of every delay."""
 
+import random
 import time
+
+# Workers that all call random.seed(0), or that fork, must not retry in step.
+jitter = random.SystemRandom()
 
 # time.monotonic stops while the machine is suspended, but a lease keeps expiring on the servers.
 # Linux counts that time in CLOCK_BOOTTIME, and macOS in CLOCK_MONOTONIC.

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Callable, Iterator
 
-from ._caller import Caller, Request
+from ._caller import Caller, Request, compute_attempt_timeout
 from ._clock import read_clock
 from ._errors import LeaseLostError
 from ._models import Completion
@@ -12,12 +12,20 @@ from ._task import Task
 
 # Other consumers can empty each hinted partition first, so a call that is overdue must give up.
 _MAX_OVERDUE_HINT_COUNT = 8
+_MIN_POLL_DURATION = 1.0
 
 
 class Consumer:
     """Starts at partition 0, and stays at a partition until a server names another."""
 
-    def __init__(self, caller: Caller, queue_path: str, get_owner: Callable[[], str]) -> None:
+    def __init__(
+        self,
+        caller: Caller,
+        queue_path: str,
+        get_owner: Callable[[], str],
+        is_active: Callable[[], bool] = lambda: True,
+    ) -> None:
+        self._is_active = is_active
         self._caller = caller
         self._queue_path = queue_path
         self._get_owner = get_owner
@@ -31,8 +39,17 @@ class Consumer:
         fields = self._create_fields(max_messages, visibility)
         overdue_hint_count = 0
         while overdue_hint_count <= _MAX_OVERDUE_HINT_COUNT:
-            fields |= {"partition": self._partition, "wait_ms": compute_wait_ms(deadline)}
-            request = Request("POST", f"{self._queue_path}/dequeue", fields)
+            # A frozen server shows only when the poll ends, and the retry must then still find
+            # the delivery valid.
+            poll_deadline = min(deadline, read_clock() + max(visibility / 3, _MIN_POLL_DURATION))
+            fields |= {"partition": self._partition, "wait_ms": compute_wait_ms(poll_deadline)}
+            request = Request(
+                "POST",
+                f"{self._queue_path}/dequeue",
+                fields,
+                attempt_timeout=compute_attempt_timeout(visibility),
+                may_resume_if_unknown=self._is_active,
+            )
             response, sent_at = self._caller.call_timed(request)
             has_hint = self._follow_hint(response)
             if deliveries := response.get("messages"):

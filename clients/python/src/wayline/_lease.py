@@ -6,10 +6,12 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from types import TracebackType
 
 from . import _state
 from ._caller import Caller, Request
+from ._clock import read_clock
 from ._errors import OutcomeUnknownError, UnavailableError, WaylineError
 from ._models import State, StateInfo
 from ._protocol import Json, compute_wait_deadline
@@ -41,30 +43,38 @@ class LeaseHandle:
 
     @property
     def is_valid(self) -> bool:
-        """Turns False before anyone else can get the lease, with or without a server's reply."""
-        return self.remaining > 0
+        """Turns False before anyone else can get the lease, and stays False.
+
+        Reading it ends a suspended lease; `check_valid` waits instead.
+        """
+        return not self._renewer.may_have_ended() and self._renewer.observe_validity()
 
     @property
     def remaining(self) -> float:
-        """The seconds for which the lease stays valid if no further renewal succeeds."""
-        return 0 if self._renewer.may_have_ended() else self._renewer.get_remaining()
+        """The seconds until the lease is lost, not suspended, if no further renewal succeeds."""
+        return 0 if self._renewer.may_have_ended() else self._renewer.observe_remaining()
 
     def check_valid(self) -> None:
-        """Raises `LeaseLostError` if the lease has ended."""
+        """Waits while the lease is suspended. Raises `LeaseLostError` if it has ended."""
         self._renewer.check_valid()
 
     def wait_for_loss(self, timeout: float | None = None) -> bool:
-        """Returns True once the lease is lost, or False after its release or `timeout` seconds."""
-        self._renewer.wait_until_stopped(compute_wait_deadline(timeout))
-        return self._renewer.get_loss_reason() is not None
+        """Returns True once the lease is lost, or False after its release or `timeout` seconds.
+
+        A lease that lapses during the wait is lost, not suspended.
+        """
+        return self._renewer.wait_for_loss(compute_wait_deadline(timeout))
 
     def add_loss_callback(self, callback: Callable[[], object]) -> None:
-        """Calls `callback` on a thread of its own if the lease is, or already was, lost."""
+        """Calls `callback` on a thread of its own if the lease is, or already was, lost.
+
+        A lease with a callback is never suspended.
+        """
         renewer = self._renewer
+        renewer.add_lapse_observer()
 
         def watch_lease() -> None:
-            renewer.wait_until_stopped(math.inf)
-            if renewer.get_loss_reason() is not None:
+            if renewer.wait_for_loss(math.inf):
                 callback()
 
         threading.Thread(target=watch_lease, name="wayline-loss-callback", daemon=True).start()
@@ -74,7 +84,8 @@ class LeaseHandle:
         self.check_valid()
         if self._sequence == _UNORDERED_SEQUENCE and isinstance(self.initial_state, State | None):
             return self.initial_state
-        return _state.read_state(self._caller, self.key)
+        with self._renewer.guard_call():
+            return _state.read_state(self._caller, self.key, is_resumable=True)
 
     def download_state(self, path: str | os.PathLike[str]) -> StateInfo | None:
         """Like `Client.download_state`, for this key."""
@@ -84,7 +95,8 @@ class LeaseHandle:
                 with _state.replace_file(path) as file:
                     file.write(self.initial_state.data)
             return self.initial_state
-        return _state.download_state(self._caller, self.key, path)
+        with self._renewer.guard_call():
+            return _state.download_state(self._caller, self.key, path, is_resumable=True)
 
     def write_state(self, state: _state.StateSource, *, expected_version: int | None = None) -> int:
         """Stores bytes, or streams the file at a `Path`, and returns the new version.
@@ -97,7 +109,9 @@ class LeaseHandle:
     def delete_state(self, *, expected_version: int | None = None) -> int:
         """Removes the key's state and returns the version of the removal."""
         with self._guard_write(expected_version) as fields:
-            response = self._caller.call_json(Request("DELETE", "/v1/state", fields))
+            response = self._caller.call_json(
+                Request("DELETE", "/v1/state", fields, is_resumable=True)
+            )
         return int(response.get("version", 0))
 
     def _put_state(
@@ -126,15 +140,27 @@ class LeaseHandle:
             }
 
     def _end_lease(self, request: Request) -> None:
-        """Invalidates the handle, then sends `request` unless the lease had ended already."""
-        may_be_held = self._renewer.get_remaining() > 0
-        self._renewer.stop()
-        if may_be_held:
-            request.deadline = self._renewer.expires_at
+        """Invalidates the handle, then sends `request` if the servers may still hold the lease."""
+        if not self._renewer.stop_for_release():
+            return
+        if read_clock() < self._renewer.expires_at:
             try:
-                self._caller.call_json(request)
+                self._caller.call_json(replace(request, deadline=self._renewer.expires_at))
+                return
             except (OutcomeUnknownError, UnavailableError) as error:
-                logger.warning("%s failed, so the lease is left to expire: %s", request.path, error)
+                logger.warning(
+                    "%s failed, and is retried in the background: %s", request.path, error
+                )
+        # An outage does not count toward expiry, so the request can still succeed after it.
+        arguments = (self._caller, replace(request, is_resumable=True))
+        threading.Thread(
+            target=_send_ignoring_errors, args=arguments, name="wayline-release", daemon=True
+        ).start()
+
+
+def _send_ignoring_errors(caller: Caller, request: Request) -> None:
+    with contextlib.suppress(WaylineError, ValueError):
+        caller.call_json(request)
 
 
 class Lease(LeaseHandle):
@@ -144,12 +170,14 @@ class Lease(LeaseHandle):
         """Frees the key, or leaves it to expire if no server answers. A second call does nothing.
 
         Raises `LeaseLostError` if the lease was lost, because the work under it was not exclusive.
+        To learn that, it waits while the lease is suspended.
         """
         if self._renewer.is_inherited():
             return
-        self._end_lease(
-            Request("POST", "/v1/leases/release", {"key": self.key, "token": self.token})
-        )
+        try:
+            self._renewer.wait_for_resumption()
+        finally:
+            self._send_release()
         if self._renewer.get_loss_reason() is not None:
             self.check_valid()
 
@@ -168,8 +196,13 @@ class Lease(LeaseHandle):
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        try:
+        if error is None:
             self.release()
-        except WaylineError:
-            if error is None:
-                raise
+        else:
+            with contextlib.suppress(WaylineError):
+                self._send_release()
+
+    def _send_release(self) -> None:
+        self._end_lease(
+            Request("POST", "/v1/leases/release", {"key": self.key, "token": self.token})
+        )

@@ -11,7 +11,9 @@ Json = dict[str, Any]
 
 CLOCK_DRIFT_MARGIN = 0.02
 DEDUPLICATION_WINDOW = 300.0
+DEFAULT_RESUME_TIMEOUT = 300.0
 DEFAULT_TTL = 30.0
+MAX_ERROR_BYTES = 4096
 MAX_FRAME_BYTES = 32 << 20
 MAX_INLINE_STATE_BYTES = 64 << 10
 MAX_STATE_BYTES = 1 << 30
@@ -36,6 +38,15 @@ def encode_ttl(name: str, seconds: float) -> int:
 
 def encode_bytes(data: bytes) -> str:
     return binascii.b2a_base64(data, newline=False).decode("ascii")
+
+
+def encode_nack(delay: float, error: str, refund_attempt: bool) -> Json:
+    """Omits the fields that have their defaults, because earlier servers refuse unknown ones."""
+    return {
+        "delay_ms": encode_duration("delay", delay),
+        "error": error.encode(errors="replace")[:MAX_ERROR_BYTES].decode(errors="ignore") or None,
+        "refund_attempt": refund_attempt or None,
+    }
 
 
 def compute_wait_deadline(wait: float | None) -> float:

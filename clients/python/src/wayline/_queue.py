@@ -25,13 +25,14 @@ from ._protocol import (
     DEFAULT_TTL,
     Json,
     compute_expiry,
-    encode_duration,
+    encode_nack,
     encode_ttl,
 )
 from ._renewer import logger
 from ._request_ids import parse_partition_count
 from ._task import Task
 from ._worker import Worker
+from ._worker_group import WorkerGroup
 
 
 class Queue:
@@ -102,9 +103,19 @@ class Queue:
         """Removes `messages`. Returns those that were refused, as their delivery had ended."""
         return self._send_receipts("ack", messages)
 
-    def nack(self, messages: Iterable[Message], *, delay: float = 0) -> list[Refusal]:
-        """Makes `messages` ready again after `delay` seconds. Returns those that were refused."""
-        return self._send_receipts("nack", messages, delay_ms=encode_duration("delay", delay))
+    def nack(
+        self,
+        messages: Iterable[Message],
+        *,
+        delay: float = 0,
+        error: str = "",
+        refund_attempt: bool = False,
+    ) -> list[Refusal]:
+        """Makes `messages` ready again after `delay` seconds. Returns those that were refused.
+
+        `error` and `refund_attempt` are as in `Task.nack`.
+        """
+        return self._send_receipts("nack", messages, **encode_nack(delay, error, refund_attempt))
 
     def extend(
         self, messages: Iterable[Message], *, visibility: float = DEFAULT_TTL
@@ -125,22 +136,36 @@ class Queue:
         *,
         visibility: float = DEFAULT_TTL,
         stop: threading.Event | None = None,
+        concurrency: int = 1,
+        task_timeout: float | None = None,
     ) -> None:
-        """Calls `handler` for one task at a time until `stop` is set, also after outages.
+        """Calls `handler` for each task until `stop` is set, also after outages.
 
         A task is completed when `handler` returns, with the `Completion` that it returns, if any,
         unless `handler` has ended the task. If `handler` raises, the exception is logged and the
         task returns to the queue with a backoff. If it returns unfinished work, such as a
         coroutine, the task returns to the queue and this method raises `TypeError`.
+
+        A `concurrency` above 1 runs that many handlers on threads. A handler that runs for
+        `task_timeout` seconds, not counting suspensions, is interrupted and its attempt fails.
         """
-        consumer = Consumer(self._caller, self._path, self._get_owner)
-        with contextlib.ExitStack() as stack:
-            try:
-                slot = stack.enter_context(self._backup.reserve_slot())
-            except OSError as error:
-                logger.warning("tasks are not extended while a handler holds the GIL: %s", error)
-                slot = None
-            Worker(self.name, consumer, handler, visibility, stop or threading.Event(), slot).run()
+        if concurrency < 1:
+            raise ValueError(f"concurrency must be at least 1, not {concurrency}")
+        if task_timeout is not None:
+            encode_ttl("task_timeout", task_timeout)
+        group = WorkerGroup(stop or threading.Event())
+
+        def run_loop() -> None:
+            consumer = Consumer(self._caller, self._path, self._get_owner, group.is_active)
+            with contextlib.ExitStack() as stack:
+                try:
+                    slot = stack.enter_context(self._backup.reserve_slot())
+                except OSError as error:
+                    logger.warning("no task is extended while a handler holds the GIL: %s", error)
+                    slot = None
+                Worker(self.name, consumer, handler, visibility, task_timeout, group, slot).run()
+
+        group.run_loops(run_loop, concurrency)
 
     def get_status(self) -> QueueStatus:
         return parse_queue_status(self._caller.call_json(Request("GET", self._path)))
@@ -185,7 +210,7 @@ class Queue:
         return int(self._caller.call_json(request).get("message_count", 0))
 
     def _send_receipts(
-        self, operation: str, messages: Iterable[Message], **fields: int
+        self, operation: str, messages: Iterable[Message], **fields: object
     ) -> list[Refusal]:
         if not (batch := list(messages)):
             return []
@@ -194,6 +219,7 @@ class Queue:
                 message._deadline = -math.inf  # Also if the outcome turns out unknown.
         receipts = [message.receipt for message in batch]
         request = Request("POST", f"{self._path}/{operation}", {"receipts": receipts, **fields})
+        request.is_resumable = operation == "ack"
         response, sent_at = self._caller.call_timed(request)
         refusals = []
         for message, result in zip(batch, response["results"], strict=True):

@@ -1,22 +1,24 @@
-"""Keeps one lease alive, and decides from the local clock when it is lost."""
+"""Keeps one lease alive, and decides from the local clock when it is suspended or lost."""
 
 import contextlib
 import logging
+import math
 import os
 import threading
 from collections.abc import Iterator
 from dataclasses import replace
 
 from ._backup import Slot
-from ._caller import FIRST_ATTEMPT_TIMEOUT, Caller, Request, jitter
-from ._clock import read_clock
-from ._errors import LeaseLostError, OutcomeUnknownError, WaylineError
+from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeout
+from ._clock import jitter, read_clock
+from ._errors import LeaseLostError, OutcomeUnknownError, UnavailableError, WaylineError
 from ._protocol import compute_expiry, get_single_result
 
 logger = logging.getLogger("wayline")
 
-_MIN_ATTEMPT_TIMEOUT = 0.25
-# A lock's timeout does not count a suspension, so a waiting thread reads the clock this often.
+_LAPSE_REASON = "no renewal was confirmed before it expired"
+_MAX_RENEWAL_DELAY = 0.5
+# A lock's timeout stops while the machine is suspended, so a waiter reads the clock this often.
 _MAX_WAIT_DURATION = 1.0
 _THREAD_START_DELAY = 0.25
 
@@ -44,7 +46,7 @@ class _ThreadStarter:
         with self._lock:
             renewers, self._renewers = self._renewers, []
         for renewer in renewers:
-            if renewer.get_remaining():
+            if renewer.peek_remaining() is not None:
                 renewer.start_thread()
 
 
@@ -56,12 +58,16 @@ class Renewer:
 
     It has no reference to the application's handle, so an abandoned handle is collected and stops
     it. Loss is computed by whoever asks, so a renewal that blocks cannot delay it. It is final.
+
+    Past `expires_at` the lease is suspended: renewal continues, and a success resumes it. An
+    application that may have seen the lapse may have given up its job, so its lease is lost
+    instead. See journal/lease-suspension.md.
     """
 
     def __init__(
         self, caller: Caller, name: str, request: Request, ttl: float, expires_at: float
     ) -> None:
-        attempt_timeout = min(max(ttl / 6, _MIN_ATTEMPT_TIMEOUT), FIRST_ATTEMPT_TIMEOUT)
+        attempt_timeout = compute_attempt_timeout(ttl)
         self._caller = caller
         self._name = name
         self._request = replace(request, attempt_timeout=attempt_timeout, is_renewal=True)
@@ -74,6 +80,12 @@ class Renewer:
         self._loss_reason: str | None = None
         self._unknown_ending: str | None = None
         self._backup: Slot | None = None
+        self._timeout_at = math.inf
+        self._needs_release = True
+        self._lapse_observer_count = 0
+        self._is_expiry_known = False
+        self._is_suspended = False
+        self._past_suspended_duration = 0.0
         self.expires_at = expires_at
 
     def start(self) -> None:
@@ -82,19 +94,20 @@ class Renewer:
             try:
                 self.expires_at = self._send_renewal(read_clock() + self._ttl)
             except WaylineError as error:
-                self.stop(f"its grant arrived late and its renewal failed with {error}")
-        self.check_valid()
+                if isinstance(error, LeaseLostError) or not self._caller.resume_timeout:
+                    self.stop(f"its grant arrived late and its renewal failed with {error}")
         if self.expires_at - read_clock() > self._ttl * 2 / 3 + 2 * _THREAD_START_DELAY:
             _thread_starter.add_renewer(self)
         else:
             self.start_thread()
+        self.check_valid()
 
-    def set_backup(self, slot: Slot | None) -> None:
-        """Lets the backup process renew in place of this one, until `stop`."""
+    def set_backup(self, slot: Slot | None, task_timeout: float) -> None:
+        """Lets the backup process renew in place of this one, until `stop` or `task_timeout`."""
         with self._condition:
-            if slot and not self._is_stopped:
-                self._backup = slot
-                slot.publish_renewal(self._request, self._ttl, self.expires_at)
+            self._backup = None if self._is_stopped else slot
+            self._timeout_at = self.read_running_clock() + task_timeout
+            self._update_backup()
 
     def start_thread(self) -> None:
         threading.Thread(target=self._repeat_renewals, name="wayline-renewer", daemon=True).start()
@@ -110,45 +123,95 @@ class Renewer:
                 if self._backup:
                     self._backup.clear_renewal()
 
+    def stop_for_release(self) -> bool:
+        """Ends renewal. Returns True, only once, if the servers may still hold the lease."""
+        if self.is_inherited():
+            return False
+        with self._condition:
+            self.peek_remaining()  # Records a loss that precedes the release.
+            self.stop()
+            needs_release, self._needs_release = self._needs_release, False
+            return needs_release
+
     def is_inherited(self) -> bool:
         """Returns whether this is a forked child's copy, whose locks may be held forever."""
         return os.getpid() != self._process_id
 
-    def get_remaining(self) -> float:
+    def peek_remaining(self) -> float | None:
+        """Returns 0 while the lease is suspended, and None once it has ended."""
         if self.is_inherited():
-            return 0
+            return None
         with self._condition:
             # Read once: this thread can lose the GIL to a handler between any two lines.
             now = read_clock()
             if self._backup and self.expires_at - now < self._ttl / 2:
-                self.expires_at = max(self.expires_at, self._backup.read_expiry(self._request))
+                self._extend_validity(self._backup.read_expiry(self._request))
             remaining = self.expires_at - now
-            if remaining <= 0:
-                self.stop("no renewal was confirmed before it expired")
-            return 0 if self._is_stopped else remaining
+            self._is_suspended = remaining <= 0
+            if remaining <= -self._get_resume_timeout():
+                self.stop(_LAPSE_REASON)
+            return None if self._is_stopped else max(remaining, 0)
+
+    def observe_validity(self) -> bool:
+        """Tells the application whether the lease is valid, which ends a suspended one."""
+        if not (remaining := self.peek_remaining()):
+            self.stop(_LAPSE_REASON)
+        return bool(remaining)
+
+    def observe_remaining(self) -> float:
+        """Tells the application the remaining time, which makes a lapse at its end final."""
+        if self.is_inherited():
+            return 0
+        with self._condition:
+            remaining = self.peek_remaining()
+            if not self._is_expiry_known:
+                self._is_expiry_known = True
+                self._update_backup()
+            if not remaining:
+                self.stop(_LAPSE_REASON)
+            return remaining or 0
+
+    def add_lapse_observer(self, count: int = 1) -> None:
+        """A lapse is final while the lease has an observer, such as a loss callback."""
+        if not self.is_inherited():
+            with self._condition:
+                self._lapse_observer_count += count
+                self._update_backup()
+
+    def wait_for_loss(self, deadline: float) -> bool:
+        self.add_lapse_observer()
+        try:
+            self._wait_until_stopped(deadline)
+            return self.get_loss_reason() is not None
+        finally:
+            self.add_lapse_observer(-1)
+
+    def wait_for_resumption(self) -> None:
+        """Waits while the lease is suspended."""
+        if not self.is_inherited():
+            with self._condition:
+                while self.peek_remaining() == 0:
+                    self._condition.wait(_MAX_WAIT_DURATION)
+
+    def read_running_clock(self) -> float:
+        """Reads a clock that stands still while the lease is suspended."""
+        with self._condition:
+            self.peek_remaining()  # Applies the backup's renewals.
+            return min(read_clock(), self.expires_at) - self._past_suspended_duration
 
     def get_loss_reason(self) -> str | None:
         if self.is_inherited():
             return f"it belongs to the parent process {self._process_id}"
-        return None if self.get_remaining() else self._loss_reason
+        return self._loss_reason if self.peek_remaining() is None else None
 
     def check_valid(self) -> None:
+        if not self._unknown_ending:
+            self.wait_for_resumption()
         if self._unknown_ending:  # LeaseLostError would imply that the call was not applied.
             raise OutcomeUnknownError(self._unknown_ending, "OUTCOME_UNKNOWN")
-        if not self.get_remaining():
+        if self.peek_remaining() is None:
             reason = self.get_loss_reason() or "it was released"
             raise LeaseLostError(f"the lease on {self._name} has ended: {reason}", "FENCED")
-
-    def wait_until_stopped(self, deadline: float) -> bool:
-        """Returns False if the lease is still valid at the monotonic time `deadline`."""
-        if self.is_inherited():
-            return True
-        with self._condition:
-            while remaining := self.get_remaining():
-                if (timeout := deadline - read_clock()) <= 0:
-                    return False
-                self._condition.wait(min(remaining, timeout, _MAX_WAIT_DURATION))
-            return True
 
     @contextlib.contextmanager
     def guard_call(self, *, ends_lease: bool = False) -> Iterator[None]:
@@ -158,7 +221,10 @@ class Renewer:
             try:
                 yield
             except LeaseLostError as error:
-                self.stop(error.message)
+                self._record_fencing(error)
+                raise
+            except (OutcomeUnknownError, UnavailableError):
+                self.observe_validity()
                 raise
 
     def may_have_ended(self) -> bool:
@@ -180,24 +246,62 @@ class Renewer:
             except WaylineError:
                 self._unknown_ending = None
                 raise
-            self.stop()
+            self.stop_for_release()
             self._unknown_ending = None
+
+    def _get_resume_timeout(self) -> float:
+        may_have_seen_lapse = self._lapse_observer_count or self._is_expiry_known
+        return 0 if may_have_seen_lapse or self._caller.is_closed else self._caller.resume_timeout
+
+    def _extend_validity(self, expires_at: float) -> None:
+        if expires_at > self.expires_at:
+            if self._is_suspended:
+                self._past_suspended_duration += min(read_clock(), expires_at) - self.expires_at
+            self.expires_at = expires_at
+            self._is_suspended = False
+            self._is_expiry_known = False
+            self._update_backup()
+            self._condition.notify_all()
+
+    def _update_backup(self) -> None:
+        if self._backup and not self._is_stopped:
+            timeout_at = self._timeout_at + self._past_suspended_duration
+            self._backup.publish_renewal(
+                self._request, self._ttl, self.expires_at, self._get_resume_timeout(), timeout_at
+            )
+
+    def _record_fencing(self, error: LeaseLostError) -> None:
+        self._needs_release = False
+        self.stop(error.message)
+
+    def _wait_until_stopped(self, deadline: float) -> bool:
+        """Returns False if the lease has not ended at the monotonic time `deadline`."""
+        if self.is_inherited():
+            return True
+        with self._condition:
+            while (remaining := self.peek_remaining()) is not None:
+                if (timeout := deadline - read_clock()) <= 0:
+                    return False
+                self._condition.wait(min(remaining or math.inf, timeout, _MAX_WAIT_DURATION))
+            return True
 
     def _repeat_renewals(self) -> None:
         renew_at = self.expires_at - self._ttl * 2 / 3
-        while not self.wait_until_stopped(renew_at):
+        while not self._wait_until_stopped(renew_at):
             try:
-                expires_at = self._send_renewal(self.expires_at)
-                self.expires_at = max(self.expires_at, expires_at)
-                self.set_backup(self._backup)
+                min_deadline = read_clock() + min(self._ttl, MAX_ATTEMPT_TIMEOUT)
+                expires_at = self._send_renewal(max(self.expires_at, min_deadline))
+                with self._condition:
+                    self.peek_remaining()  # A final lapse precedes this reply.
+                    self._extend_validity(expires_at)
             except LeaseLostError as error:
                 # A renewal that follows this client's own release or completion is not a loss.
                 with self._ending_lock:
-                    self.stop(error.message)
+                    self._record_fencing(error)
             except (WaylineError, ValueError) as error:
                 logger.warning("renewal of the lease on %s failed: %s", self._name, error)
-            earliest = read_clock() + self._ttl * jitter.uniform(0.05, 0.1)
-            renew_at = max(self.expires_at - self._ttl * 2 / 3, earliest)
+            delay = min(self._ttl / 10, _MAX_RENEWAL_DELAY) * jitter.uniform(0.5, 1)
+            renew_at = max(self.expires_at - self._ttl * 2 / 3, read_clock() + delay)
 
     def _send_renewal(self, deadline: float) -> float:
         response, sent_at = self._caller.call_timed(replace(self._request, deadline=deadline))

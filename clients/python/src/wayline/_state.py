@@ -7,9 +7,9 @@ import io
 import os
 import secrets
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, TypeVar
 
 from ._caller import FIRST_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT, Caller, Request
 from ._errors import DataCorruptedError, InvalidRequestError, NotFoundError
@@ -18,6 +18,7 @@ from ._protocol import MAX_INLINE_STATE_BYTES, MAX_STATE_BYTES, Json
 from ._transport import CHUNK_BYTES, Response
 
 StateSource = bytes | os.PathLike[str]
+_T = TypeVar("_T")
 
 
 class Upload:
@@ -64,30 +65,37 @@ def put_state(caller: Caller, upload: Upload, fields: Json) -> Json:
             "/v1/state",
             {**fields, "sha256": upload.compute_sha256()},
             body=upload,
+            is_resumable=True,
             attempt_timeout=FIRST_ATTEMPT_TIMEOUT if is_small else MAX_ATTEMPT_TIMEOUT,
         )
     )
 
 
-def read_state(caller: Caller, key: str) -> State | None:
+def read_state(caller: Caller, key: str, *, is_resumable: bool = False) -> State | None:
     def read_response(response: Response) -> State:
         buffer = io.BytesIO()
         info = _copy_verified(key, response, buffer)
         return State(info.version, info.size, info.sha256, buffer.getvalue())
 
-    try:
-        return caller.send_request(Request("GET", "/v1/state", {"key": key}), read_response)[0]
-    except NotFoundError:
-        return None
+    return _get_state(caller, key, is_resumable, read_response)
 
 
-def download_state(caller: Caller, key: str, path: str | os.PathLike[str]) -> StateInfo | None:
+def download_state(
+    caller: Caller, key: str, path: str | os.PathLike[str], *, is_resumable: bool = False
+) -> StateInfo | None:
     def read_response(response: Response) -> StateInfo:
         with replace_file(path) as file:
             return _copy_verified(key, response, file)
 
+    return _get_state(caller, key, is_resumable, read_response)
+
+
+def _get_state(
+    caller: Caller, key: str, is_resumable: bool, read_response: Callable[[Response], _T]
+) -> _T | None:
+    request = Request("GET", "/v1/state", {"key": key}, is_resumable=is_resumable)
     try:
-        return caller.send_request(Request("GET", "/v1/state", {"key": key}), read_response)[0]
+        return caller.send_request(request, read_response)[0]
     except NotFoundError:
         return None
 

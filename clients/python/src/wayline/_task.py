@@ -1,10 +1,12 @@
 """The handle for one delivery that extends itself."""
 
+import traceback
 from collections.abc import Iterable
 from types import TracebackType
 
 from . import _state
-from ._caller import Caller, Request, jitter
+from ._caller import Caller, Request, compute_attempt_timeout
+from ._clock import jitter
 from ._errors import WaylineError
 from ._lease import LeaseHandle
 from ._models import Completion, FollowUp, encode_message, parse_message
@@ -13,6 +15,7 @@ from ._protocol import (
     Json,
     encode_bytes,
     encode_duration,
+    encode_nack,
     get_single_result,
 )
 from ._renewer import Renewer, logger
@@ -38,11 +41,13 @@ class Task(LeaseHandle):
         self._receipt = message.receipt
         self._queue_path = queue_path
         self._needs_completion = True
+        self._has_timed_out = False
+        self._visibility = visibility
         name = f"key {message.key!r}" if message.key else f"message {message.message_id}"
         extension = self._create_request(
             "extend", visibility_ms=encode_duration("visibility", visibility)
         )
-        renewer = Renewer(caller, name, extension, visibility, message.expires_at)
+        renewer = Renewer(caller, name, extension, visibility, message._deadline)
         super().__init__(caller, message.key or "", delivery, renewer)
 
     def complete(
@@ -56,16 +61,20 @@ class Task(LeaseHandle):
         response, _ = self._send_completion(Completion(state, follow_ups=follow_ups))
         return int(response.get("version", 0))
 
-    def nack(self, delay: float | None = None) -> None:
+    def nack(
+        self, delay: float | None = None, *, error: str = "", refund_attempt: bool = False
+    ) -> None:
         """Returns the task to its queue, unless it has ended already.
 
-        The default `delay` doubles with each attempt from 1 s to 5 minutes, less up to half.
+        The default `delay` doubles with each attempt from 1 s to 5 minutes, less up to half. The
+        first 4 KiB of `error` are stored with the message. With `refund_attempt`, the attempt does
+        not count toward the queue's `max_attempts`.
         """
         self._needs_completion = False
         if delay is None:
             max_delay = min(2 ** min(self.attempt - 1, 16), _MAX_REDELIVERY_DELAY)
             delay = jitter.uniform(max_delay / 2, max_delay)
-        self._end_lease(self._create_request("nack", delay_ms=encode_duration("delay", delay)))
+        self._end_lease(self._create_request("nack", **encode_nack(delay, error, refund_attempt)))
 
     def __enter__(self) -> "Task":
         return self
@@ -81,10 +90,14 @@ class Task(LeaseHandle):
         try:
             if error is None and self._needs_completion:
                 self.complete()
+        except BaseException as completion_error:
+            error = completion_error
+            raise
         finally:
-            # KeyboardInterrupt and SystemExit are not the task's failure, so they add no delay.
-            is_shutdown = error is not None and not isinstance(error, Exception)
-            self._return_to_queue(0 if is_shutdown else None)
+            if error is None or isinstance(error, Exception):
+                self._fail_attempt(error)
+            else:
+                self._refund_attempt(error)  # KeyboardInterrupt is not the task's failure.
 
     def _send_completion(
         self, completion: Completion, next_fields: Json | None = None
@@ -105,19 +118,35 @@ class Task(LeaseHandle):
         else:
             raise ValueError(f"state and follow_ups need a key; message {self.message_id} has none")
         request.fields["next"] = next_fields
+        request.is_resumable = True
+        request.attempt_timeout = compute_attempt_timeout(self._visibility)
         with self._renewer.guard_call(ends_lease=True):
             response, sent_at = self._caller.call_timed(request)
             get_single_result(response)
         return response, sent_at
 
-    def _return_to_queue(self, delay: float | None) -> None:
+    def _fail_attempt(self, error: BaseException | None) -> None:
+        """Returns the task after `error`, which is no failure if the lease was lost before it."""
+        if self._is_interrupted():
+            self._refund_attempt(error)
+        else:
+            self._return_to_queue(error, refund_attempt=False)
+
+    def _refund_attempt(self, error: BaseException | None) -> None:
+        self._return_to_queue(error, refund_attempt=True)
+
+    def _is_interrupted(self) -> bool:
+        return self._renewer.get_loss_reason() is not None and not self._has_timed_out
+
+    def _return_to_queue(self, cause: BaseException | None, *, refund_attempt: bool) -> None:
         """Like `nack`, but logs a failure, which would hide the exception that is in flight."""
         try:
-            self.nack(delay)
+            delay = 0 if refund_attempt else None
+            self.nack(delay, error=_format_error(cause), refund_attempt=refund_attempt)
         except WaylineError as error:
             logger.warning("nack of message %s failed: %s", self.message_id, error)
 
-    def _create_request(self, operation: str, **fields: int) -> Request:
+    def _create_request(self, operation: str, **fields: object) -> Request:
         path = f"{self._queue_path}/{operation}"
         return Request("POST", path, {"receipts": [self._receipt], **fields})
 
@@ -129,3 +158,11 @@ class Task(LeaseHandle):
                 fields = {"key": self.key, "token": self.token, "stage": True}
                 response = _state.put_state(self._caller, upload, fields)
             return {"staged_state": response["staged_state"]}
+
+
+def _format_error(error: BaseException | None) -> str:
+    """The exception precedes its stack, innermost frame first, so that truncation keeps it."""
+    if error is None:
+        return ""
+    frames = reversed(traceback.format_tb(error.__traceback__))
+    return "".join([*traceback.format_exception_only(error), *frames])

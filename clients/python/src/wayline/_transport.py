@@ -6,17 +6,23 @@ import json
 import math
 import os
 import select
+import socket
 import ssl
 import urllib.parse
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
 
+from ._clock import jitter, read_clock
 from ._errors import AccessDeniedError, WaylineError, create_error
 from ._protocol import Json
 
 CHUNK_BYTES = 256 << 10
 
+FAILURE_COOLDOWN = 60.0
+
 _CONNECT_TIMEOUT = 3.0
+# The shares of a connect timeout for which successive new connections may stay silent.
+_PROBE_TIMEOUT_FRACTIONS = (0.125, 0.125, 0.25, 0.5, 1)
 _PROXY_FAILURE_CODES = {
     401: "UNAUTHENTICATED",
     403: "PERMISSION_DENIED",
@@ -109,11 +115,19 @@ class Response:
         return AttemptError(create_error(message, code))
 
 
+class _Connection(http.client.HTTPConnection):
+    ip_address = ""
+
+
 class Endpoint:
-    """One server and the idle connections to it. It has no lock for `fork` to copy while held."""
+    """One address and the idle connections to it. It has no lock for `fork` to copy while held.
+
+    The address can be a load balancer or a name of several servers, so a new connection is also the
+    way to leave a bad server. See journal/leaving-a-bad-server.md.
+    """
 
     def __init__(self, address: str, tls: ssl.SSLContext | None, bearer_token: str | None) -> None:
-        self._idle_connections: list[http.client.HTTPConnection] = []
+        self._idle_connections: list[_Connection] = []
         url = urllib.parse.urlsplit(f"//{address}")
         if url.netloc != address or not url.hostname or not url.port:
             raise ValueError(f"endpoint {address!r} must have the form host:port")
@@ -121,6 +135,10 @@ class Endpoint:
         self.failed_at = -math.inf
         self._host, self._port = url.hostname, url.port
         self._tls = tls
+        self._shed_threshold = jitter.random()
+        self._consecutive_failure_count = 0
+        self._left_at = -math.inf
+        self._left_ip_address = ""
         self._headers = {"Authorization": f"Bearer {bearer_token}"} if bearer_token else {}
 
     @contextlib.contextmanager
@@ -133,9 +151,7 @@ class Endpoint:
         timeout: float,
     ) -> Iterator[Response]:
         """Yields a successful response, or raises `AttemptError`. `timeout` limits inactivity."""
-        connection = self._take_connection() or self._open_connection(
-            min(timeout, _CONNECT_TIMEOUT)
-        )
+        connection = self._take_connection() or self._find_server(min(timeout, _CONNECT_TIMEOUT))
         try:
             connection.sock.settimeout(timeout)
             connection.putrequest(method, target, skip_accept_encoding=True)
@@ -149,10 +165,17 @@ class Endpoint:
                 failure = None if http_response.status == 200 else response.read_failure()
                 if failure is None:
                     yield response
+        except AttemptError:
+            self._leave_server(connection)
+            self.close()  # Each idle connection to a frozen server would cost another timeout.
+            raise
         except BaseException:
             connection.close()
             raise
-        self._idle_connections.append(connection)
+        if self._count_failure(failure) or self._is_shed(http_response):
+            self._leave_server(connection)
+        else:
+            self._idle_connections.append(connection)
         if failure is not None:
             raise failure
 
@@ -180,7 +203,7 @@ class Endpoint:
             if isinstance(failure.__cause__, TimeoutError):
                 raise
 
-    def _take_connection(self) -> http.client.HTTPConnection | None:
+    def _take_connection(self) -> _Connection | None:
         with contextlib.suppress(IndexError):
             while True:
                 connection = self._idle_connections.pop()
@@ -193,13 +216,78 @@ class Endpoint:
                     connection.close()
         return None
 
-    def _open_connection(self, timeout: float) -> http.client.HTTPConnection:
-        connection = (
-            http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
-            if self._tls
-            else http.client.HTTPConnection(self._host, self._port, timeout=timeout)
-        )
+    def _is_shed(self, response: http.client.HTTPResponse) -> bool:
+        """Returns whether the server asks this client to prefer another one."""
+        try:
+            return float(response.headers.get("Wayline-Shed-Fraction", 0)) > self._shed_threshold
+        except ValueError:
+            return False
+
+    def _count_failure(self, failure: AttemptError | None) -> bool:
+        """Returns whether to reconnect. In an outage of all servers, few failures do."""
+        if failure is None or failure.error.code not in ("UNAVAILABLE", "OUTCOME_UNKNOWN"):
+            self._consecutive_failure_count = 0
+            return False
+        self._consecutive_failure_count += 1
+        return self._consecutive_failure_count <= 4 or self._consecutive_failure_count % 8 == 0
+
+    def _leave_server(self, connection: _Connection) -> None:
+        connection.close()
+        self.failed_at = self._left_at = read_clock()
+        self._left_ip_address = connection.ip_address
+
+    def _find_server(self, timeout: float) -> _Connection:
+        """Opens a connection. After a recent failure, it skips silent and shedding servers."""
+        if read_clock() - self._left_at < FAILURE_COOLDOWN:
+            for fraction in _PROBE_TIMEOUT_FRACTIONS:
+                try:
+                    connection = self._open_connection(timeout * fraction)
+                    if self._probe_server(connection):
+                        return connection
+                except AttemptError as failure:
+                    if not isinstance(failure.__cause__, TimeoutError) or fraction == 1:
+                        raise
+        return self._open_connection(timeout)
+
+    def _probe_server(self, connection: _Connection) -> bool:
+        """Returns whether the server accepts this client. Otherwise it closes `connection`."""
+        is_usable = False
+        try:
+            with _translate_network_errors(self.address, "UNAVAILABLE"):
+                connection.request("GET", "/v1/time", headers=self._headers)
+                with connection.getresponse() as response:
+                    response.read()
+                    is_usable = not (response.will_close or self._is_shed(response))
+        finally:
+            if not is_usable:
+                self._leave_server(connection)
+        return is_usable
+
+    def _open_connection(self, timeout: float) -> _Connection:
+        connection = _Connection(self._host, self._port)
+        connection.auto_open = False  # Its own connect() would use no TLS.
         _all_connections.add(connection)
         with _translate_network_errors(self.address, "UNAVAILABLE"):
-            connection.connect()
+            records = socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM)
+            ip_addresses = sorted(
+                {str(record[4][0]) for record in records},
+                key=lambda ip_address: (ip_address == self._left_ip_address, jitter.random()),
+            )
+            for ip_address in ip_addresses[:-1]:
+                with contextlib.suppress(OSError):
+                    return self._connect_socket(connection, ip_address, timeout)
+            return self._connect_socket(connection, ip_addresses[-1], timeout)
+
+    def _connect_socket(
+        self, connection: _Connection, ip_address: str, timeout: float
+    ) -> _Connection:
+        connection.ip_address = ip_address
+        connection.sock = socket.create_connection((ip_address, self._port), timeout)
+        connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self._tls:
+            try:
+                connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=self._host)
+            except OSError:
+                self._leave_server(connection)
+                raise
         return connection

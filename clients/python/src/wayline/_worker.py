@@ -4,6 +4,7 @@ import functools
 import inspect
 import io
 import itertools
+import math
 import os
 import signal
 import subprocess
@@ -16,12 +17,14 @@ from multiprocessing.pool import AsyncResult
 from multiprocessing.process import BaseProcess
 
 from ._backup import Slot
-from ._caller import jitter
+from ._clock import jitter
 from ._consumer import Consumer
 from ._errors import DataCorruptedError, OutcomeUnknownError, UnavailableError
 from ._models import Completion
 from ._renewer import logger
 from ._task import Task
+from ._task_timer import TaskTimer
+from ._worker_group import WorkerGroup
 
 # An idle worker notices its stop event after at most this many seconds.
 _POLL_DURATION = 5.0
@@ -43,7 +46,8 @@ class Worker:
     consumer: Consumer
     handler: Callable[[Task], object]
     visibility: float
-    stop: threading.Event
+    task_timeout: float | None
+    group: WorkerGroup
     backup_slot: Slot | None
 
     def run(self) -> None:
@@ -55,12 +59,13 @@ class Worker:
             raise _DeferredWorkError("is a coroutine or generator function")
         process_id = os.getpid()  # A child that the handler forks must not become a second worker.
         task = None
-        while (task or not self.stop.is_set()) and os.getpid() == process_id:
+        while (task or self.group.is_active()) and os.getpid() == process_id:
             if task is None:
                 task = self._poll_task()
                 continue
             try:
                 task = self._process_task(task)
+                self.group.record_success()
             except BaseException as error:
                 if os.getpid() != process_id or _ends_worker(error):
                     raise
@@ -72,6 +77,8 @@ class Worker:
                     task.key,
                     self.queue_name,
                 )
+                if not task._is_interrupted():
+                    self.group.pause_after_failure(task.message_id)
                 task = None
 
     def _poll_task(self) -> Task | None:
@@ -80,26 +87,32 @@ class Worker:
         except (DataCorruptedError, OutcomeUnknownError, UnavailableError) as error:
             # A damaged object holds only some of the messages; the others are delivered.
             logger.warning("dequeue from queue %r failed: %s", self.queue_name, error)
-            self.stop.wait(jitter.uniform(0, _POLL_DURATION))
+            self.group.pause_loop(jitter.uniform(0, _POLL_DURATION))
             return None
 
     def _process_task(self, task: Task) -> Task | None:
         """Returns the next task, if it came with the completion of `task`."""
         with task:
-            task._renewer.set_backup(self.backup_slot)
+            task._renewer.set_backup(self.backup_slot, self.task_timeout or math.inf)
             try:
-                result = self.handler(task)
+                if self.task_timeout is None:
+                    result = self.handler(task)
+                else:
+                    result = TaskTimer(task, self.task_timeout).call_handler(self.handler)
                 if _is_deferred_work(result):
                     if inspect.iscoroutine(result):
                         result.close()
                     raise _DeferredWorkError(f"returned {result!r}")
             except BaseException as error:
-                task._return_to_queue(0 if _ends_worker(error) else None)
+                if _ends_worker(error):
+                    task._refund_attempt(error)
+                else:
+                    task._fail_attempt(error)
                 raise
             completion = result if isinstance(result, Completion) else Completion()
             if not task._needs_completion or task._renewer.is_inherited():
                 return None
-            if self.stop.is_set():
+            if not self.group.is_active():
                 task._send_completion(completion)
                 return None
             return self.consumer.complete_and_receive(task, completion, self.visibility)

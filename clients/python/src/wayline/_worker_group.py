@@ -1,0 +1,68 @@
+"""What the loops of one `Queue.run_worker` call share: their threads, stop and backoff."""
+
+import threading
+from collections.abc import Callable
+
+from ._clock import jitter, read_clock
+
+_FAILURES_BEFORE_PAUSE = 3
+_MAX_DOUBLING_COUNT = 6
+_FIRST_PAUSE = 0.5
+_STOP_POLL_INTERVAL = 0.25
+
+
+class WorkerGroup:
+    def __init__(self, stop: threading.Event) -> None:
+        self._stop = stop
+        self._errors: list[BaseException] = []
+        # The messages that failed since the last success. One that fails repeatedly counts once.
+        self._failed_message_ids: set[str] = set()
+
+    def run_loops(self, run_loop: Callable[[], None], concurrency: int) -> None:
+        """An exception of one loop, or on this thread, drains the others and is then raised."""
+        if concurrency == 1:
+            run_loop()
+            return
+
+        def run_and_record() -> None:
+            try:
+                run_loop()
+            except BaseException as error:
+                self._errors.append(error)
+            finally:
+                ended.release()
+
+        # Unlike Thread.join, a semaphore can be awaited again after a KeyboardInterrupt.
+        ended = threading.Semaphore(0)
+        running_count = 0
+        try:
+            for _ in range(concurrency):
+                threading.Thread(target=run_and_record, name="wayline-worker", daemon=True).start()
+                running_count += 1
+            while running_count:
+                running_count -= ended.acquire()
+        except BaseException as error:
+            self._errors.insert(0, error)
+            while running_count:
+                running_count -= ended.acquire()
+        if self._errors:
+            raise self._errors[0]
+
+    def is_active(self) -> bool:
+        return not self._stop.is_set() and not self._errors
+
+    def pause_loop(self, duration: float) -> None:
+        """Sleeps for `duration` seconds, or until the group stops."""
+        deadline = read_clock() + duration
+        while self.is_active() and (remaining := deadline - read_clock()) > 0:
+            self._stop.wait(min(remaining, _STOP_POLL_INTERVAL))
+
+    def record_success(self) -> None:
+        self._failed_message_ids.clear()
+
+    def pause_after_failure(self, message_id: str) -> None:
+        """Failing is faster than working, so a broken worker would take most of the messages."""
+        if len(self._failed_message_ids) < _FAILURES_BEFORE_PAUSE + _MAX_DOUBLING_COUNT:
+            self._failed_message_ids.add(message_id)
+        if (doubling_count := len(self._failed_message_ids) - _FAILURES_BEFORE_PAUSE) >= 0:
+            self.pause_loop(_FIRST_PAUSE * 2**doubling_count * jitter.uniform(0.5, 1))
