@@ -45,6 +45,12 @@ final class Connection {
 
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** By default every connection goes to a name's first address, also if that server is frozen. */
+  private static final Map<String, ?> SHUFFLED_ADDRESSES =
+      Map.of(
+          "loadBalancingConfig", List.of(Map.of("pick_first", Map.of("shuffleAddressList", true))));
+
   private static final int TARGET_BATCH_BYTES = 1 << 20;
   private static final int SILENT_TICKS_BEFORE_PING = 2;
   private static final int MAX_SILENT_TICKS = 6;
@@ -54,6 +60,7 @@ final class Connection {
   long serverId;
 
   boolean hasRequestedTable;
+  final LinkMonitor link = new LinkMonitor();
   private final Dispatcher dispatcher;
   private final Endpoint endpoint;
   private final EventLoop loop;
@@ -106,6 +113,7 @@ final class Connection {
     InetAddress ipAddress = NetUtil.createInetAddressFromIpAddressString(host);
     return ipAddress == null
         ? NettyChannelBuilder.forAddress(host, port, credentials)
+            .defaultServiceConfig(SHUFFLED_ADDRESSES)
         : NettyChannelBuilder.forAddress(new InetSocketAddress(ipAddress, port), credentials);
   }
 
@@ -223,14 +231,14 @@ final class Connection {
       return;
     }
     recordActivity();
-    endpoint.recordShedFraction(responses.getShedFraction());
+    endpoint.recordShedFraction(this, responses.getShedFraction());
     if (responses.getDraining() && phase != Phase.DRAINING) {
       phase = Phase.DRAINING;
       endpoint.recordDisconnection(this, "the server is shutting down");
       dispatcher.dispatchWaiting();
     } else if (phase == Phase.CONNECTING) {
       phase = Phase.READY;
-      endpoint.recordConnection();
+      endpoint.recordHandshake(this, responses.getShedFraction());
       dispatcher.dispatchWaiting();
     }
     for (Response response : responses.getResponsesList()) {
@@ -242,7 +250,8 @@ final class Connection {
   private void endAttempt(long callId, Response response) {
     RetryingCall call = openCalls.remove(callId);
     if (call != null) {
-      endpoint.recordResponse(response);
+      endpoint.recordResponse(this, response);
+      link.recordAttempt(call.getSentNanos());
       call.endAttempt(response, phase == Phase.DRAINING);
       closeIfDrained();
     }

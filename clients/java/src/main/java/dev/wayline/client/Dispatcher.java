@@ -30,6 +30,7 @@ final class Dispatcher {
   static final int MIN_OPEN_CALLS_FOR_STANDBY = 3;
 
   private static final int MEAN_MAINTENANCE_TICKS = 16;
+  private static final int MAX_SEARCH_DOUBLINGS = 5;
   private static final long COLD_START_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -53,6 +54,8 @@ final class Dispatcher {
   private final Future<?> ticker;
   private long lastCallId;
   private long coldUntilNanos = System.nanoTime();
+  private int candidateCount;
+  private int ticksUntilCandidate;
   private int peakOpenCallCount;
   private int ticksUntilMaintenance = drawMaintenanceTicks();
   private volatile boolean closed;
@@ -204,6 +207,8 @@ final class Dispatcher {
     for (int index = 1; index < endpoints.size(); index++) {
       endpoints.get(index).disconnectIfIdle(nowNanos);
     }
+    searchForServer();
+    compareLinks();
     router.runTick(peakOpenCallCount, nowNanos);
     if (--ticksUntilMaintenance == 0) {
       maintainConnections(nowNanos);
@@ -211,6 +216,40 @@ final class Dispatcher {
       ticksUntilMaintenance = drawMaintenanceTicks();
     }
     dispatchWaiting();
+  }
+
+  /**
+   * Opens candidates while every endpoint is suspect. The interval doubles from one tick to 8 s,
+   * because an outage of all servers looks the same. It starts higher with more endpoints, which
+   * are then less likely to be load balancers.
+   */
+  private void searchForServer() {
+    boolean hasCalls = peakOpenCallCount > 0 || !waitingForConnection.isEmpty();
+    if (!hasCalls || !endpoints.stream().allMatch(Endpoint::isSuspect)) {
+      candidateCount = 0;
+    } else if (--ticksUntilCandidate > 0) {
+      return;
+    } else {
+      endpoints.get(candidateCount++ % endpoints.size()).openCandidate();
+    }
+    int doublingCount =
+        Math.min(2 * (endpoints.size() - 1) + candidateCount / 2, MAX_SEARCH_DOUBLINGS);
+    int maxTickCount = 1 << doublingCount;
+    ticksUntilCandidate = ThreadLocalRandom.current().nextInt(maxTickCount / 2, maxTickCount + 1);
+  }
+
+  private void compareLinks() {
+    if (endpoints.size() == 1 || options.channelFactory != null) {
+      return;
+    }
+    List<Connection> ready = connections.stream().filter(Connection::isReady).toList();
+    long minRoundTripNanos =
+        ready.stream().mapToLong(connection -> connection.link.getRoundTripNanos()).min().orElse(0);
+    for (Connection connection : ready) {
+      if (connection.link.runTick(minRoundTripNanos) && ready.size() > 1) {
+        sendOnce(connection, RequestIdSource.TIME_REQUEST, connection.link::recordProbe);
+      }
+    }
   }
 
   /**

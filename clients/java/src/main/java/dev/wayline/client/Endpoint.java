@@ -5,10 +5,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The health of one server across its connections. Confined to the event loop. */
+/**
+ * The health of one address across its connections. Confined to the event loop.
+ *
+ * <p>The address can be a load balancer or a name of several servers. A <i>candidate</i> is a
+ * further connection that replaces the present one if it reaches a better server. See
+ * journal/leaving-a-bad-server.md.
+ */
 final class Endpoint {
   private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
@@ -16,6 +25,8 @@ final class Endpoint {
   private static final long MAX_RECONNECT_DELAY_NANOS = SECONDS.toNanos(1);
 
   private static final int FAILURES_BEFORE_EJECTION = 3;
+  private static final int FAILURES_BEFORE_SUSPICION = 2;
+  private static final int MAX_CANDIDATE_COUNT = 3;
   private static final long EJECTION_NANOS = SECONDS.toNanos(2);
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long MAX_RETURN_DELAY_NANOS = SECONDS.toNanos(14);
@@ -23,6 +34,7 @@ final class Endpoint {
   final String address;
   private final Dispatcher dispatcher;
   private final float shedThreshold = ThreadLocalRandom.current().nextFloat();
+  private final Queue<Connection> candidates = new ArrayDeque<>();
   private boolean isShed;
   private @Nullable Connection connection;
   private String lastError = "no response";
@@ -53,7 +65,11 @@ final class Endpoint {
 
   /** Returns whether calls should use this endpoint, or wait for its handshake. */
   boolean isHealthy(long nowNanos) {
-    return !hasFailed() && !isShed && !isEjected(nowNanos) && nowNanos - returnAtNanos >= 0;
+    return !hasFailed()
+        && !isShed
+        && !hasSlowLink()
+        && !isEjected(nowNanos)
+        && nowNanos - returnAtNanos >= 0;
   }
 
   boolean hasFailed() {
@@ -70,15 +86,43 @@ final class Endpoint {
     return isShed;
   }
 
-  void recordShedFraction(float shedFraction) {
-    isShed = shedFraction > shedThreshold;
+  private boolean hasSlowLink() {
+    return connection != null && connection.link.isSlow;
+  }
+
+  /** Returns whether another server behind this address might serve the calls better. */
+  boolean isSuspect() {
+    return hasFailed() || isShed || consecutiveFailureCount >= FAILURES_BEFORE_SUSPICION;
+  }
+
+  /** Does nothing without a connection, because {@link #acquireConnection} then opens one. */
+  void openCandidate() {
+    if (connection != null) {
+      if (candidates.size() == MAX_CANDIDATE_COUNT) {
+        candidates.remove().startDrain();
+      }
+      candidates.add(dispatcher.openConnection(this));
+    }
+  }
+
+  void recordShedFraction(Connection source, float shedFraction) {
+    if (source.equals(connection)) {
+      isShed = shedFraction > shedThreshold;
+    }
   }
 
   String describeError() {
     return address + ": " + lastError;
   }
 
-  void recordConnection() {
+  void recordHandshake(Connection ready, float shedFraction) {
+    Connection previous = connection;
+    boolean isCandidate = candidates.remove(ready);
+    boolean isBetter = isSuspect() && shedFraction <= shedThreshold;
+    if (isCandidate && previous != null && previous.isReady() && !isBetter) {
+      ready.startDrain();
+      return;
+    }
     long nowNanos = System.nanoTime();
     // Clients return gradually, because a restarted server's code is not compiled yet. Without a
     // warm server to stay on, the delay would only turn direct calls into forwards.
@@ -86,9 +130,18 @@ final class Endpoint {
       returnAtNanos = nowNanos + ThreadLocalRandom.current().nextLong(MAX_RETURN_DELAY_NANOS);
     }
     disconnectionCount = 0;
+    connection = ready;
+    recordShedFraction(ready, shedFraction);
+    if (isCandidate && previous != null) {
+      previous.startDrain();
+    }
+    if (!isShed) {
+      List.copyOf(candidates).forEach(Connection::startDrain);
+    }
   }
 
   void recordDisconnection(Connection ended, String reason) {
+    candidates.remove(ended);
     if (!ended.equals(connection)) {
       return;
     }
@@ -99,9 +152,11 @@ final class Endpoint {
         System.nanoTime() + applyJitter(Math.min(delayNanos, MAX_RECONNECT_DELAY_NANOS));
   }
 
-  void recordResponse(Response response) {
+  void recordResponse(Connection source, Response response) {
     // A server that is cut off from the store still answers these.
-    if (response.hasGetRoutingTable() || response.hasGetClusterTime()) {
+    if (response.hasGetRoutingTable()
+        || response.hasGetClusterTime()
+        || !source.equals(connection)) {
       return;
     }
     FailureCode code = response.getFailure().getCode();

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 final class RequestIdSource {
   private static final int REFRESH_AGE_MILLIS = RequestIds.MAX_EXTRAPOLATION_MILLIS * 3 / 4;
   private static final SecureRandom SEEDS = new SecureRandom();
-  private static final Request TIME_REQUEST =
+  static final Request TIME_REQUEST =
       Request.newBuilder().setGetClusterTime(GetClusterTimeRequest.getDefaultInstance()).build();
 
   private final Dispatcher dispatcher;

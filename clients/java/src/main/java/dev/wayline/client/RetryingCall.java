@@ -147,6 +147,10 @@ final class RetryingCall implements Call {
             .build();
   }
 
+  long getSentNanos() {
+    return attempt == null ? startNanos : attempt.sentNanos();
+  }
+
   Request getRequest() {
     return request;
   }
@@ -360,11 +364,10 @@ final class RetryingCall implements Call {
       dispatcher.partitionCounts.recordCount(
           request.getEnqueue().getQueue(), response.getEnqueue().getPartitionCount());
     }
-    long sentNanos = attempt == null ? startNanos : attempt.sentNanos();
     runCallback(
         () ->
             callback.accept(
-                new Reply(response, requestId, sentNanos, sentBootNanos, attemptCount)));
+                new Reply(response, requestId, getSentNanos(), sentBootNanos, attemptCount)));
   }
 
   /** Keeps an exception in the caller's code from failing the other calls on the connection. */

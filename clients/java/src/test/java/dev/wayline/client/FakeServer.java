@@ -46,10 +46,13 @@ import java.util.function.Function;
 /** A scripted gRPC server on a loopback port. */
 final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInterceptor {
   /** A request that the test answers. */
-  record OpenCall(Request request, StreamObserver<ResponseBatch> stream) {
+  record OpenCall(Request request, StreamObserver<ResponseBatch> stream, float shedFraction) {
     void sendResponse(Response.Builder response) {
       sendBatch(
-          stream, ResponseBatch.newBuilder().addResponses(response.setCallId(request.getCallId())));
+          stream,
+          ResponseBatch.newBuilder()
+              .setShedFraction(shedFraction)
+              .addResponses(response.setCallId(request.getCallId())));
     }
 
     void fail(FailureCode code) {
@@ -209,7 +212,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
       if (!request.hasGetClusterTime() && !request.hasGetRoutingTable()) {
         requests.add(request);
       }
-      OpenCall call = new OpenCall(request, stream);
+      OpenCall call = new OpenCall(request, stream, shedFraction);
       Function<Request, Response.Builder> handler = handlers.get(request.getOperationCase());
       if (handler == null) {
         openCalls.add(call);

@@ -10,6 +10,7 @@ import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,15 @@ final class OwnerRouterTest extends ClientTestBase {
     assertThat(isServedBy(server)).isTrue();
 
     assertThat(getLease().attemptCount()).isEqualTo(1);
+  }
+
+  @Test
+  void callsAvoidSlowLinkToOwnerUntilItRecovers() throws Exception {
+    standby.delayPerBatch = Duration.ofMillis(250);
+    waitUntil(() -> isServedBy(server));
+
+    standby.delayPerBatch = Duration.ZERO;
+    waitUntil(() -> isServedBy(standby));
   }
 
   @Test
