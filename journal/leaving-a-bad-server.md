@@ -1,0 +1,35 @@
+# How clients leave a bad server behind one address
+
+## Problem
+
+Both libraries failed over by choosing another endpoint. Behind a load balancer there is one, so they retried on their connection to an unready
+server until the call failed. One frozen server stalled Java calls for 12 to 17 s, and killed 5 of 20 `wayline work` jobs. A frozen
+process's kernel still accepts connections, so the balancer sent the reconnection there again, and a handshake could take 15 s.
+
+## Java
+
+| Option | Why not |
+|---|---|
+| A short handshake timeout | It discards half-finished handshakes in a [connection storm](client-failover.md#connection-storms) |
+| Several permanent connections to the address | They multiply the connections of 30,000 workers, and may all reach one server |
+| Close the connection and reconnect | The next server may be no better, and open calls become unknown |
+| While every endpoint is suspect, open candidates beside the present connection | Chosen |
+
+The first candidate that answers its handshake without shedding wins, and the old connection drains. A store outage looks the same to a client, so the interval doubles from 0.25 s to 8 s.
+gRPC always took a name's first address; it now shuffles them, which makes a name a random balancer.
+
+In `SingleAddressTest` the first three connections reach the bad server. Before the change, calls failed after their 20 s with a frozen or a failing server, and stayed on a shedding one.
+
+## A slow link to the owner
+
+Owner routing chose by ownership alone. A call's latency cannot replace a measurement of the link, because it includes the store and the call's wait. Probing every connection all the
+time would cost 9,000 calls a second for 3,000 clients on three servers. So eight consecutive calls above 100 ms trigger a probe, at most one a second. A link is
+slow when the lower of its last two probes is 50 ms above twice the best link's.
+
+## Python
+
+HTTP/1.1 has no handshake, and attempt timeouts double so that a slow server can finish. With one frozen server of three behind a balancer, each new connection
+reaches it with probability 1/3, and three attempts take 3 + 6 + 12 s, more than the 20 s that a default lease has left. One in nine of that server's clients would lose its lease.
+
+So for a minute after a failure, a new connection is probed with `GET /v1/time` before it carries a call. The probe needs no store, so the first two get an eighth of the
+connect timeout. Five connections are tried, which leaves 1 in 243 for each attempt. After four consecutive refusals only every eighth reconnects, so a store outage does not cost a TLS handshake for each retry.
