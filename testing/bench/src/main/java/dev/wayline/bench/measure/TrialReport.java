@@ -20,6 +20,7 @@ public final class TrialReport {
 
   private static final double PROBE_BACKLOG_FRACTION = 0.02;
   private static final long MAX_LAG_MILLIS = 1000;
+  private static final int STEP_END_SECONDS = 60;
 
   private final Workload workload;
   private final Window window;
@@ -105,6 +106,7 @@ public final class TrialReport {
     putPercentile(report, "generator_lag_max_ms", Measurements.SCHEDULE_LAG, 100);
     addBacklog(report);
     addResources(report);
+    addRateSteps(report.putArray("rate_steps"));
     ArrayNode hotLeases = report.putArray("hot_leases");
     workload.groupHotLeasesByKey().keySet().forEach(key -> addHotLease(hotLeases.addObject(), key));
     new FaultReport(window, snapshot, rowsWithDrain, serverCount).addFigures(report);
@@ -201,6 +203,24 @@ public final class TrialReport {
         report,
         "mean_bytes_per_write",
         rows.getSum(Usage.STORE_WRITTEN_BYTES) / rows.getSum(Usage.STORE_WRITES));
+  }
+
+  /** Describes the end of each step, when the step before it has the least effect. */
+  private void addRateSteps(ArrayNode report) {
+    List<Workload.RateStep> steps = workload.rate();
+    for (int index = 0; index < steps.size(); index++) {
+      int startSecond = steps.get(index).atSecond();
+      int endSecond =
+          Math.min(
+              window.durationSeconds(),
+              index + 1 < steps.size() ? steps.get(index + 1).atSecond() : Integer.MAX_VALUE);
+      Rows selected =
+          rows.selectRange(Math.max(startSecond, endSecond - STEP_END_SECONDS), endSecond);
+      ObjectNode step = report.addObject().put("at_second", startSecond);
+      putFigure(step, "cycles_per_second", selected.getMean(Counter.CYCLES));
+      putFigure(step, "usd_per_hour", selected.getUsdPerSecond() * 3600);
+      putFigure(step, "server_cpu_cores", selected.getMean(Usage.SERVER_CPU_MS) / 1000);
+    }
   }
 
   private void addHotLease(ObjectNode report, String key) {

@@ -34,6 +34,7 @@ class TrialReportTest {
     assertThat(report.get("cycles_per_second").asDouble()).isEqualTo(100);
     assertThat(report.get("store_requests_per_cycle").asDouble()).isEqualTo(3.1);
     assertThat(report.get("usd_per_million_cycles").asDouble()).isEqualTo(10.9);
+    assertThat(report.at("/rate_steps/0/usd_per_hour").asDouble()).isEqualTo(3.924);
     assertThat(report.get("steal_fraction").asDouble()).isEqualTo(0.03);
     assertThat(report.get("server_cpu_ms_per_cycle").isNull()).isTrue();
     assertThat(report.get("meets_limits").asBoolean()).isTrue();
