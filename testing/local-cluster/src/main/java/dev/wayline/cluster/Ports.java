@@ -19,9 +19,10 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class Ports {
   static final String HOST = "127.0.0.1";
 
-  // Below the ephemeral range, where outgoing connections can occupy every even port.
-  private static final int MIN_PORT = 20_000;
-  private static final int MAX_PORT = 32_767;
+  // Below the ephemeral range, which starts at 16,384 on some machines, and which a benchmark
+  // fills.
+  private static final int MIN_PORT = 10_000;
+  private static final int MAX_PORT = 16_383;
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   /** Keeps the garbage collector from closing the sockets. */

@@ -133,6 +133,7 @@ public final class HttpChannel extends ManagedChannel {
 
   private final class ExchangeCall extends BufferedCall<RequestBatch, ResponseBatch> {
     private final Map<Long, Future<?>> openRequests = new HashMap<>();
+    private float shedFraction;
 
     @Override
     public void sendMessage(RequestBatch batch) {
@@ -154,19 +155,18 @@ public final class HttpChannel extends ManagedChannel {
     private void sendPing() {
       // HTTP/1.1 has no ping, so only its timeout ends an open request, as in the Python library.
       if (!openRequests.isEmpty()) {
-        listener.onMessage(ResponseBatch.getDefaultInstance());
+        listener.onMessage(ResponseBatch.newBuilder().setShedFraction(shedFraction).build());
         return;
       }
-      sockets
-          .sendRequest(HttpCodec.createPing())
-          .addListener(
-              http -> {
-                if (http.isSuccess()) {
-                  listener.onMessage(ResponseBatch.getDefaultInstance());
-                } else {
-                  listener.onClose(Status.UNAVAILABLE.withCause(http.cause()), new Metadata());
-                }
-              });
+      Future<FullHttpResponse> http = sockets.sendRequest(HttpCodec.createPing());
+      http.addListener(
+          _ -> {
+            if (http.isSuccess()) {
+              listener.onMessage(createBatch(http).build());
+            } else {
+              listener.onClose(Status.UNAVAILABLE.withCause(http.cause()), new Metadata());
+            }
+          });
     }
 
     private void sendRequest(Request request) {
@@ -180,8 +180,15 @@ public final class HttpChannel extends ManagedChannel {
               return;
             }
             var response = readResponse(request, http).toBuilder().setCallId(request.getCallId());
-            listener.onMessage(ResponseBatch.newBuilder().addResponses(response).build());
+            listener.onMessage(createBatch(http).addResponses(response).build());
           });
+    }
+
+    private ResponseBatch.Builder createBatch(Future<FullHttpResponse> http) {
+      if (http.isSuccess()) {
+        shedFraction = Float.parseFloat(http.getNow().headers().get("Wayline-Shed-Fraction", "0"));
+      }
+      return ResponseBatch.newBuilder().setShedFraction(shedFraction);
     }
   }
 
