@@ -119,3 +119,17 @@ A later series at a load average near 70 gave 230, 221 and 202 tasks/s against 4
 
 `task.complete()` inside a handler takes no next task. The handler may then set `stop`, or acquire the key that the next task would hold. A handler
 returns a `Completion` to get the saving.
+
+## asyncio
+
+The protocol logic must exist once, and the package has no dependencies.
+
+| Option | Why not |
+|---|---|
+| A core without I/O, with a blocking and an asyncio driver | The standard library has no asyncio HTTP client. Renewal would still need threads, because a handler can block the event loop |
+| An asyncio core that the blocking client runs on a thread | `fork` does not copy that thread or its loop |
+| `asyncio.to_thread` | Its pool has at most 32 threads, which long polls would fill. Cancellation would leave an acquisition polling for ever |
+| The blocking client, with a thread for each open call | Chosen |
+
+Only the last was built. It costs a thread start for each call (0.2 to 0.3 ms, above), so it suits hundreds of concurrent calls, not tens of thousands. A context variable
+tells the retry loop of a cancellation, which ends polls and retries in one place.

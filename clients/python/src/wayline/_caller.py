@@ -9,6 +9,7 @@ import time
 import urllib.parse
 import weakref
 from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
@@ -42,6 +43,9 @@ _SETTLING_CODES = {
     "NOT_FOUND",
     "REQUEST_ID_CONFLICT",
 }
+
+# Once the event is set, the calls of this context start no further attempt.
+cancellation: ContextVar[threading.Event | None] = ContextVar("cancellation", default=None)
 
 _T = TypeVar("_T")
 
@@ -159,6 +163,12 @@ class Caller:
             try:
                 if self.is_closed:
                     raise ValueError("the client is closed")
+                if (
+                    (cancelled := cancellation.get())
+                    and cancelled.is_set()
+                    and not request.is_renewal
+                ):
+                    raise ValueError("the call was cancelled")
                 if is_mutation and not fields["request_id"]:
                     timeout = max(min(attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
                     if "partition_count" in fields:

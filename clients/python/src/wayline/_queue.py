@@ -149,11 +149,22 @@ class Queue:
         A `concurrency` above 1 runs that many handlers on threads. A handler that runs for
         `task_timeout` seconds, not counting suspensions, is interrupted and its attempt fails.
         """
+        is_stopping = (stop or threading.Event()).is_set
+        self._run_worker(handler, visibility, is_stopping, concurrency, task_timeout)
+
+    def _run_worker(
+        self,
+        handler: Callable[[Task], object],
+        visibility: float,
+        is_stopping: Callable[[], bool],
+        concurrency: int,
+        task_timeout: float | None,
+    ) -> None:
         if concurrency < 1:
             raise ValueError(f"concurrency must be at least 1, not {concurrency}")
         if task_timeout is not None:
             encode_ttl("task_timeout", task_timeout)
-        group = WorkerGroup(stop or threading.Event())
+        group = WorkerGroup(is_stopping)
 
         def run_loop() -> None:
             consumer = Consumer(self._caller, self._path, self._get_owner, group.is_active)

@@ -1,6 +1,7 @@
 """What the loops of one `Queue.run_worker` call share: their threads, stop and backoff."""
 
 import threading
+import time
 from collections.abc import Callable
 
 from ._clock import jitter, read_clock
@@ -12,8 +13,8 @@ _STOP_POLL_INTERVAL = 0.25
 
 
 class WorkerGroup:
-    def __init__(self, stop: threading.Event) -> None:
-        self._stop = stop
+    def __init__(self, is_stopping: Callable[[], bool]) -> None:
+        self._is_stopping = is_stopping
         self._errors: list[BaseException] = []
         # The messages that failed since the last success. One that fails repeatedly counts once.
         self._failed_message_ids: set[str] = set()
@@ -49,13 +50,13 @@ class WorkerGroup:
             raise self._errors[0]
 
     def is_active(self) -> bool:
-        return not self._stop.is_set() and not self._errors
+        return not self._is_stopping() and not self._errors
 
     def pause_loop(self, duration: float) -> None:
         """Sleeps for `duration` seconds, or until the group stops."""
         deadline = read_clock() + duration
         while self.is_active() and (remaining := deadline - read_clock()) > 0:
-            self._stop.wait(min(remaining, _STOP_POLL_INTERVAL))
+            time.sleep(min(remaining, _STOP_POLL_INTERVAL))
 
     def record_success(self) -> None:
         self._failed_message_ids.clear()

@@ -43,7 +43,7 @@ final class Shell implements AutoCloseable {
       return new String(Files.readAllBytes(outputFile), UTF_8);
     }
 
-    private String readErrors() throws IOException {
+    String readErrors() throws IOException {
       return new String(Files.readAllBytes(errorFile), UTF_8);
     }
   }

@@ -1,0 +1,119 @@
+"""The entry point and the queues. Each method has the meaning of its blocking namesake."""
+
+import asyncio
+import threading
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any
+
+from .. import _client, _lease, _queue, _task
+from .._models import Message
+from .._protocol import DEFAULT_TTL
+from ._lease import Lease, Task
+from ._threads import Wrapper, run_call, start_thread, wrap_method
+from ._worker import HandlerCall
+
+
+class Queue(Wrapper[_queue.Queue]):
+    """Like `wayline.Queue`."""
+
+    @property
+    def name(self) -> str:
+        return self._blocking.name
+
+    enqueue = wrap_method(_queue.Queue.enqueue)
+    enqueue_batch = wrap_method(_queue.Queue.enqueue_batch)
+    ack = wrap_method(_queue.Queue.ack)
+    nack = wrap_method(_queue.Queue.nack)
+    extend = wrap_method(_queue.Queue.extend)
+    get_status = wrap_method(_queue.Queue.get_status)
+    configure = wrap_method(_queue.Queue.configure)
+    purge = wrap_method(_queue.Queue.purge)
+    redrive = wrap_method(_queue.Queue.redrive)
+    delete = wrap_method(_queue.Queue.delete)
+
+    async def dequeue(
+        self, max_messages: int = 1, *, visibility: float = DEFAULT_TTL, wait: float | None = 0
+    ) -> list[Message]:
+        return await run_call(
+            lambda: self._blocking.dequeue(max_messages, visibility=visibility, wait=wait),
+            release=lambda messages: self._blocking.nack(messages, refund_attempt=True),
+        )
+
+    async def receive_task(
+        self, *, visibility: float = DEFAULT_TTL, wait: float | None = 0
+    ) -> Task | None:
+        task = await run_call(
+            lambda: self._blocking.receive_task(visibility=visibility, wait=wait),
+            release=lambda task: task._refund_attempt(None) if task else None,
+        )
+        return Task(task) if task else None
+
+    async def run_worker(
+        self,
+        handler: Callable[[Task], Awaitable[object]],
+        *,
+        visibility: float = DEFAULT_TTL,
+        stop: asyncio.Event | None = None,
+        concurrency: int = 1,
+        task_timeout: float | None = None,
+    ) -> None:
+        """Awaits `handler` for each task. It is cancelled at a loss and at `task_timeout`.
+
+        Setting `stop` lets the running handlers finish. Cancelling this coroutine cancels them,
+        and refunds their attempts.
+        """
+        loop = asyncio.get_running_loop()
+        cancelled = threading.Event()
+
+        def call_handler(task: _task.Task) -> object:
+            return HandlerCall(loop, handler, task).run_handler(cancelled)
+
+        def is_stopping() -> bool:
+            return cancelled.is_set() or (stop is not None and stop.is_set())
+
+        result = start_thread(
+            lambda: self._blocking._run_worker(
+                call_handler, visibility, is_stopping, concurrency, task_timeout
+            )
+        )
+        try:
+            await asyncio.wrap_future(result)
+        except asyncio.CancelledError:
+            cancelled.set()
+            await asyncio.wrap_future(result)
+            raise
+
+
+class Client(Wrapper[_client.Client]):
+    """Like `wayline.Client`, whose arguments it takes."""
+
+    def __init__(self, endpoints: str | Iterable[str] | None = None, **options: Any) -> None:
+        super().__init__(_client.Client(endpoints, **options))
+
+    get_lease = wrap_method(_client.Client.get_lease)
+    revoke_lease = wrap_method(_client.Client.revoke_lease)
+    read_state = wrap_method(_client.Client.read_state)
+    download_state = wrap_method(_client.Client.download_state)
+    list_queues = wrap_method(_client.Client.list_queues)
+    get_cluster_status = wrap_method(_client.Client.get_cluster_status)
+
+    async def lease(
+        self, key: str, *, ttl: float = DEFAULT_TTL, wait: float | None = None
+    ) -> Lease:
+        return Lease(
+            await run_call(
+                lambda: self._blocking.lease(key, ttl=ttl, wait=wait), release=_lease.Lease.release
+            )
+        )
+
+    def get_queue(self, name: str) -> Queue:
+        return Queue(self._blocking.get_queue(name))
+
+    def close(self) -> None:
+        self._blocking.close()
+
+    async def __aenter__(self) -> "Client":
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        self.close()
