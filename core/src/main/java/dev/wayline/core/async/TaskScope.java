@@ -2,7 +2,12 @@ package dev.wayline.core.async;
 
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lifetime of one root's tentative state. Its callbacks stop when it closes, and an exception
@@ -11,6 +16,7 @@ import java.util.function.Consumer;
 public final class TaskScope {
   private final Loop loop;
   private final Consumer<RuntimeException> onException;
+  private final Set<Runnable> closeListeners = new LinkedHashSet<>(0);
   private boolean isClosed;
 
   public TaskScope(Loop loop, Consumer<RuntimeException> onException) {
@@ -24,6 +30,21 @@ public final class TaskScope {
 
   public void close() {
     isClosed = true;
+    List.copyOf(closeListeners).forEach(Runnable::run);
+  }
+
+  /**
+   * Starts a long poll that is cancelled when the scope closes. After a cancellation {@code
+   * callback} does not run, and is not retained.
+   */
+  public <T> Cancellable startPoll(
+      Function<Consumer<T>, Cancellable> sender, Consumer<T> callback) {
+    Poll<T> poll = new Poll<>(callback);
+    if (!isClosed) {
+      closeListeners.add(poll.onClose);
+      poll.handle = sender.apply(poll::acceptResult);
+    }
+    return poll;
   }
 
   public void runTask(Runnable task) {
@@ -48,5 +69,29 @@ public final class TaskScope {
 
   public Cancellable scheduleTask(long delayMillis, Runnable task) {
     return loop.schedule(delayMillis, () -> runTask(task));
+  }
+
+  private final class Poll<T> implements Cancellable {
+    final Runnable onClose = this::cancel;
+    Cancellable handle = Cancellable.NONE;
+    private @Nullable Consumer<T> callback;
+
+    Poll(Consumer<T> callback) {
+      this.callback = callback;
+    }
+
+    void acceptResult(T result) {
+      closeListeners.remove(onClose);
+      if (callback != null) {
+        guardCallback(callback).accept(result);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      closeListeners.remove(onClose);
+      callback = null;
+      handle.cancel();
+    }
   }
 }

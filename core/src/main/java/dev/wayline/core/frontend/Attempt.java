@@ -28,9 +28,6 @@ final class Attempt implements Cancellable {
   /** The part of a short timeout that is kept for the commit after a wait. */
   private static final int COMMIT_RESERVE_MILLIS = 1000;
 
-  /** Bounds the time for which {@code next} delays a call that has succeeded. */
-  private static final int NEXT_TIMEOUT_MILLIS = 5000;
-
   private static final int MIN_LONG_POLL_MILLIS = 1000;
 
   private final Loop loop;
@@ -111,8 +108,12 @@ final class Attempt implements Cancellable {
     return (int) Math.max(1, arrivalMillis + getTimeoutMillis() - loop.getMonotonicMillis());
   }
 
+  boolean isFirstAttempt() {
+    return requestKey != null && requestKey.getFirstAttempt();
+  }
+
   boolean isFirstLongPoll() {
-    return requestKey != null && requestKey.getFirstAttempt() && waitMillis >= MIN_LONG_POLL_MILLIS;
+    return isFirstAttempt() && waitMillis >= MIN_LONG_POLL_MILLIS;
   }
 
   /** Runs {@code onEnd} when the wait ends or is cancelled, unless a command is sent before. */
@@ -165,14 +166,7 @@ final class Attempt implements Cancellable {
     }
     if (!isFinished) {
       timer.cancel();
-      long maxTimeoutMillis =
-          command.getDequeue().getIsNext()
-              ? loop.getMonotonicMillis() - arrivalMillis + NEXT_TIMEOUT_MILLIS
-              : Long.MAX_VALUE;
-      command
-          .setRoot(root.toRef())
-          .setWaitMs(waitMillis)
-          .setTimeoutMs((int) Math.min(maxTimeoutMillis, getTimeoutMillis()));
+      command.setRoot(root.toRef()).setWaitMs(waitMillis).setTimeoutMs(getTimeoutMillis());
       openWait = sender.sendCommand(command.build(), arrivalMillis, onReply);
     }
     return command.getRequest();

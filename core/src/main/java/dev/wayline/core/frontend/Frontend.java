@@ -58,7 +58,7 @@ public final class Frontend {
     this.enqueue = new EnqueueOperation(directory, maxOpenCount);
     this.dequeue = new DequeueOperation(directory, new PollLimiter(maxOpenCount, totalCount / 4));
     this.complete = new CompleteOperation(directory, state);
-    this.receipts = new ReceiptOperations(directory);
+    this.receipts = new ReceiptOperations(directory, storage.featureLevel());
     this.queues = new QueueAdministration(directory);
   }
 

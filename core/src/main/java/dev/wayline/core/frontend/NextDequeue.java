@@ -10,6 +10,7 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
+import dev.wayline.core.runtime.Outcomes;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * The {@code next} of a completion or an acknowledgement. If that call goes to the partition's own
  * root, the dequeue travels behind it and shares its commit. Otherwise it follows the call's
  * success.
+ *
+ * <p>A dequeue that overtakes its call is refused with {@code NOT_FOUND}, and is sent again after
+ * the call's success. One that may have taken messages without returning them makes the whole
+ * call's outcome unknown, because only a retry can deliver them.
  */
 final class NextDequeue {
 
@@ -45,14 +50,24 @@ final class NextDequeue {
     }
   }
 
-  /** Reports the messages, after the call has succeeded. */
+  /** Reports the messages or ends the attempt. Call it after the call has succeeded. */
   void awaitMessages(Consumer<DequeueResponse> onMessages) {
     callback = onMessages;
-    if (reply != null && reply.getFailure().getCode() != FailureCode.NOT_FOUND) {
+    if (reply == null || reply.getFailure().getCode() == FailureCode.NOT_FOUND) {
+      if (!isOpen) {
+        sendDequeue(dequeue);
+      }
+    } else if (mayHideDeliveries(reply)) {
+      attempt.sendFailure(Outcomes.toUnknown(reply.getFailure()));
+    } else {
       onMessages.accept(PartitionCaller.toDequeueResponse(reply));
-    } else if (!isOpen) {
-      sendDequeue(dequeue);
     }
+  }
+
+  /** The failure of a retry says nothing about what an earlier attempt has taken. */
+  private boolean mayHideDeliveries(Reply result) {
+    return result.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN
+        || (result.hasFailure() && !attempt.isFirstAttempt());
   }
 
   private void sendDequeue(Command.Dequeue.Builder operation) {

@@ -68,7 +68,7 @@ final class QueueAdministration {
     runSteps(
         attempt,
         QueueDirectory.newCommand(Validation.checkQueue(request.getQueue())).setFindQueue(EMPTY),
-        Command.newBuilder().setGetCounts(EMPTY),
+        Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
         (queue, replies) -> {
           GetQueueResponse empty =
               GetQueueResponse.newBuilder()

@@ -16,9 +16,11 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.NackReason;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
@@ -53,8 +55,10 @@ final class ReceiptOperations {
           .build();
 
   private final QueueDirectory directory;
+  private final FeatureLevel featureLevel;
 
-  ReceiptOperations(QueueDirectory directory) {
+  ReceiptOperations(QueueDirectory directory, FeatureLevel featureLevel) {
+    this.featureLevel = featureLevel;
     this.directory = directory;
   }
 
@@ -86,13 +90,22 @@ final class ReceiptOperations {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     int delayMillis = Validation.checkDelay(request.getDelayMs());
+    Validation.checkError(request.getError(), request.getReceiptsCount());
+    Command.Settle.Builder nack = Command.Settle.newBuilder().setDurationMs(delayMillis);
+    Command.Release.Builder release = Command.Release.newBuilder().setDelayMs(delayMillis);
+    if ((!request.getError().isEmpty() || request.getRefundAttempt())
+        && featureLevel.isActive(FeatureLevel.RELEASE_0_3)) {
+      NackReason.Builder reason =
+          NackReason.newBuilder()
+              .setError(request.getError())
+              .setRefundAttempt(request.getRefundAttempt());
+      nack.setReason(reason);
+      release.setReason(reason);
+    }
     Operation operation =
         new Operation(
-            settle -> Command.newBuilder().setNack(settle.setDurationMs(delayMillis)),
-            holder ->
-                Command.newBuilder()
-                    .setRelease(
-                        Command.Release.newBuilder().setHolder(holder).setDelayMs(delayMillis)));
+            settle -> Command.newBuilder().setNack(settle.mergeFrom(nack.build())),
+            holder -> Command.newBuilder().setRelease(release.setHolder(holder)));
     runOperation(
         attempt,
         request.getQueue(),

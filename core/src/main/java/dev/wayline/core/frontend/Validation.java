@@ -24,6 +24,15 @@ final class Validation {
     return checkText(field, text, Limits.MAX_NAME_BYTES);
   }
 
+  /** Checks a nack's {@code error}, which is stored once for each receipt. */
+  static void checkError(String error, int receiptCount) {
+    long byteCount = Utf8.encodedLength(checkText("error", error, Limits.MAX_ERROR_BYTES));
+    checkSize(
+        "byte count of error times the number of receipts",
+        byteCount * receiptCount,
+        Limits.MAX_BATCH_BYTES);
+  }
+
   static Holder.Builder checkToken(long token) {
     if (token <= 0 || token >= 1L << 59) {
       throw createInvalid(

@@ -194,16 +194,21 @@ final class WaiterQueue {
     Call watcher = watchers.removeFirst();
     isTasksTurn = false;
     reservedPartition = watcher.getCommand().getAwaitRelease();
-    taskTimer =
-        root.getScope()
-            .scheduleTask(
-                TASK_TIMEOUT_MILLIS,
-                () -> {
-                  reservedPartition = null;
-                  onReservationEnded.run();
-                });
+    taskTimer = root.getScope().scheduleTask(TASK_TIMEOUT_MILLIS, this::expireTaskReservation);
     watcher.sendReply(Reply.getDefaultInstance());
     return true;
+  }
+
+  /**
+   * The woken partition had no consumer, and the other watchers may have none either. They are all
+   * woken without a reservation; those that then find the key held watch it again.
+   */
+  private void expireTaskReservation() {
+    reservedPartition = null;
+    while (!watchers.isEmpty()) {
+      watchers.removeFirst().sendReply(Reply.getDefaultInstance());
+    }
+    onReservationEnded.run();
   }
 
   private @Nullable Call pollWaiter() {

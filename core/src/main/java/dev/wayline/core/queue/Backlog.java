@@ -244,7 +244,9 @@ final class Backlog {
       messages.add(message);
       messageCount += MessageRules.countMessages(message.entry());
       taskCount += message.getKey().isEmpty() ? 0 : 1;
-      byteCount += Payloads.getSize(message.entry().getPayload());
+      byteCount +=
+          Payloads.getSize(message.entry().getPayload())
+              + message.entry().getMessage().getLastErrorBytes().size();
     }
   }
 }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.BlockedKey;
-import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.LaneState;
 import dev.wayline.core.proto.Reply;
@@ -14,6 +14,7 @@ import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.task.KeyClient;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,11 @@ final class BlockedTasks {
   private final Consumer<LaneCursor> onUnreadable;
   private final Map<String, Long> lockingSequences = new HashMap<>();
   private final Map<String, LaneCursor> cursors = new HashMap<>();
+  private final Map<String, Cancellable> watches = new HashMap<>();
+
+  /** The watched keys whose owners have not yet said whether they are held. */
+  private final Set<String> uncheckedKeys = new HashSet<>();
+
   private final SequencedSet<String> wokenKeys = new LinkedHashSet<>();
   private final Set<String> changedKeys = new LinkedHashSet<>();
   private long messageCount;
@@ -86,6 +92,10 @@ final class BlockedTasks {
     return !wokenKeys.isEmpty() && getCursor(wokenKeys.getFirst()).isLoading();
   }
 
+  boolean hasUncheckedKeys() {
+    return !uncheckedKeys.isEmpty();
+  }
+
   boolean isBusy(String key) {
     return lockingSequences.containsKey(key) || cursors.containsKey(key);
   }
@@ -107,7 +117,7 @@ final class BlockedTasks {
     String key = task.getMessage().getKey();
     addRow(key, getLanePrefix(key).withLong(task.getMessage().getSequence()), task);
     if (lockingSequences.remove(key, task.getMessage().getSequence())) {
-      watchKey(key, getCursor(key));
+      watchKey(key, Limits.MAX_WAIT_MILLIS);
     }
   }
 
@@ -196,7 +206,8 @@ final class BlockedTasks {
     cursors.put(key, cursor);
     partition.root.getMemory().addBytes(LANE_MEMORY_BYTES);
     if (!lockingSequences.containsKey(key)) {
-      watchKey(key, cursor);
+      uncheckedKeys.add(key);
+      watchKey(key, 0);
     }
     return cursor;
   }
@@ -211,35 +222,44 @@ final class BlockedTasks {
 
   private void closeLane(String key) {
     requireNonNull(cursors.remove(key)).close();
+    cancelWatch(key);
+    uncheckedKeys.remove(key);
     partition.root.getMemory().addBytes(-LANE_MEMORY_BYTES);
     wokenKeys.remove(key);
     changedKeys.add(key);
   }
 
-  private void watchKey(String key, LaneCursor cursor) {
-    Command.Builder command =
-        Command.newBuilder()
-            .setAwaitRelease(partition.getReference())
-            .setWaitMs(Limits.MAX_WAIT_MILLIS);
-    keys.queryKey(
+  private void watchKey(String key, int waitMillis) {
+    cancelWatch(key);
+    watches.put(
         key,
-        command,
-        answer -> {
-          Reply reply = answer.reply();
-          partition.scope.scheduleTask(
-              reply.hasFailure() ? RETRY_MILLIS : 0,
-              () -> {
-                if (!cursor.equals(cursors.get(key))) {
-                  return;
-                }
-                if (reply.getLease().getHeld()
-                    || Failures.isRetryable(reply.getFailure().getCode())) {
-                  watchKey(key, cursor);
-                } else {
-                  wakeKey(key);
-                }
-              });
-        });
+        keys.awaitRelease(
+            key,
+            partition.getReference(),
+            waitMillis,
+            // A local key replies in the middle of its own change, so the reply needs a new task.
+            reply ->
+                watches.put(
+                    key,
+                    partition.scope.scheduleTask(
+                        reply.hasFailure() ? RETRY_MILLIS : 0, () -> onWatchEnded(key, reply)))));
+  }
+
+  private void onWatchEnded(String key, Reply reply) {
+    watches.remove(key);
+    uncheckedKeys.remove(key);
+    if (reply.getLease().getHeld() || Failures.isRetryable(reply.getFailure().getCode())) {
+      watchKey(key, Limits.MAX_WAIT_MILLIS);
+    } else {
+      wakeKey(key);
+    }
+  }
+
+  private void cancelWatch(String key) {
+    Cancellable watch = watches.remove(key);
+    if (watch != null) {
+      watch.cancel();
+    }
   }
 
   private void wakeKey(String key) {

@@ -1,86 +1,76 @@
 package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
-import dev.wayline.core.proto.ClaimId;
-import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.proto.Reply;
+import dev.wayline.core.queue.ClaimRules.Block;
+import dev.wayline.core.queue.ClaimRules.Claim;
+import dev.wayline.core.queue.ClaimRules.Decision;
+import dev.wayline.core.queue.ClaimRules.Drop;
+import dev.wayline.core.queue.ClaimRules.RetryLater;
+import dev.wayline.core.queue.ClaimRules.RetryNow;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
-import dev.wayline.core.task.TaskRules;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives messages to a dequeue call: it acquires the keys of the tasks among them, and then claims
- * what it can. A task whose key is held is set aside, and the call tries again.
+ * what {@link ClaimRules} permits.
+ *
+ * <p>While a key is being acquired, its task can be purged or completed, the call can time out or
+ * be answered through a retry, and the root can be closed. So the row and the request record are
+ * read again afterwards, and a lease that leads to no claim is abandoned.
  */
 final class Claimer {
   private static final long RETRY_MILLIS = 1000;
-  private static final KeyReply NO_KEY = new KeyReply(Reply.getDefaultInstance(), 0, null);
 
   private final Partition partition;
   private final Root root;
   private final KeyClient keys;
+  private final KeyAcquirer acquirer;
   private final Backlog backlog;
   private final Listener listener;
-
-  /** The numbers of the acquisitions that may still lead to a claim. */
-  private final Set<Long> openClaimNumbers = new HashSet<>();
-
-  private final AcquisitionWindow window = new AcquisitionWindow();
-  private long lastClaimNumber;
-  private boolean hasRemoteKeys;
 
   /** Is told how an attempt has ended. */
   interface Listener {
     void onClaimed(Call call);
 
     void onNothingClaimed(Call call);
+
+    void onClaimFailure(Call call, Failure failure);
   }
 
-  private record Candidate(TakenMessage message, KeyReply grant) {
-    boolean isGranted() {
-      return message.getKey().isEmpty() || grant.reply().getToken() != 0;
-    }
-
-    Candidate withEntry(Entry entry) {
-      return new Candidate(new TakenMessage(entry, message.body()), grant);
-    }
-  }
+  private record Candidate(TakenMessage message, KeyReply grant) {}
 
   Claimer(Partition partition, KeyClient keys, Backlog backlog, Listener listener) {
     this.partition = partition;
     this.root = partition.root;
     this.keys = keys;
+    this.acquirer = new KeyAcquirer(partition, keys);
     this.backlog = backlog;
     this.listener = listener;
   }
 
   /** Returns whether the newest task's key was in another root. */
   boolean hasRemoteKeys() {
-    return hasRemoteKeys;
+    return acquirer.hasRemoteKeys();
   }
 
-  /** Returns whether further deliveries must wait, because the store cannot take their writes. */
+  /** Returns whether further deliveries must wait for the acquisitions in progress. */
   boolean isThrottled() {
-    return window.isFull() && root.getStorage().store().isPacingWrites();
+    return acquirer.isThrottled();
   }
 
   boolean isIdle() {
-    return openClaimNumbers.isEmpty();
+    return acquirer.isIdle();
+  }
+
+  void verifyClaim(Call call) {
+    acquirer.verifyClaim(call);
   }
 
   /**
@@ -90,125 +80,48 @@ final class Claimer {
    */
   Runnable startDelivery(Call call, List<TakenMessage> messages) {
     call.clearWaitListener();
-    long claimNumber = ++lastClaimNumber;
-    openClaimNumbers.add(claimNumber);
+    long claimNumber = acquirer.openClaim();
     List<Candidate> candidates = new ArrayList<>(messages.size());
     Runnable finish =
         Join.afterTwoCalls(
             () -> {
-              openClaimNumbers.remove(claimNumber);
+              acquirer.closeClaim(claimNumber);
               if (partition.scope.isClosed()) {
-                candidates.forEach(this::abandonKey);
+                candidates.forEach(each -> acquirer.abandonKey(each.message, each.grant));
               }
               partition.scope.runTask(() -> finishDelivery(call, candidates));
             });
-    queryKeys(
+    Join.<TakenMessage, Candidate>runAll(
         messages,
-        (task, callback) -> acquireKey(call.getCommand().getDequeue(), task, claimNumber, callback),
+        (message, onCandidate, _) ->
+            acquirer.acquireKey(
+                call.getCommand().getDequeue(),
+                message,
+                claimNumber,
+                grant -> onCandidate.accept(new Candidate(message, grant))),
         results -> {
           candidates.addAll(results);
           finish.run();
-        });
-    return finish;
-  }
-
-  /** Answers a request that has a record, with those of its deliveries that are still current. */
-  void replayDequeue(Call call, Outcome outcome) {
-    List<TakenMessage> messages = new ArrayList<>();
-    long sequence = 0;
-    for (int index = 0; index + 1 < outcome.getDeliveriesCount(); index += 2) {
-      sequence += outcome.getDeliveries(index);
-      Entry message = partition.findInFlight(sequence, outcome.getDeliveries(index + 1));
-      if (message != null) {
-        messages.add(new TakenMessage(message, null));
-      }
-    }
-    queryKeys(
-        messages,
-        (task, callback) ->
-            keys.queryKey(
-                task.getKey(),
-                Command.newBuilder().setCheckTask(partition.getHolder(task.entry())),
-                callback),
-        partition.scope.guardCallback(candidates -> finishReplay(call, candidates)));
-  }
-
-  /** Tells a key whether its lease was claimed. The commit also fences any earlier term. */
-  void verifyClaim(Call call) {
-    Command.VerifyClaim query = call.getCommand().getVerifyClaim();
-    Holder holder = query.getHolder();
-    Entry task = partition.findDelivery(holder.getTask().getSequence());
-    if (task != null
-        && TaskRules.isDelivery(task.getMessage(), query.getKey(), holder.getToken())) {
-      root.confirmReply(call, Reply.newBuilder().setToken(holder.getToken()).build());
-    } else if (query.getClaim().getTerm() == root.getTerm()
-        && openClaimNumbers.contains(query.getClaim().getNumber())) {
-      call.sendFailure(FailureCode.UNAVAILABLE, "concerns a claim that is in progress");
-    } else {
-      root.confirmReply(call, Reply.getDefaultInstance());
-    }
-  }
-
-  private void queryKeys(
-      List<TakenMessage> messages,
-      BiConsumer<TakenMessage, Consumer<KeyReply>> query,
-      Consumer<List<Candidate>> callback) {
-    Join.<TakenMessage, Candidate>runAll(
-        messages,
-        (message, onResult, _) -> {
-          if (message.getKey().isEmpty()) {
-            onResult.accept(new Candidate(message, NO_KEY));
-          } else {
-            query.accept(message, reply -> onResult.accept(new Candidate(message, reply)));
-          }
         },
-        callback,
         _ -> {});
-  }
-
-  private void acquireKey(
-      Command.Dequeue dequeue, TakenMessage task, long claimNumber, Consumer<KeyReply> callback) {
-    Lease.Builder lease =
-        Lease.newBuilder()
-            .setOwner(dequeue.getOwner())
-            .setTtlMs(dequeue.getVisibilityMs())
-            .setTask(partition.getTaskId(task.entry()))
-            .setClaim(ClaimId.newBuilder().setTerm(root.getTerm()).setNumber(claimNumber));
-    long startMillis = root.getStorage().loop().getMonotonicMillis();
-    window.recordStart();
-    keys.acquireKey(
-        task.getKey(),
-        Command.AcquireTask.newBuilder()
-            .setLease(lease)
-            .setDeliveredToken(task.entry().getMessage().getToken())
-            .build(),
-        grant -> {
-          partition.scope.runTask(
-              () ->
-                  window.recordEnd(
-                      root.getStorage().loop().getMonotonicMillis() - startMillis,
-                      grant.reply().hasFailure()));
-          callback.accept(grant);
-        });
+    return finish;
   }
 
   private void finishDelivery(Call call, List<Candidate> candidates) {
     List<Candidate> claimable = new ArrayList<>(candidates.size());
     Failure failure = null;
+    boolean hasHeldKey = false;
     for (Candidate candidate : candidates) {
-      Entry message = partition.findDelivery(candidate.message.getSequence());
-      if (!candidate.message.getKey().isEmpty()) {
-        hasRemoteKeys = candidate.grant.localKey() == null;
-      }
-      if (message != null && candidate.isGranted() && !keys.hasEnded(candidate.grant)) {
-        claimable.add(candidate.withEntry(message));
-      } else {
-        rejectCandidate(candidate, message);
-        failure =
-            candidate.grant.reply().hasFailure() ? candidate.grant.reply().getFailure() : failure;
+      switch (resolveCandidate(candidate)) {
+        case Claim(Entry row) ->
+            claimable.add(
+                new Candidate(new TakenMessage(row, candidate.message.body()), candidate.grant));
+        case Block _ -> hasHeldKey = true;
+        case RetryLater later -> failure = later.failure() == null ? failure : later.failure();
+        case RetryNow _, Drop _ -> {}
       }
     }
-    backlog.recordAttempt(claimable.isEmpty());
+    backlog.recordAttempt(claimable.isEmpty() && hasHeldKey);
     DequeueReply reply = new DequeueReply(partition, keys, call);
     if (!claimable.isEmpty()
         && root.getDeduplicator().isNew(call)
@@ -218,18 +131,46 @@ final class Claimer {
       listener.onClaimed(call);
       return;
     }
-    claimable.forEach(candidate -> rejectCandidate(candidate, candidate.message.entry()));
+    for (Candidate candidate : claimable) {
+      acquirer.abandonKey(candidate.message, candidate.grant);
+      backlog.returnDelivery(candidate.message.getSequence());
+    }
     if (failure != null) {
-      call.sendFailure(failure);
+      listener.onClaimFailure(call, failure);
     } else {
       listener.onNothingClaimed(call);
     }
   }
 
+  /** Returns the decision on {@code candidate}, and performs it unless it is a {@link Claim}. */
+  private Decision resolveCandidate(Candidate candidate) {
+    TakenMessage message = candidate.message;
+    Decision decision =
+        ClaimRules.decideClaim(
+            partition.findDelivery(message.getSequence()),
+            candidate.grant.reply(),
+            keys.hasEnded(candidate.grant));
+    switch (decision) {
+      case Claim _ -> {
+        return decision;
+      }
+      case Block(Entry row) -> {
+        partition.replaceDelivery(row, null);
+        backlog.blocked.addRefused(row);
+      }
+      case RetryNow _ -> backlog.returnDelivery(message.getSequence());
+      case RetryLater _ ->
+          partition.scope.scheduleTask(
+              RETRY_MILLIS, () -> backlog.returnDelivery(message.getSequence()));
+      case Drop _ -> backlog.blocked.unlockKey(message.entry());
+    }
+    acquirer.abandonKey(message, candidate.grant);
+    return decision;
+  }
+
   private Outcome claimMessages(Call call, List<Candidate> candidates, DequeueReply reply) {
     long deadlineMillis = root.getClockMillis() + call.getCommand().getDequeue().getVisibilityMs();
-    Outcome.Builder outcome = Outcome.newBuilder();
-    long previousSequence = 0;
+    List<Entry> claimedRows = new ArrayList<>(candidates.size());
     for (Candidate candidate : candidates) {
       TakenMessage message = candidate.message;
       // A key of this root reports the end of its lease in the same commit, so it is never asked.
@@ -239,69 +180,9 @@ final class Claimer {
               candidate.grant.reply().getToken(),
               candidate.grant.localKey() == null ? deadlineMillis : 0);
       partition.replaceDelivery(message.entry(), claimed);
-      reply.addDelivery(claimed, message.body(), candidate.grant);
-      for (int index = 0; index < MessageRules.countMessages(claimed); index++) {
-        outcome
-            .addDeliveries(message.getSequence() + index - previousSequence)
-            .addDeliveries(claimed.getMessage().getAttempt());
-        previousSequence = message.getSequence() + index;
-      }
+      reply.addClaimed(claimed, message.body(), candidate.grant);
+      claimedRows.add(claimed);
     }
-    return outcome.build();
-  }
-
-  /** Handles a candidate that is not claimed. {@code message} is null if it has been removed. */
-  private void rejectCandidate(Candidate candidate, @Nullable Entry message) {
-    abandonKey(candidate);
-    Reply reply = candidate.grant.reply();
-    Runnable returnDelivery = () -> backlog.returnDelivery(candidate.message.getSequence());
-    if (message == null) {
-      backlog.blocked.unlockKey(candidate.message.entry());
-    } else if (candidate.isGranted()) {
-      returnDelivery.run();
-    } else if (reply.hasFailure() || reply.hasHandOver()) {
-      // A key that has the task's completion is already handing it over.
-      partition.scope.scheduleTask(RETRY_MILLIS, returnDelivery);
-    } else {
-      partition.replaceDelivery(message, null);
-      backlog.blocked.addRefused(message);
-    }
-  }
-
-  private void abandonKey(Candidate candidate) {
-    keys.abandonKey(
-        candidate.message.getKey(),
-        partition.getTaskId(candidate.message.entry()),
-        candidate.grant);
-  }
-
-  private void finishReplay(Call call, List<Candidate> candidates) {
-    if (!root.getStorage().stateMemory().hasReplySpace()) {
-      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for replies");
-      return;
-    }
-    DequeueReply reply = new DequeueReply(partition, keys, call);
-    boolean isEmpty = true;
-    for (Candidate candidate : candidates) {
-      if (candidate.grant.reply().hasFailure()) {
-        call.sendFailure(candidate.grant.reply().getFailure());
-        return;
-      }
-      Entry message =
-          partition.findInFlight(
-              candidate.message.getSequence(), candidate.message.entry().getMessage().getAttempt());
-      if (message != null && candidate.isGranted()) {
-        reply.addDelivery(message, null, candidate.grant);
-        isEmpty = false;
-      }
-    }
-    // A server has repeated it. The client knows of no earlier attempt, and would take it for a
-    // call without effect.
-    if (isEmpty && call.getCommand().getRequest().getFirstAttempt()) {
-      call.sendFailure(
-          FailureCode.OUTCOME_UNKNOWN, "took messages whose visibility ended before the reply");
-    } else {
-      reply.sendAfterCommit();
-    }
+    return ClaimRules.encodeDeliveries(claimedRows);
   }
 }

@@ -2,12 +2,15 @@ package dev.wayline.core.queue;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Outcomes;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +29,15 @@ import org.jspecify.annotations.Nullable;
  * are in other roots are matched at once, so that their acquisitions overlap that commit.
  */
 final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
-  /** Gives the coordinator time to find messages in other partitions, before an empty reply. */
-  private static final long MATCH_MILLIS = 400;
+  /** A longer wait leaves the coordinator enough time to send the consumer to any message. */
+  private static final long MAX_SEARCHING_WAIT_MILLIS = 1999;
+
+  private static final long PAUSE_MILLIS = 20;
 
   final Backlog backlog;
   final Claimer claimer;
-  private static final long PAUSE_MILLIS = 20;
-
+  private final DequeueReplayer replayer;
+  private final MessageSearch search;
   private final Partition partition;
   private final Root root;
   private final Runnable onLoadChange;
@@ -45,6 +51,7 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
   private final List<Call> nextCalls = new ArrayList<>();
 
   private Transfer forcedTransfer = Transfer.getDefaultInstance();
+  private long lastClaimMillis = Long.MIN_VALUE;
   private boolean isDispatchScheduled;
 
   private boolean isPaused;
@@ -55,10 +62,35 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
     this.onLoadChange = onLoadChange;
     backlog = new Backlog(partition, keys, this);
     claimer = new Claimer(partition, keys, backlog, this);
+    replayer = new DequeueReplayer(partition, keys);
+    search = new MessageSearch(partition);
+  }
+
+  boolean isIdle() {
+    return claimer.isIdle() && search.isIdle();
+  }
+
+  /** Answers a query of a {@link MessageSearch}. */
+  void reportAvailableCount(Call call) {
+    if (call.getCommand().getGetCounts().getCoversQueue()) {
+      search.findMessages(call::sendReply);
+    } else if (root.isConfirmed()) {
+      long count = backlog.countDeliverable() + (backlog.blocked.hasUncheckedKeys() ? 1 : 0);
+      GetQueueResponse.Builder counts =
+          GetQueueResponse.newBuilder().setReadyCount(Math.max(0, count - waiters.size()));
+      call.sendReply(Reply.newBuilder().setCounts(counts).build());
+    } else {
+      root.afterCommit(() -> reportAvailableCount(call));
+    }
   }
 
   int getWaiterCount() {
     return waiters.size();
+  }
+
+  /** Returns whether messages are in flight, or were claimed after {@code clockMillis}. */
+  boolean hasDeliveriesSince(long clockMillis) {
+    return partition.getInFlightCount() > 0 || lastClaimMillis > clockMillis;
   }
 
   /** Returns the number of consumers that have found nothing here. */
@@ -84,8 +116,7 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
               .build();
       redirectCall(call, forcedTransfer.getTargetPartition());
     } else if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
-      call.sendFailure(
-          FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
+      refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     } else if (replaceEarlierAttempt(call)) {
       addWaiter(call);
     }
@@ -136,7 +167,7 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
   @Override
   public void onReadFailure(Failure failure) {
     if (!waiters.isEmpty()) {
-      pollWaiter().sendFailure(failure);
+      failCall(pollWaiter(), failure);
     }
     onMessagesReady();
   }
@@ -144,6 +175,7 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
   /** Answers a retry that arrived while the keys for {@code call} were being acquired. */
   @Override
   public void onClaimed(Call call) {
+    lastClaimMillis = root.getClockMillis();
     Call retry = waiters.remove(getRequestHash(call));
     if (retry != null) {
       replyOnce(retry, Outcomes.ACCEPTED);
@@ -157,6 +189,11 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
     } else {
       dequeueMessages(call);
     }
+  }
+
+  @Override
+  public void onClaimFailure(Call call, Failure failure) {
+    failCall(call, failure);
   }
 
   /** Returns false if {@code call} is itself the earlier attempt. */
@@ -174,7 +211,9 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
 
   private void addWaiter(Call call) {
     Command command = call.getCommand();
-    // It saves a call. Without a shared commit, it would also delay the reply by a whole delivery.
+    // A `next` that shares its call's commit goes first, which saves its consumer a dequeue call.
+    // Any
+    // other `next` goes last, so that it does not delay its call while an idle consumer waits.
     if (command.getDequeue().hasAfterRequest()) {
       waiters.putFirst(getRequestHash(call), call);
     } else {
@@ -189,10 +228,6 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
     if (command.getDequeue().hasAfterRequest()) {
       nextCalls.add(call);
       partition.markChanged();
-    } else if (command.getWaitMs() < MATCH_MILLIS
-        && partition.getQueue().getSpan() > 1
-        && !command.getDequeue().getIsNext()) {
-      partition.scope.scheduleTask(Math.min(MATCH_MILLIS, command.getTimeoutMs() / 2), endWait);
     } else {
       call.awaitWaitEnd(endWait);
     }
@@ -217,7 +252,10 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
       return;
     }
     boolean isLoading = backlog.isLoading();
-    endedWaits.removeIf(call -> tryEndWait(call, isLoading));
+    if (!endedWaits.isEmpty()) {
+      boolean mayDeliver = isLoading || backlog.blocked.hasUncheckedKeys() || backlog.hasReady();
+      endedWaits.removeIf(call -> tryEndWait(call, mayDeliver));
+    }
     while (!isLoading && partition.isRetired() && !waiters.isEmpty()) {
       Call call = pollWaiter();
       redirectCall(
@@ -231,14 +269,56 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
     }
   }
 
-  private boolean tryEndWait(Call call, boolean isLoading) {
-    if (isLoading && !isNearDeadline(call)) {
+  private boolean tryEndWait(Call call, boolean mayDeliver) {
+    if (!call.equals(waiters.get(getRequestHash(call)))) {
+      return true;
+    }
+    Command command = call.getCommand();
+    boolean mayContinue = !command.getDequeue().getIsNext() && !isNearDeadline(call);
+    if (mayContinue && mayDeliver) {
+      pauseDispatch();
       return false;
     }
-    if (waiters.remove(getRequestHash(call), call)) {
+    if (mayContinue
+        && partition.getQueue().getSpan() > 1
+        && command.getWaitMs() <= MAX_SEARCHING_WAIT_MILLIS) {
+      search.findMessages(reply -> finishSearch(call, reply));
+    } else {
+      waiters.remove(getRequestHash(call));
       replyEmpty(call, Outcomes.ACCEPTED);
     }
     return true;
+  }
+
+  private void finishSearch(Call call, Reply result) {
+    if (!waiters.remove(getRequestHash(call), call)) {
+      return;
+    }
+    int[] indexes =
+        IntStream.range(0, result.getAvailableCountsCount())
+            .filter(index -> index != partition.getIndex() && result.getAvailableCounts(index) > 0)
+            .toArray();
+    if (result.hasFailure()) {
+      call.sendFailure(result.getFailure());
+    } else if (indexes.length == 0) {
+      replyEmpty(call, Outcomes.ACCEPTED);
+    } else {
+      redirectCall(call, indexes[root.getLoop().getRandom().nextInt(indexes.length)]);
+    }
+  }
+
+  private void refuseCall(Call call, String limit) {
+    String message = "The " + call.describeSubject() + " has reached " + limit + "; retry";
+    failCall(call, Failures.create(FailureCode.OVERLOADED, message));
+  }
+
+  /** A failed {@code next} could hide the success of its call, so it gets no messages instead. */
+  private void failCall(Call call, Failure failure) {
+    if (call.getCommand().getDequeue().getIsNext()) {
+      replyEmpty(call, Outcomes.ACCEPTED);
+    } else {
+      call.sendFailure(failure);
+    }
   }
 
   /** More tasks may be blocked than one call can pass before its deadline. */
@@ -258,8 +338,7 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
       if (backlog.hasReady()
           && (!root.getStorage().stateMemory().hasReplySpace() || lacksMemory())) {
         root.getStorage().counters().incrementCounter(Counter.MEMORY_REFUSALS);
-        pollWaiter()
-            .sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for deliveries");
+        refuseCall(pollWaiter(), "the server's memory limit for deliveries");
         continue;
       }
       if (claimer.isThrottled()) {
@@ -320,7 +399,7 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
     call.clearWaitListener();
     Outcome outcome = root.getDeduplicator().applyOnce(call, () -> emptyOutcome);
     if (outcome != null && outcome.getDeliveriesCount() > 0) {
-      claimer.replayDequeue(call, outcome);
+      replayer.replayDequeue(call, outcome);
     } else if (outcome != null) {
       root.confirmReply(call, partition.newReply(call).setOutcome(outcome).build());
     }

@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.wayline.api.Limits;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueRoutes;
@@ -55,6 +56,7 @@ final class Coordinator {
   private static final class Member {
     PartitionLoad load = PartitionLoad.getDefaultInstance();
     long loadMillis;
+    long lastDeliveryMillis;
     long pollNumber;
     boolean isPolled;
   }
@@ -109,10 +111,11 @@ final class Coordinator {
     return Iterables.any(
         members,
         member ->
-            member.load.getIdleConsumerCount()
-                    + member.load.getDequeuesPerSecond()
-                    + member.load.getWorkPerSecond()
-                != 0);
+            member.load.getHasDeliveries()
+                || member.load.getIdleConsumerCount()
+                        + member.load.getDequeuesPerSecond()
+                        + member.load.getWorkPerSecond()
+                    != 0);
   }
 
   private void startTicks() {
@@ -129,11 +132,15 @@ final class Coordinator {
       resizeQueue(loads);
     }
     closeRetiredPartitions();
-    if (loads.stream().allMatch(load -> load.getIdleConsumerCount() == 0)) {
-      applyMoves(MatchingRules.moveBusyConsumers(loads), 0);
-    }
+    List<Move> moves =
+        MatchingRules.moveBusyConsumer(
+            loads,
+            Lists.transform(members, member -> member.lastDeliveryMillis),
+            root.getLoop().getRandom());
+    applyMoves(moves, 0);
     isTicking =
         isOversized()
+            || !moves.isEmpty()
             || loads.stream()
                 .anyMatch(load -> load.getWorkPerSecond() + load.getDequeuesPerSecond() != 0);
     if (isTicking) {
@@ -274,6 +281,9 @@ final class Coordinator {
             member.isPolled = false;
             member.load = reply.getLoad();
             member.loadMillis = root.getClockMillis();
+            if (member.load.getHasDeliveries() && member.load.getDequeuesPerSecond() > 0) {
+              member.lastDeliveryMillis = member.loadMillis;
+            }
             if (reply.hasFailure()) {
               pollLater(index, member, LoadReporter.WINDOW_MILLIS);
             }

@@ -3,9 +3,11 @@ package dev.wayline.core.queue;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueuedMessage;
@@ -19,10 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles the reply to a dequeue. Bodies and states are read while the commit is in flight. */
 final class DequeueReply {
+  /** A shorter visibility timeout can end during a normal commit, and is delivered regardless. */
+  private static final int MIN_CHECKED_VISIBILITY_MILLIS = 1000;
+
   private final Partition partition;
   private final KeyClient keys;
   private final Call call;
   private final List<Delivery.Builder> deliveries = new ArrayList<>();
+  private final List<Entry> entries = new ArrayList<>(1);
+  private final long initialUnsentEndCount;
+  private long validityEndMillis = Long.MAX_VALUE;
   private @Nullable Failure failure;
 
   /** The commit, and each read. */
@@ -32,16 +40,26 @@ final class DequeueReply {
     this.partition = partition;
     this.keys = keys;
     this.call = call;
+    this.initialUnsentEndCount = partition.unsent.getEndedCount();
+  }
+
+  /** As {@link #addDelivery}, for a delivery that this call has just claimed. */
+  void addClaimed(Entry entry, @Nullable ByteString body, KeyReply grant) {
+    if (checksValidity()) {
+      partition.unsent.recordClaim(entry);
+    }
+    addDelivery(entry, body, grant);
   }
 
   /** Adds a message or a batch that is in flight, and for a task its key's reply. */
   void addDelivery(Entry entry, @Nullable ByteString body, KeyReply grant) {
     QueuedMessage message = entry.getMessage();
     addReplyBytes(Payloads.getSize(entry.getPayload()));
+    entries.add(entry);
     int validMillis =
         MessageRules.isTask(entry)
             ? 0
-            : call.getMillisUntil(
+            : reportValidity(
                 partition.root.putNewRevision(
                     partition.getDeliveryKey(message.getSequence()), entry));
     if (MessageRules.isBatch(entry)) {
@@ -91,14 +109,17 @@ final class DequeueReply {
         Delivery.newBuilder()
             .setMessageId(Receipts.formatMessageId(partition.getIndex(), sequence))
             .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt))
-            .setAttempt(message.getAttempt());
+            .setAttempt(message.getAttempt() - message.getUnsentAttempts());
+    if (!message.getLastError().isEmpty()) {
+      delivery.setLastError(message.getLastError());
+    }
     deliveries.add(delivery);
     return delivery;
   }
 
   private void addGrant(Delivery.Builder delivery, KeyReply grant) {
     boolean isRevoked = grant.localKey() == null && grant.reply().getValidForMs() == 0;
-    delivery.setValidForMs(isRevoked ? 0 : call.getMillisUntil(grant.endMillis()));
+    delivery.setValidForMs(isRevoked ? 0 : reportValidity(grant.endMillis()));
     pendingCount++;
     addReplyBytes(keys.getStateBytes(grant));
     keys.readState(
@@ -110,6 +131,35 @@ final class DequeueReply {
           finishStep();
         },
         this::failStep);
+  }
+
+  /** Returns the {@code valid_for_ms} of a lease that ends at the monotonic {@code endMillis}. */
+  private int reportValidity(long endMillis) {
+    validityEndMillis = Math.min(validityEndMillis, endMillis);
+    return call.getMillisUntil(endMillis);
+  }
+
+  private boolean checksValidity() {
+    return call.getCommand().getDequeue().getVisibilityMs() >= MIN_CHECKED_VISIBILITY_MILLIS;
+  }
+
+  /** Returns whether the consumer has gone, or would drop a delivery as expired. */
+  private boolean isLate() {
+    long remainingMillis = validityEndMillis - partition.root.getLoop().getMonotonicMillis();
+    return !call.isLive() || (checksValidity() && remainingMillis < Limits.MIN_TTL_MILLIS);
+  }
+
+  /** Returns whether a delivery may have ended as unsent, after which nobody may receive it. */
+  private boolean mayHaveEndedUnsent() {
+    return partition.unsent.getEndedCount() != initialUnsentEndCount
+        && (partition.scope.isClosed() || !entries.stream().allMatch(this::isInFlight));
+  }
+
+  private boolean isInFlight(Entry entry) {
+    Entry row = partition.findDelivery(entry.getMessage().getSequence());
+    return row != null
+        && MessageRules.isInFlight(row)
+        && row.getMessage().getAttempt() == entry.getMessage().getAttempt();
   }
 
   private void addReplyBytes(long byteCount) {
@@ -127,8 +177,19 @@ final class DequeueReply {
     }
     if (failure != null) {
       call.sendFailure(failure);
+    } else if (partition.scope.isClosed()) {
+      sendDeliveries(/* isLate= */ false);
+    } else {
+      partition.scope.runTask(() -> sendDeliveries(isLate()));
+    }
+  }
+
+  private void sendDeliveries(boolean isLate) {
+    if (isLate || mayHaveEndedUnsent()) {
+      call.sendFailure(FailureCode.OUTCOME_UNKNOWN, "was committed too late for its deliveries");
       return;
     }
+    entries.forEach(partition.unsent::recordReply);
     DequeueResponse.Builder response = DequeueResponse.newBuilder();
     deliveries.forEach(response::addMessages);
     call.sendReply(partition.newReply(call).setDeliveries(response).build());

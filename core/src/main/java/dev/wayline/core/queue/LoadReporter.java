@@ -207,7 +207,10 @@ final class LoadReporter {
       taskCount = 0;
       dequeueCount = 0;
     }
-    PartitionLoad.Builder load = rates.toBuilder().setBatchSize(batchSize);
+    PartitionLoad.Builder load =
+        rates.toBuilder()
+            .setBatchSize(batchSize)
+            .setHasDeliveries(consumers.hasDeliveriesSince(nowMillis - WINDOW_MILLIS));
     long deliverableCount = consumers.backlog.countDeliverable();
     if (deliverableCount == 0
         || consumers.getWaiterCount() > deliverableCount / Math.max(1, batchSize)) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -15,9 +16,6 @@ import java.util.stream.IntStream;
  */
 final class MatchingRules {
   private static final int DELAY_TOLERANCE_MILLIS = 300;
-
-  /** A forced transfer takes the dequeues of about this fraction of a second. */
-  private static final int FORCED_DIVISOR = 16;
 
   /** A larger transfer is limited to a partition's fair share, and its effect is awaited. */
   private static final int SMALL_TRANSFER_COUNT = 32;
@@ -32,7 +30,8 @@ final class MatchingRules {
 
   /** Returns whether a coordinator that knows {@code assumed} could decide otherwise. */
   static boolean isDifferent(PartitionLoad assumed, PartitionLoad load) {
-    return exceedsRatio(assumed.getUnservedCount(), load.getUnservedCount(), 2)
+    return assumed.getHasDeliveries() != load.getHasDeliveries()
+        || exceedsRatio(assumed.getUnservedCount(), load.getUnservedCount(), 2)
         || exceedsRatio(assumed.getIdleConsumerCount(), load.getIdleConsumerCount(), 1.5)
         || exceedsRatio(assumed.getWorkPerSecond(), load.getWorkPerSecond(), 1.25)
         || exceedsRatio(assumed.getDequeuesPerSecond(), load.getDequeuesPerSecond(), 2)
@@ -99,25 +98,39 @@ final class MatchingRules {
     return moves;
   }
 
-  /** Sends a few busy consumers from the shortest delays to the longest, so that none starves. */
-  static List<Move> moveBusyConsumers(List<PartitionLoad> loads) {
-    List<Integer> sources = sortByDelay(loads, load -> load.getDequeuesPerSecond() > 0);
-    List<Integer> targets = sortByDelay(loads, load -> load.getUnservedCount() > 0).reversed();
-    List<Move> moves = new ArrayList<>();
-    for (int rank = 0; rank < Math.min(sources.size(), targets.size()); rank++) {
-      PartitionLoad source = loads.get(sources.get(rank));
-      if (isMuchLonger(loads.get(targets.get(rank)).getDelayMs(), source.getDelayMs())) {
-        Transfer.Builder transfer =
-            Transfer.newBuilder().setTargetPartition(targets.get(rank)).setIsForced(true);
-        moves.add(
-            new Move(
-                sources.get(rank),
-                transfer
-                    .setConsumerCount(Math.ceilDiv(source.getDequeuesPerSecond(), FORCED_DIVISOR))
-                    .build()));
-      }
+  /**
+   * Sends one busy consumer to the partition whose messages have been without a dequeue for the
+   * longest time. The source is random, because the holder of a delivery may never return.
+   *
+   * @param lastDeliveryMillis for each partition, when it last delivered messages
+   */
+  static List<Move> moveBusyConsumer(
+      List<PartitionLoad> loads, List<Long> lastDeliveryMillis, RandomGenerator random) {
+    int target =
+        IntStream.range(0, loads.size())
+            .filter(index -> isStarved(loads.get(index)))
+            .boxed()
+            .min(Comparator.comparing(lastDeliveryMillis::get))
+            .orElse(-1);
+    int[] sources =
+        IntStream.range(0, loads.size())
+            .filter(index -> index != target && loads.get(index).getHasDeliveries())
+            .toArray();
+    if (target < 0 || sources.length == 0) {
+      return List.of();
     }
-    return moves;
+    return List.of(
+        new Move(
+            sources[random.nextInt(sources.length)],
+            Transfer.newBuilder()
+                .setTargetPartition(target)
+                .setConsumerCount(1)
+                .setIsForced(true)
+                .build()));
+  }
+
+  private static boolean isStarved(PartitionLoad load) {
+    return load.getUnservedCount() > 0 && load.getDequeuesPerSecond() == 0;
   }
 
   /**

@@ -2,9 +2,6 @@ package dev.wayline.core.queue;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -21,11 +18,12 @@ import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
-import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.Table;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -45,13 +43,17 @@ final class Partition {
   final Table table;
   final TaskScope scope;
   final CommandSender sender;
+  final UnsentDeliveries unsent = new UnsentDeliveries();
 
   /** Whoever changes it calls {@link #markChanged}. */
   final PartitionState.Builder state;
 
   private final Runnable onChange;
   private final RowKey deliveryPrefix;
-  private final Multiset<Long> deliveryReadyTimes = HashMultiset.create();
+
+  /** Has an entry for each delivery row. The table could list them only by scanning the root. */
+  private final Map<Long, Long> readyWallMillisBySequence = new HashMap<>();
+
   private QueueRoutes routes;
   private PartitionRef reference;
   private final NavigableSet<Long> batchSequences = new TreeSet<>();
@@ -125,9 +127,13 @@ final class Partition {
         : reply;
   }
 
-  /** Sends a command with the queue's entry. The callback runs unless the root has been closed. */
+  /**
+   * Sends a command with the queue's entry. Closing the root ends the command's wait, and drops
+   * {@code callback}.
+   */
   void sendCommand(RootId destination, Command.Builder command, Consumer<Reply> callback) {
-    sender.sendCommand(destination, command.setQueue(getQueue()), scope.guardCallback(callback));
+    command.setQueue(getQueue());
+    scope.startPoll(onReply -> sender.sendCommand(destination, command, onReply), callback);
   }
 
   /** Returns the first of {@code count} new sequence numbers. */
@@ -190,9 +196,10 @@ final class Partition {
   }
 
   List<Entry> listDeliveries() {
-    return deliveryCount == 0
-        ? List.of()
-        : Lists.transform(table.listResident(deliveryPrefix), Row::getEntry);
+    return readyWallMillisBySequence.keySet().stream()
+        .sorted()
+        .map(sequence -> requireNonNull(findDelivery(sequence)))
+        .toList();
   }
 
   /** Replaces {@code previous}, which must be the message's present row. Null means no row. */
@@ -218,9 +225,10 @@ final class Partition {
         batchSequences.remove(message.getMessage().getSequence());
       }
       if (increment > 0) {
-        deliveryReadyTimes.add(MessageRules.getReadyWallMillis(message));
+        readyWallMillisBySequence.put(
+            message.getMessage().getSequence(), MessageRules.getReadyWallMillis(message));
       } else {
-        deliveryReadyTimes.remove(MessageRules.getReadyWallMillis(message));
+        readyWallMillisBySequence.remove(message.getMessage().getSequence());
       }
     }
   }
@@ -231,7 +239,7 @@ final class Partition {
 
   /** Returns when the oldest delivery became ready, or {@link Long#MAX_VALUE}. */
   long getFirstReadyWallMillis() {
-    return deliveryReadyTimes.elementSet().stream().reduce(Long.MAX_VALUE, Math::min);
+    return readyWallMillisBySequence.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
   int getInFlightCount() {

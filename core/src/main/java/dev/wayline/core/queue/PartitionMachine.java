@@ -110,7 +110,7 @@ final class PartitionMachine {
         root.confirmReply(call, Reply.getDefaultInstance());
       }
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
-      case GET_COUNTS -> confirmCounts(call);
+      case GET_COUNTS -> backlog.getLanes().dueCounter.updateCount(() -> sendCounts(call));
       case PURGE -> applyCounted(call, this::purgeMessages);
       case REDRIVE -> applyCounted(call, () -> backlog.getLanes().redriveDeadLetters());
       case AWAIT_LOAD -> load.awaitLoad(call);
@@ -173,7 +173,7 @@ final class PartitionMachine {
                 + backlog.blocked.getMessageCount()
                 + consumers.getWaiterCount()
             == 0
-        && consumers.claimer.isIdle()
+        && consumers.isIdle()
         && enqueuer.isIdle()
         && load.isIdle()
         && !backlog.getLanes().dueCounter.isScanning();
@@ -236,12 +236,12 @@ final class PartitionMachine {
     }
   }
 
-  private void confirmCounts(Call call) {
-    backlog
-        .getLanes()
-        .dueCounter
-        .updateCount(
-            () -> root.confirmReply(call, Reply.newBuilder().setCounts(countMessages()).build()));
+  private void sendCounts(Call call) {
+    if (call.getCommand().getGetCounts().getIsEstimate()) {
+      consumers.reportAvailableCount(call);
+    } else {
+      root.confirmReply(call, Reply.newBuilder().setCounts(countMessages()).build());
+    }
   }
 
   private void closeIfEmpty(Call call) {
@@ -272,6 +272,7 @@ final class PartitionMachine {
       // Only a task in flight can have been completed, and its follow-ups must not be lost.
       if (!MessageRules.isTask(message) || !MessageRules.isInFlight(message)) {
         partition.replaceDelivery(message, null);
+        partition.unsent.recordEnd(message);
         backlog.blocked.unlockKey(message);
         count += MessageRules.countMessages(message);
       }

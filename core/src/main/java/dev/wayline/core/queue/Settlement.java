@@ -1,11 +1,13 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
@@ -13,30 +15,28 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.TaskResult;
+import dev.wayline.core.queue.SettlementRules.Complete;
+import dev.wayline.core.queue.SettlementRules.Context;
+import dev.wayline.core.queue.SettlementRules.Ignore;
+import dev.wayline.core.queue.SettlementRules.Probe;
+import dev.wayline.core.queue.SettlementRules.Requeue;
+import dev.wayline.core.queue.SettlementRules.Transition;
+import dev.wayline.core.queue.SettlementRules.Update;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
-import dev.wayline.core.task.TaskRules;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends and extends deliveries: of plain messages by receipt, and of tasks by their keys' results. A
- * task stops being in flight only when its key has confirmed how the lease ended, so a task in a
- * lane has no completion anywhere, and can be purged.
+ * Ends and extends deliveries: of plain messages by receipt, and of tasks by their keys' results.
+ * It performs the transitions that {@link SettlementRules} decides.
  */
 final class Settlement {
-  /** The time after which a task's key is asked again, if it has not answered. */
-  private static final int CHECK_INTERVAL_MILLIS = 5000;
-
-  /** Outlasts the last write of a key's previous owner. */
-  private static final int RECOVERY_DELAY_MILLIS = 700;
-
   private static final int RECOVERY_CONCURRENCY = 64;
-  private static final int MIN_EXTENSION_MILLIS = 100;
+
   private static final ReceiptResult OK = ReceiptResult.newBuilder().setOk(true).build();
 
   private final Partition partition;
@@ -60,41 +60,38 @@ final class Settlement {
 
   void nackMessages(Call call) {
     Command.Settle nack = call.getCommand().getNack();
-    settleDeliveries(call, nack, message -> endDelivery(message, nack.getDurationMs()));
+    settleDeliveries(
+        call,
+        nack,
+        message ->
+            applyTransition(
+                message,
+                SettlementRules.nackDelivery(
+                    message, nack.getDurationMs(), nack.getReason(), createContext(message))));
   }
 
   void extendVisibility(Call call) {
     Command.Settle extend = call.getCommand().getExtend();
-    settleDeliveries(call, extend, message -> extendDeadline(message, extend.getDurationMs()));
+    settleDeliveries(
+        call,
+        extend,
+        message ->
+            applyTransition(
+                message,
+                SettlementRules.extendDelivery(
+                    message, extend.getDurationMs(), createContext(message))));
   }
 
   /** Replaces a completed task with its follow-ups, or queues an unfinished one again. */
   void applyResult(Command.HandOver handOver) {
-    TaskResult result = handOver.getResult();
-    Entry task = partition.findDelivery(result.getTask().getSequence());
-    if (task == null) {
-      return;
-    }
-    switch (TaskRules.getEffect(task.getMessage(), result)) {
-      case COMPLETE -> {
-        partition.replaceDelivery(task, null);
-        backlog.blocked.unlockKey(task);
-        outbox.addFollowUps(partition.getReference().getHigh(), handOver.getFollowUps());
-      }
-      case END_DELIVERY -> endDelivery(task, result.getDelayMs());
-      case NONE -> {}
+    Entry task = partition.findDelivery(handOver.getResult().getTask().getSequence());
+    if (task != null) {
+      applyTransition(task, SettlementRules.applyResult(task, handOver, createContext(task)));
     }
   }
 
-  void expireDelivery(Entry message) {
-    if (MessageRules.isTask(message)) {
-      // A task's lease is its key's, so this deadline only says when to ask the key.
-      extendDeadline(message, CHECK_INTERVAL_MILLIS);
-      probeTask(message, () -> {});
-    } else {
-      partition.splitDelivery(message).forEach(part -> endDelivery(part, 0));
-      root.requestCommit();
-    }
+  void expireDelivery(Entry delivery) {
+    applyTransition(delivery, SettlementRules.expireDelivery(delivery, createContext(delivery)));
   }
 
   /** Loads the selected keys of tasks in flight: their lost owners may have left results behind. */
@@ -109,7 +106,7 @@ final class Settlement {
                 && isSelectedKeyRoot.test(partition.sender.getKeyRoot(task.getMessage().getKey()));
     List<Entry> tasks = partition.listDeliveries().stream().filter(isSelected).toList();
     partition.scope.scheduleTask(
-        RECOVERY_DELAY_MILLIS,
+        SettlementRules.PROBE_DELAY_MILLIS,
         () ->
             Pipeline.runSteps(
                 Iterables.filter(tasks, task -> findSameDelivery(task) != null),
@@ -130,23 +127,12 @@ final class Settlement {
   }
 
   private void onTaskProbed(Entry probed, Reply reply) {
-    Entry task = findSameDelivery(probed);
-    if (task == null) {
-      return;
+    Entry task = partition.findDelivery(probed.getMessage().getSequence());
+    if (task != null) {
+      long token = probed.getMessage().getToken();
+      applyTransition(
+          task, SettlementRules.applyProbeReply(task, token, reply, createContext(task)));
     }
-    if (reply.hasFailure() || reply.getToken() != 0) {
-      long delayMillis =
-          reply.hasFailure() ? RECOVERY_DELAY_MILLIS : reply.getValidForMs() + MIN_EXTENSION_MILLIS;
-      partition.replaceDelivery(
-          task, task.toBuilder().setDeadlineMs(root.getClockMillis() + delayMillis).build());
-      return;
-    }
-    if (reply.hasHandOver()) {
-      applyResult(reply.getHandOver());
-    } else {
-      endDelivery(task, 0);
-    }
-    root.requestCommit();
   }
 
   private @Nullable Entry findSameDelivery(Entry earlier) {
@@ -244,18 +230,39 @@ final class Settlement {
     return message == null || MessageRules.isTask(message) ? null : message;
   }
 
-  private void extendDeadline(Entry message, int durationMillis) {
-    partition.replaceDelivery(
-        message, MessageRules.extendDelivery(message, root.getClockMillis() + durationMillis));
+  private Context createContext(Entry delivery) {
+    return new Context(
+        partition.getQueue().getSettings(),
+        root.getClockMillis(),
+        partition.getWallMillis(),
+        partition.unsent.containsDelivery(delivery)
+            && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3));
   }
 
-  private void endDelivery(Entry message, int delayMillis) {
-    long dueWallMillis = MessageRules.computeDueWallMillis(partition.getWallMillis(), delayMillis);
-    partition.replaceDelivery(message, null);
-    backlog
-        .getLanes()
-        .addEntry(
-            MessageRules.endDelivery(message, partition.getQueue().getSettings(), dueWallMillis));
-    backlog.blocked.unlockKey(message);
+  private void applyTransition(Entry delivery, Transition transition) {
+    switch (transition) {
+      case Ignore() -> {}
+      case Update(Entry next) -> partition.replaceDelivery(delivery, next);
+      case Probe(Entry next) -> {
+        partition.replaceDelivery(delivery, next);
+        probeTask(next, () -> {});
+      }
+      case Complete(ByteString followUps) -> {
+        partition.replaceDelivery(delivery, null);
+        outbox.addFollowUps(partition.getReference().getHigh(), followUps);
+        onDeliveryEnded(delivery);
+      }
+      case Requeue(List<Entry> messages) -> {
+        partition.replaceDelivery(delivery, null);
+        messages.forEach(backlog.getLanes()::addEntry);
+        onDeliveryEnded(delivery);
+      }
+    }
+  }
+
+  private void onDeliveryEnded(Entry delivery) {
+    partition.unsent.recordEnd(delivery);
+    backlog.blocked.unlockKey(delivery);
+    root.requestCommit();
   }
 }

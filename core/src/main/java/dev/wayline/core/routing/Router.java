@@ -116,7 +116,10 @@ public final class Router implements CommandSender {
     if (command.getTimeoutMs() == 0) {
       command.setTimeoutMs(command.getWaitMs() + Limits.ATTEMPT_TIMEOUT_MILLIS);
     }
-    return sendCommand(command.setRoot(root.toRef()).build(), loop.getMonotonicMillis(), callback);
+    Call call =
+        new Call(loop, command.setRoot(root.toRef()).build(), loop.getMonotonicMillis(), callback);
+    routeCall(call);
+    return call::abandonWait;
   }
 
   @Override

@@ -16,7 +16,11 @@ public interface CommandSender {
    */
   Cancellable sendCommand(Command command, long arrivalMillis, Consumer<Reply> callback);
 
-  /** Sends a command that this server originates now, by default with the standard timeout. */
+  /**
+   * Sends a command that this server originates now, by default with the standard timeout.
+   *
+   * @return a handle that abandons a command with a wait, here and on its owner
+   */
   Cancellable sendCommand(RootId root, Command.Builder command, Consumer<Reply> callback);
 
   RootId getKeyRoot(String key);

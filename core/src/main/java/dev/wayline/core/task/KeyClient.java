@@ -10,8 +10,10 @@ import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.TaskId;
@@ -37,7 +39,10 @@ public final class KeyClient {
    * @param endMillis the monotonic time until which a reported lease is valid
    * @param localKey set if the reply came from this root, without a commit and without the state
    */
-  public record KeyReply(Reply reply, long endMillis, @Nullable RowKey localKey) {}
+  public record KeyReply(Reply reply, long endMillis, @Nullable RowKey localKey) {
+    /** Accompanies a plain message. */
+    public static final KeyReply NO_KEY = new KeyReply(Reply.getDefaultInstance(), 0, null);
+  }
 
   public KeyClient(Root root, CommandSender sender, TaskKeys localKeys) {
     this.root = root;
@@ -124,6 +129,16 @@ public final class KeyClient {
         sender.getKeyRoot(name),
         command.setKey(name),
         reply -> callback.accept(new KeyReply(reply, sentMillis + reply.getValidForMs(), null)));
+  }
+
+  /** Waits up to {@code waitMillis} for the turn of {@code partition} on the key {@code name}. */
+  public Cancellable awaitRelease(
+      String name, PartitionRef partition, int waitMillis, Consumer<Reply> callback) {
+    Command.Builder command =
+        Command.newBuilder().setKey(name).setAwaitRelease(partition).setWaitMs(waitMillis);
+    return root.getScope()
+        .startPoll(
+            onReply -> sender.sendCommand(sender.getKeyRoot(name), command, onReply), callback);
   }
 
   private @Nullable KeyRow findHeldKey(KeyReply grant) {

@@ -56,14 +56,18 @@ public final class TaskRules {
   /** Describes the end of {@code key}'s task lease by {@code command}, or by its expiry if null. */
   static Command.HandOver createResult(KeyState key, @Nullable Command command) {
     Command cause = requireNonNullElse(command, Command.getDefaultInstance());
+    TaskResult.Builder result =
+        TaskResult.newBuilder()
+            .setTask(key.getLease().getTask())
+            .setKey(key.getName())
+            .setToken(key.getToken())
+            .setCompleted(cause.hasComplete())
+            .setDelayMs(cause.getRelease().getDelayMs());
+    if (cause.getRelease().hasReason()) {
+      result.setReason(cause.getRelease().getReason());
+    }
     return Command.HandOver.newBuilder()
-        .setResult(
-            TaskResult.newBuilder()
-                .setTask(key.getLease().getTask())
-                .setKey(key.getName())
-                .setToken(key.getToken())
-                .setCompleted(cause.hasComplete())
-                .setDelayMs(cause.getRelease().getDelayMs()))
+        .setResult(result)
         .setFollowUps(cause.getComplete().getFollowUps())
         .build();
   }

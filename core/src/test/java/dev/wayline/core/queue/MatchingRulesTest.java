@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.queue.MatchingRules.Move;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class MatchingRulesTest {
@@ -66,14 +68,22 @@ class MatchingRulesTest {
   }
 
   @Test
-  void busyConsumerLeavesOnlyForAMuchLongerDelay() {
-    PartitionLoad served = createUnserved(100, 1000).toBuilder().setDequeuesPerSecond(8).build();
+  void busyConsumerVisitsTheStarvedPartitionThatDeliveredLeastRecently() {
+    PartitionLoad served =
+        createUnserved(100, 1000).toBuilder()
+            .setDequeuesPerSecond(8)
+            .setHasDeliveries(true)
+            .build();
+    PartitionLoad starved = createUnserved(1, 1000);
+    RandomGenerator random = new SplittableRandom(1);
 
-    assertThat(MatchingRules.moveBusyConsumers(List.of(served, createUnserved(1, 1400)))).isEmpty();
+    assertThat(MatchingRules.moveBusyConsumer(List.of(served, served), List.of(9L, 5L), random))
+        .isEmpty();
     assertThat(
             describeMoves(
-                MatchingRules.moveBusyConsumers(List.of(served, createUnserved(1, 2000)))))
-        .containsExactly("1 from 0 to 1");
+                MatchingRules.moveBusyConsumer(
+                    List.of(served, starved, starved), List.of(9L, 5L, 3L), random)))
+        .containsExactly("1 from 0 to 2");
   }
 
   @Test

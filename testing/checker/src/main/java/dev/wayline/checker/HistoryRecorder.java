@@ -144,6 +144,7 @@ public final class HistoryRecorder {
       CallEvents events = new CallEvents(template, request, response, deliveries, stagedSha256);
       first.recordEffects(events.getEffects());
       events.getObservations().forEach(HistoryRecorder.this::routeEvent);
+      replays.recordResponse(template, request, response);
       replays.checkAttempt(events.getObservations()).ifPresent(HistoryRecorder.this::routeEvent);
       openAttempts.remove(this);
     }

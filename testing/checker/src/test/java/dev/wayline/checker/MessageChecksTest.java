@@ -247,8 +247,23 @@ final class MessageChecksTest {
 
   @Test
   void acceptsRetriedDequeueThatOmitsDeliveriesOrFollowsEmptyResult() {
-    calls.recordAttempts(DEQUEUE, formatResult(), formatResult(1, 2), formatResult(2));
+    calls.recordAttempts(
+        "dequeue { queue: 'q' first_attempt: true }",
+        formatResult(),
+        formatResult(1, 2),
+        formatResult(2));
     assertThat(calls.findViolations()).doesNotContain(Check.APPLIED_TWICE);
+  }
+
+  @Test
+  void detectsNextThatHidesItsDelivery() {
+    recordEnqueue("", ENQUEUED);
+    calls.recordAttempts(
+        "ack { queue: 'q' next {} }",
+        "ack { next {} }",
+        "ack { next { messages { message_id: 'm' attempt: 1 " + formatBody(1) + " } } }");
+    recordAck(recordDelivery(1, "attempt: 2"));
+    assertThat(calls.findViolations()).containsExactly(Check.UNEXPLAINED_EFFECT);
   }
 
   @Test

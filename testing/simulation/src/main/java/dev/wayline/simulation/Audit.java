@@ -19,6 +19,7 @@ import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.NextMessages;
+import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.ReleaseRequest;
 import dev.wayline.api.v1.Response;
@@ -109,6 +110,26 @@ final class Audit {
         "No progress: a waiting consumer of %s did not get the task of the released key %s",
         queue,
         key);
+  }
+
+  /** Verifies that a purge ends the poll on the key of a blocked task. */
+  void verifyPurgeEndsWatch(String queue, String key) {
+    var acquire = AcquireRequest.newBuilder().setKey(key).setWaitMs(Limits.MAX_WAIT_MILLIS);
+    long token = clients.createCall(acquire).awaitSuccess().getAcquire().getToken();
+    EnqueueRequest.Builder enqueue = EnqueueRequest.newBuilder().setQueue(queue).setPartition(0);
+    enqueue
+        .addMessagesBuilder()
+        .setKey(key)
+        .setBody(clients.createPayload(HistoryRecorder.BODY_ID_BYTES));
+    clients.createCall(enqueue).awaitSuccess();
+    verify(consumeMessages(queue, 500).isEmpty(), "A task of the held key %s was delivered", key);
+    clients.createCall(PurgeQueueRequest.newBuilder().setQueue(queue)).awaitSuccess();
+    verify(
+        !cluster.getNetwork().keyWatches.isWatched(key),
+        "The purged queue %s still polls key %s",
+        queue,
+        key);
+    clients.createCall(ReleaseRequest.newBuilder().setKey(key).setToken(token)).awaitSuccess();
   }
 
   /** Verifies that the {@code next} of a refused completion hides no message. */

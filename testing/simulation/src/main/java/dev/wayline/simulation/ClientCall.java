@@ -42,6 +42,7 @@ final class ClientCall {
   private long retryMillis = MAX_RETRY_MILLIS;
   private int firstTimeoutMillis;
   private long startMillis;
+  private long attemptMillis;
   private int backoffMillis = 50;
   private HistoryRecorder.@Nullable Attempt firstAttempt;
   private Consumer<Response> callback = _ -> {};
@@ -110,6 +111,11 @@ final class ClientCall {
     }
   }
 
+  /** Returns when the newest attempt was sent, from which a response's validity counts. */
+  long getAttemptMillis() {
+    return attemptMillis;
+  }
+
   /** Runs the simulation until the call has ended. */
   Response awaitResponse() {
     List<Response> responses = new ArrayList<>();
@@ -135,6 +141,7 @@ final class ClientCall {
   }
 
   private void sendWithRetry(Request request) {
+    attemptMillis = scheduler.getMillis();
     AtomicBoolean isHandled = new AtomicBoolean();
     Consumer<Response> handler =
         response -> {

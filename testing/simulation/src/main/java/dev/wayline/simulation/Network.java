@@ -14,6 +14,7 @@ final class Network {
 
   private static final int MAX_FORWARDS_PER_SECOND = 300;
 
+  final KeyWatches keyWatches = new KeyWatches();
   private final VirtualScheduler scheduler;
   private final RandomSource random;
   private final Multiset<Link> blockedLinks = HashMultiset.create();

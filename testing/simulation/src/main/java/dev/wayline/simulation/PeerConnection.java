@@ -25,6 +25,7 @@ final class PeerConnection implements PeerTransport {
   public Cancellable call(String address, PeerRequest request, Callback callback) {
     loop.verifyCurrentLoop();
     Call call = new Call(address, request, callback);
+    call.onFinish = cluster.getNetwork().keyWatches.recordForward(loop, request.getForward());
     loop.sendOutput(call::sendRequest);
     return call;
   }
@@ -38,6 +39,7 @@ final class PeerConnection implements PeerTransport {
     private final Callback callback;
     private Cancellable peerHandle = Cancellable.NONE;
     private Runnable cancelOnPeer = () -> {};
+    private Runnable onFinish = () -> {};
     private boolean isFinished;
 
     Call(String address, PeerRequest request, Callback callback) {
@@ -112,6 +114,7 @@ final class PeerConnection implements PeerTransport {
           () -> {
             if (!isFinished) {
               isFinished = true;
+              onFinish.run();
               delivery.run();
             }
           });
@@ -122,6 +125,7 @@ final class PeerConnection implements PeerTransport {
       loop.verifyCurrentLoop();
       if (!isFinished) {
         isFinished = true;
+        onFinish.run();
         loop.sendOutput(
             () -> network.sendMessage(source, address, () -> cancelOnPeer.run(), () -> {}));
       }

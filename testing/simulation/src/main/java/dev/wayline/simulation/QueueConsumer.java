@@ -97,7 +97,9 @@ final class QueueConsumer {
               NackRequest.newBuilder()
                   .setQueue(queue)
                   .addAllReceipts(receipts)
-                  .setDelayMs(workload.drawDelayMillis());
+                  .setDelayMs(workload.drawDelayMillis())
+                  .setError(random.nextBoolean() ? "failed" : "")
+                  .setRefundAttempt(random.drawBoolean(0.2));
           default -> {
             AckRequest.Builder ack = AckRequest.newBuilder();
             drawNext().ifPresent(ack::setNext);

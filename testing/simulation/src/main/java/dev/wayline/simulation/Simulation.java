@@ -127,6 +127,8 @@ final class Simulation {
     audit.readKeys(keys);
     audit.awaitWakeUp(queues.getFirst(), keys.getFirst());
     audit.verifyRefusedNext(queues.getFirst(), keys.getFirst());
+    // A purge of a workload queue would let the checker excuse its lost messages.
+    audit.verifyPurgeEndsWatch("purged", keys.getFirst());
     clients.checkFinalHistory();
   }
 }

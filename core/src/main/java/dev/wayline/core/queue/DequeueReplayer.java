@@ -1,0 +1,90 @@
+package dev.wayline.core.queue;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.async.Join;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.task.KeyClient;
+import dev.wayline.core.task.KeyClient.KeyReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Answers a dequeue that has a request record, with those of its deliveries that are still current.
+ * A task's key is asked first, since only the key knows whether the lease still holds.
+ */
+final class DequeueReplayer {
+  private final Partition partition;
+  private final KeyClient keys;
+
+  private record CheckedDelivery(Entry entry, KeyReply lease) {}
+
+  DequeueReplayer(Partition partition, KeyClient keys) {
+    this.partition = partition;
+    this.keys = keys;
+  }
+
+  void replayDequeue(Call call, Outcome outcome) {
+    List<Entry> deliveries = new ArrayList<>();
+    for (ClaimRules.DeliveryId id : ClaimRules.decodeDeliveries(outcome)) {
+      Entry delivery = partition.findInFlight(id.sequence(), id.attempt());
+      if (delivery != null) {
+        deliveries.add(delivery);
+      }
+    }
+    Join.runAll(
+        deliveries,
+        this::checkLease,
+        partition.scope.guardCallback(
+            (List<CheckedDelivery> checked) -> finishReplay(call, checked)),
+        partition.scope.guardCallback(call::sendFailure));
+  }
+
+  private void checkLease(
+      Entry delivery, Consumer<CheckedDelivery> onChecked, Consumer<Failure> onFailure) {
+    if (!MessageRules.isTask(delivery)) {
+      onChecked.accept(new CheckedDelivery(delivery, KeyReply.NO_KEY));
+      return;
+    }
+    keys.queryKey(
+        delivery.getMessage().getKey(),
+        Command.newBuilder().setCheckTask(partition.getHolder(delivery)),
+        lease -> {
+          if (lease.reply().hasFailure()) {
+            onFailure.accept(lease.reply().getFailure());
+          } else {
+            onChecked.accept(new CheckedDelivery(delivery, lease));
+          }
+        });
+  }
+
+  private void finishReplay(Call call, List<CheckedDelivery> deliveries) {
+    if (!partition.root.getStorage().stateMemory().hasReplySpace()) {
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for replies");
+      return;
+    }
+    DequeueReply reply = new DequeueReply(partition, keys, call);
+    boolean isEmpty = true;
+    for (CheckedDelivery checked : deliveries) {
+      QueuedMessage message = checked.entry.getMessage();
+      Entry row = partition.findInFlight(message.getSequence(), message.getAttempt());
+      if (row != null && (!MessageRules.isTask(row) || checked.lease.reply().getToken() != 0)) {
+        reply.addDelivery(row, null, checked.lease);
+        isEmpty = false;
+      }
+    }
+    // A server has repeated this first attempt. The client knows of no earlier one, and would take
+    // an empty reply for a call without effect.
+    if (isEmpty && call.getCommand().getRequest().getFirstAttempt()) {
+      call.sendFailure(
+          FailureCode.OUTCOME_UNKNOWN, "took messages whose visibility ended before the reply");
+    } else {
+      reply.sendAfterCommit();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.core.port.Layout;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A partition's poll on a held key ends with its reason, and never keeps a free key from others.
+ */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class KeyWatchTest {
+  private static final String KEY = "key";
+
+  private final ScriptedCluster script;
+
+  KeyWatchTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void queuesWithoutConsumersDoNotBlockAReleasedKey(boolean isPurged) {
+    script.acquireKeys(List.of(KEY));
+    for (int index = 0; index < 60; index++) {
+      String queue = QUEUE + index;
+      script.createEnqueue(queue, List.of(script.createMessage(KEY))).awaitSuccess();
+      assertThat(script.dequeueMessages(newDequeue(queue).setWaitMs(0))).isEmpty();
+      if (isPurged) {
+        script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(queue)).awaitSuccess();
+      }
+    }
+    script.createRelease(KEY, 1).awaitSuccess();
+    long startMillis = script.scheduler.getMillis();
+
+    script.clients.createCall(AcquireRequest.newBuilder().setKey(KEY)).awaitSuccess();
+
+    assertThat(script.scheduler.getMillis() - startMillis).isLessThan(isPurged ? 400 : 1_000);
+  }
+
+  /** {@link KeyWatches} fails the run when the polls of discarded roots accumulate. */
+  @Test
+  void discardedRootsCancelTheirPolls() {
+    List<String> keys = IntStream.range(0, 50).mapToObj(index -> KEY + index).toList();
+    script.acquireKeys(keys);
+    script.enqueueMessages(keys);
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(3_000);
+
+    for (int count = 0; count < 12; count++) {
+      for (ServerProcess process : script.cluster.getProcesses()) {
+        TaskFaults.injectException(process, script.scheduler.getRandom());
+      }
+      ByteString body = script.enqueueMessage("");
+      script.measureMillisUntil(() -> bodies.contains(body));
+    }
+
+    script.cluster.getProcesses().forEach(TaskFaults::cancelPendingFault);
+    assertThat(script.getStatistics().getBlockedCount()).isEqualTo(keys.size());
+    assertThat(keys).anyMatch(script.cluster.getNetwork().keyWatches::isWatched);
+    script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
+    assertThat(keys).noneMatch(script.cluster.getNetwork().keyWatches::isWatched);
+  }
+}

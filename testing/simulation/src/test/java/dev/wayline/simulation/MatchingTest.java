@@ -1,0 +1,110 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Faults;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Consumers reach the messages of every partition. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class MatchingTest {
+  private static final int PARTITION_COUNT = 8;
+
+  private final ScriptedCluster script;
+
+  MatchingTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, true", "1500, false", "20000, true"})
+  void loneSlowConsumerGetsOlderMessageOfAnotherPartition(int workMillis, boolean namesPartition) {
+    script.configureQueue(QueueSettings.newBuilder());
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(PARTITION_COUNT));
+    ByteString olderBody = enqueueToPartition(5);
+    for (int count = 0; count < 20; count++) {
+      enqueueToPartition(0);
+    }
+
+    DequeueRequest.Builder dequeue = newDequeue(QUEUE);
+    if (namesPartition) {
+      dequeue.setPartition(0);
+    }
+    List<ByteString> bodies = new ArrayList<>();
+    while (bodies.size() < 10) {
+      bodies.addAll(consumeMessages(dequeue, workMillis));
+    }
+
+    assertThat(bodies).contains(olderBody);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "450, false", "450, true"})
+  void shortPollFindsReadyMessageInAnyPartition(int waitMillis, boolean namesPartition) {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(PARTITION_COUNT));
+    script.cluster.getStore().setFaults(Faults.TYPICAL);
+    RandomSource random = script.scheduler.getRandom();
+    for (int round = 0; round < 60; round++) {
+      ByteString body = enqueueToPartition(random.nextInt(PARTITION_COUNT));
+      if (round % 6 == 0) {
+        script.cluster.killAllServers();
+        script.cluster.startAllServers();
+      }
+      script.scheduler.runForMillis(random.drawLogUniform(1, 3_000));
+      DequeueRequest.Builder dequeue = newDequeue(QUEUE).setWaitMs(waitMillis);
+      if (namesPartition) {
+        dequeue.setPartition(random.nextInt(PARTITION_COUNT));
+      }
+
+      assertThat(consumeMessages(dequeue, 0)).as("round %d", round).containsExactly(body);
+    }
+  }
+
+  @Test
+  void shortPollFindsFreeTaskBehindHeldKeys() {
+    List<String> keys = List.of("held0", "held1", "held2", "held3", "free");
+    script.acquireKeys(keys.subList(0, 4));
+    List<ByteString> bodies = script.enqueueMessages(keys);
+
+    assertThat(consumeMessages(newDequeue(QUEUE).setWaitMs(0), 0))
+        .containsExactly(bodies.getLast());
+  }
+
+  private ByteString enqueueToPartition(int index) {
+    NewMessage message = script.createMessage("");
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(index);
+    script.clients.createCall(enqueue.addMessages(message)).awaitSuccess();
+    return message.getBody();
+  }
+
+  /** Dequeues once, following hints, and acknowledges after {@code workMillis}. */
+  private List<ByteString> consumeMessages(DequeueRequest.Builder dequeue, int workMillis) {
+    DequeueResponse response = script.clients.createCall(dequeue).awaitSuccess().getDequeue();
+    if (response.hasHintPartition()) {
+      return consumeMessages(dequeue.setPartition(response.getHintPartition()), workMillis);
+    }
+    if (response.getMessagesCount() > 0) {
+      script.scheduler.runForMillis(workMillis);
+      script.createAck(QUEUE, response.getMessagesList()).awaitSuccess();
+    }
+    return Lists.transform(response.getMessagesList(), Delivery::getBody);
+  }
+}

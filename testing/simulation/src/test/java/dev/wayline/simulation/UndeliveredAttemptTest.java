@@ -1,0 +1,157 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.NextMessages;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A message becomes a dead letter only through deliveries that a consumer has received. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class UndeliveredAttemptTest {
+  private static final int MESSAGE_COUNT = 300;
+  private static final int WORKER_COUNT = 30;
+
+  private final ScriptedCluster script;
+  private final Map<ByteString, Integer> attemptsByBody = new HashMap<>();
+
+  UndeliveredAttemptTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+    script.clients.flagAllFirstAttempts();
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "key, true, 30000, 6000",
+    "'', true, 30000, 6000",
+    "key, true, 30000, 13000",
+    "key, false, 30000, 6000",
+    "key, false, 3000, 6000",
+    "'', false, 3000, 6000",
+    "key, true, 3000, 6000"
+  })
+  void everyMessageReachesAWorkerAcrossStalledWrites(
+      String keyPrefix, boolean usesNext, int visibilityMillis, int stallMillis) {
+    List<ByteString> bodies =
+        script.enqueueMessages(
+            IntStream.range(0, MESSAGE_COUNT)
+                .mapToObj(index -> keyPrefix.isEmpty() ? "" : keyPrefix + index)
+                .toList());
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      script.scheduler.scheduleMillis(
+          7L * index, new Worker(usesNext, visibilityMillis)::dequeueMessage);
+    }
+    script.measureMillisUntil(() -> attemptsByBody.size() > MESSAGE_COUNT / 3);
+
+    script.cluster.setStoreRequestFilter((_, request) -> !request.isWrite());
+    script.scheduler.runForMillis(stallMillis);
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    script.scheduler.runUntil(() -> attemptsByBody.size() == MESSAGE_COUNT, 90_000);
+
+    assertThat(bodies).filteredOn(body -> !attemptsByBody.containsKey(body)).size().isZero();
+    assertThat(attemptsByBody.values()).containsOnly(1);
+  }
+
+  @Test
+  void deliveryOfTimedOutDequeueUsesNoAttempt() {
+    ByteString body = script.enqueueMessage("");
+    script.scheduler.runForMillis(1_000);
+    script.cluster.setStoreRequestFilter(
+        (_, request) ->
+            !request.isWrite() || !request.names().getFirst().matches(".*/(queue|shard)/.*"));
+    Response response =
+        script
+            .clients
+            .createCall(newDequeue(QUEUE).setVisibilityMs(5_000))
+            .withTimeoutMillis(200)
+            .withRetries(false)
+            .awaitResponse();
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(2_000));
+    assertThat(deliveries).extracting(Delivery::getBody).containsExactly(body);
+    assertThat(deliveries.getFirst().getAttempt()).isEqualTo(1);
+    script.scheduler.runForMillis(10_000);
+    assertThat(script.getStatistics().getDeadCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "key"})
+  void nackRefundsItsAttemptAndStoresItsError(String key) {
+    script.enqueueMessage(key);
+    Delivery first = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    var nack = NackRequest.newBuilder().setQueue(QUEUE).addReceipts(first.getReceipt());
+    script
+        .clients
+        .createCall(nack.setError("disk full").setRefundAttempt(true))
+        .withDeliveries(List.of(first))
+        .awaitSuccess();
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+
+    Delivery second = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    script.createNack(second, 0).awaitSuccess();
+    script.scheduler.runForMillis(1_000);
+
+    assertThat(first.hasLastError()).isFalse();
+    assertThat(second.getLastError()).isEqualTo("disk full");
+    assertThat(second.getAttempt()).isEqualTo(2);
+    assertThat(script.getStatistics().getDeadCount()).isEqualTo(1);
+  }
+
+  /** Like a client library, it drops a delivery whose validity has ended in transit. */
+  private final class Worker {
+    private final boolean usesNext;
+    private final int visibilityMillis;
+
+    Worker(boolean usesNext, int visibilityMillis) {
+      this.usesNext = usesNext;
+      this.visibilityMillis = visibilityMillis;
+    }
+
+    void dequeueMessage() {
+      ClientCall call =
+          script.clients.createCall(newDequeue(QUEUE).setVisibilityMs(visibilityMillis));
+      call.start(response -> handleMessages(call, response.getDequeue()));
+    }
+
+    private void handleMessages(ClientCall source, DequeueResponse response) {
+      if (response.getMessagesCount() == 0
+          || source.getAttemptMillis() + response.getMessages(0).getValidForMs()
+              < script.scheduler.getMillis()) {
+        dequeueMessage();
+        return;
+      }
+      Delivery delivery = response.getMessages(0);
+      attemptsByBody.put(delivery.getBody(), delivery.getAttempt());
+      var ack = AckRequest.newBuilder().setQueue(QUEUE).addReceipts(delivery.getReceipt());
+      if (usesNext) {
+        ack.setNext(NextMessages.newBuilder().setVisibilityMs(visibilityMillis));
+      }
+      ClientCall call = script.clients.createCall(ack).withDeliveries(List.of(delivery));
+      call.start(result -> handleMessages(call, result.getAck().getNext()));
+    }
+  }
+}
