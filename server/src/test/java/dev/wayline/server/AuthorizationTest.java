@@ -105,6 +105,10 @@ class AuthorizationTest {
         Request.getDescriptor().getRealOneofs().getFirst().getFields()) {
       String name = operation.getName();
       Request inScope = createRequest(operation, "key/a", "queue-a");
+      if (inScope.hasPutState()) {
+        inScope =
+            inScope.toBuilder().setPutState(inScope.getPutState().toBuilder().setSize(0)).build();
+      }
       assertRefused(transport, inScope, null, "UNAUTHENTICATED");
       assertRefused(transport, inScope, "wrong", "UNAUTHENTICATED");
       if (!FILTERED_OPERATIONS.contains(name)) {

@@ -43,17 +43,17 @@ final class UploadRpc extends MessageHandler<PutStateRequest> {
     queuedBytes += message.getData().size();
     queueMemory.reserveParsed(queuedBytes, parts.size());
     if (upload == null) {
+      upload =
+          stream.gateway.openUpload(
+              caller,
+              message.toBuilder().clearData().build(),
+              response -> stream.sendResult(response, Operation.PUT_STATE.resultField()));
       // grpc-js cancels with END_STREAM before RST_STREAM, so the end of the input proves nothing.
       if (message.getSha256().isEmpty() && !message.hasSize()) {
         throw new RefusedException(
             FailureCode.INVALID_ARGUMENT,
             "The first PutState message needs sha256 or size, which tell a complete value from a cancelled upload.");
       }
-      upload =
-          stream.gateway.openUpload(
-              caller,
-              message.toBuilder().clearData().build(),
-              response -> stream.sendResult(response, Operation.PUT_STATE.resultField()));
     }
     parts.add(message.getData());
     writeParts();
