@@ -26,7 +26,8 @@ def test_waiting_keeps_one_waiter_id_across_request_ids(fake, fake_client):
     fake.set_replies("acquire", held, held, create_grant())
     with fake_client.lease("key") as lease:
         assert (lease.token, lease.is_valid) == (7, True)
-    assert len(set(fake.get_values("acquire", "waiter_id"))) == 1
+    first_request_id = fake.get_values("acquire", "request_id")[0]
+    assert set(fake.get_values("acquire", "waiter_id")) == {first_request_id}
     assert len(set(fake.get_values("acquire", "request_id"))) == 3
     assert fake.get_values("release", "token") == [7]
     assert not lease.is_valid

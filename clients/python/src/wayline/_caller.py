@@ -177,6 +177,9 @@ class Caller:
                         self._read_cluster_time(endpoint, timeout), fields.get("partition_count")
                     )
                     fields["first_attempt"] = True
+                    if fields.get("waiter_id") == "":
+                        # The ID's time orders the waiter after a failover; later calls reuse it.
+                        fields["waiter_id"] = request.fields["waiter_id"] = fields["request_id"]
                     sent_at = read_clock()
                 target, headers, chunks = _encode_request(request, fields)
                 chunks = _stop_at_deadline(chunks, settle_by)

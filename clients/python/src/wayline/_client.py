@@ -1,7 +1,6 @@
 """The entry point."""
 
 import os
-import secrets
 import socket
 import ssl
 from collections.abc import Iterable
@@ -88,7 +87,7 @@ class Client:
             "key": key,
             "owner": self._get_owner(),
             "ttl_ms": encode_ttl("ttl", ttl),
-            "waiter_id": secrets.token_hex(16),
+            "waiter_id": "",  # Becomes the first call's request ID.
         }
         while True:
             fields["wait_ms"] = compute_wait_ms(deadline)

@@ -108,6 +108,7 @@ final class StateCommand extends ClientCommand {
             .setRelease(release)
             .setRequestId(requestId.value);
     resolveVersion(lease.key, expectedVersion).ifPresent(request::setExpectedVersion);
+    resolveMaxVersion(lease.key, expectedVersion).ifPresent(request::setMaxVersion);
     printResult(uploadState(request, source));
   }
 
@@ -147,6 +148,7 @@ final class StateCommand extends ClientCommand {
             .setToken(lease.token)
             .setRequestId(requestId.value);
     resolveVersion(lease.key, expectedVersion).ifPresent(request::setExpectedVersion);
+    resolveMaxVersion(lease.key, expectedVersion).ifPresent(request::setMaxVersion);
     printResult(sendRequest(Request.newBuilder().setDeleteState(request)).getDeleteState());
   }
 
@@ -160,6 +162,14 @@ final class StateCommand extends ClientCommand {
         ? option.value
         : Optional.of(getClient().getLease(key).getOrThrow().getStateVersion())
             .filter(version -> version != 0);
+  }
+
+  /** Keeps a late write with {@code --expected-version 0} from matching a later deletion. */
+  private Optional<Long> resolveMaxVersion(String key, ExpectedVersion option)
+      throws IOException, InterruptedException {
+    return option.value.equals(Optional.of(0L))
+        ? Optional.of(getClient().getLease(key).getOrThrow().getStateVersion())
+        : Optional.empty();
   }
 
   private PutStateResponse uploadState(PutStateRequest.Builder request, Path source)

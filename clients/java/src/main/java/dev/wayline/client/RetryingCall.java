@@ -27,6 +27,11 @@ final class RetryingCall implements Call {
     void startAttempt(Channel channel, Request request, Consumer<Response> callback);
   }
 
+  /**
+   * Is replaced by the call's generated request ID, whose time orders the waiter after a failover.
+   */
+  static final String NEW_WAITER_ID = "wl1-new";
+
   private static final int INITIAL_JITTER_MILLIS = 50;
   private static final int MAX_JITTER_MILLIS = 1_000;
 
@@ -133,6 +138,12 @@ final class RetryingCall implements Call {
     }
     requestId = dispatcher.requestIds.generateId();
     isFirstTransmission = true;
+    if (request.getAcquire().getWaiterId().equals(NEW_WAITER_ID)) {
+      request =
+          request.toBuilder()
+              .setAcquire(request.getAcquire().toBuilder().setWaiterId(requestId))
+              .build();
+    }
     if (request.hasEnqueue()) {
       int partitionCount = dispatcher.partitionCounts.selectCount(originalEnqueue);
       requestId = PartitionCounts.appendCount(requestId, partitionCount);

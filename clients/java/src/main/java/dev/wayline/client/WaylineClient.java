@@ -73,7 +73,7 @@ public final class WaylineClient implements AutoCloseable {
     AcquireRequest.Builder request =
         AcquireRequest.newBuilder().setKey(key).setOwner(owner).setTtlMs(ttlMillis);
     if (!wait.isZero()) {
-      request.setWaiterId(exchange.createUniqueId());
+      request.setWaiterId(RetryingCall.NEW_WAITER_ID);
     }
     long startNanos = System.nanoTime();
     while (true) {
@@ -90,6 +90,9 @@ public final class WaylineClient implements AutoCloseable {
         return new Outcome.Applied<>(granted.grants().get(0));
       }
       Outcome<Response> outcome = granted.reply().toOutcome();
+      if (request.getWaiterId().equals(RetryingCall.NEW_WAITER_ID)) {
+        request.setWaiterId(granted.reply().requestId());
+      }
       boolean mayContinue =
           outcome instanceof Outcome.Applied || outcome.isRefusedWith(FailureCode.LEASE_HELD);
       if (!mayContinue || Durations.computeWaitMillis(wait, startNanos) == 0) {

@@ -125,7 +125,10 @@ final class LeaseTest extends ClientTestBase {
     AcquireRequest original = first.request().getAcquire();
     AcquireRequest next = second.request().getAcquire();
     assertThat(next.getWaitMs()).isEqualTo(Limits.MAX_WAIT_MILLIS);
-    assertThat(next.getWaiterId()).isNotEmpty().isEqualTo(original.getWaiterId());
+    assertThat(next.getWaiterId())
+        .isNotEmpty()
+        .isEqualTo(original.getWaiterId())
+        .isEqualTo(original.getRequestId());
     assertThat(next.getRequestId()).isNotEqualTo(original.getRequestId());
   }
 

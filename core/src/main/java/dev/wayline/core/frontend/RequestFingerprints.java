@@ -23,6 +23,7 @@ final class RequestFingerprints {
           "partition",
           "partition_count",
           "expected_version",
+          "max_version",
           "next",
           "data",
           "state",

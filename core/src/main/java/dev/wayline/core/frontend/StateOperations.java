@@ -94,6 +94,9 @@ final class StateOperations {
     if (request.hasExpectedVersion()) {
       write.setExpectedVersion(request.getExpectedVersion());
     }
+    if (request.hasMaxVersion()) {
+      write.setMaxVersion(request.getMaxVersion());
+    }
     attempt.sendToKey(
         request.getKey(),
         Command.newBuilder().setWriteState(write),
@@ -145,6 +148,9 @@ final class StateOperations {
         createWrite(request.getToken(), request.getSequence()).setRelease(request.getRelease());
     if (request.hasExpectedVersion()) {
       write.setExpectedVersion(request.getExpectedVersion());
+    }
+    if (request.hasMaxVersion()) {
+      write.setMaxVersion(request.getMaxVersion());
     }
     return state -> publishValue(attempt, request, write.build(), state);
   }

@@ -36,8 +36,9 @@ public final class KeyReplies {
                   + key.getLease().getOwner()
                   + (command.getWaitMs() == 0 ? "\"; set wait_ms to wait for it" : "\"");
           case VERSION_MISMATCH ->
-              "expected_version is "
-                  + command.getWriteState().getExpectedVersion()
+              (KeyRules.exceedsMaxVersion(key, command.getWriteState())
+                      ? "max_version is " + command.getWriteState().getMaxVersion()
+                      : "expected_version is " + command.getWriteState().getExpectedVersion())
                   + ", but "
                   + subject
                   + " has version "

@@ -176,7 +176,7 @@ public final class KeyRules {
         write.getExpectedVersion() == 0
             ? !key.hasValue()
             : write.getExpectedVersion() == key.getVersion();
-    if (write.hasExpectedVersion() && !isExpected) {
+    if ((write.hasExpectedVersion() && !isExpected) || exceedsMaxVersion(key, write)) {
       return refuseCommand(entry, FailureCode.VERSION_MISMATCH);
     }
     Entry written =
@@ -189,6 +189,11 @@ public final class KeyRules {
             : withLease(
                 written,
                 key.getLease().toBuilder().setWriteSequence(writeSequence).setHasWritten(true)));
+  }
+
+  static boolean exceedsMaxVersion(KeyState key, Command.WriteState write) {
+    return write.hasMaxVersion()
+        && Long.compareUnsigned(key.getVersion(), write.getMaxVersion()) > 0;
   }
 
   private static Entry withNextVersion(Entry entry, @Nullable NewState state, long floor) {

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.Limits;
+import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.core.port.Cancellable;
@@ -11,6 +12,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
@@ -273,9 +275,20 @@ final class WaiterQueue {
     }
   }
 
+  /** A waiter that returns after a change of owner has its first call's time in a generated ID. */
   private Arrival createArrival(Call call) {
     long nowMillis = root.getLoop().getMonotonicMillis();
-    return new Arrival(nowMillis - call.getMillisUntil(nowMillis), arrivalCount++);
+    long ageMillis = call.getMillisUntil(nowMillis);
+    RequestKey request = call.getCommand().getRequest();
+    long waiterTimeMillis = RequestIds.parseTimeMillis(call.getCommand().getWaiterId());
+    long startTimeMillis = waiterTimeMillis != 0 ? waiterTimeMillis : request.getTimeMs();
+    // A first call's arrival is more exact than its client's estimate of the cluster time.
+    boolean isFirstCall = request.getFirstAttempt() && startTimeMillis == request.getTimeMs();
+    if (startTimeMillis != 0 && !isFirstCall) {
+      long clusterTimeMillis = root.getStorage().clusterClock().getTimeMillis(root.getLoop());
+      ageMillis = Math.max(ageMillis, clusterTimeMillis - startTimeMillis);
+    }
+    return new Arrival(nowMillis - ageMillis, arrivalCount++);
   }
 
   private void removePosition(String waiterId, Position position) {

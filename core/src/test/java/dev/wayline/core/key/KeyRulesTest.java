@@ -188,6 +188,21 @@ class KeyRulesTest {
     }
   }
 
+  @Test
+  void lateCreationWithMaxVersionDoesNotMatchALaterDeletion() {
+    acquireLease();
+    Command.WriteState.Builder create =
+        Command.WriteState.newBuilder().setExpectedVersion(0).setMaxVersion(0);
+    assertThat(writeState(create).getVersion()).isEqualTo(1);
+    applyCommand(
+        Command.newBuilder()
+            .setWriteState(
+                Command.WriteState.newBuilder().setHolder(FIRST_HOLDER).setExpectedVersion(1)),
+        0);
+    assertThat(writeState(create).getRefusal()).isEqualTo(FailureCode.VERSION_MISMATCH);
+    assertThat(writeState(create.setMaxVersion(2)).getVersion()).isEqualTo(3);
+  }
+
   private void stageValue(String sha256) {
     Command.Builder stage = Command.newBuilder().setStageState(FIRST_HOLDER);
     stage.getNewStateBuilder().getValueBuilder().setSha256(ByteString.fromHex(sha256));
