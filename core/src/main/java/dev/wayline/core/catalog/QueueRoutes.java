@@ -47,6 +47,11 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
     return format.getShardCount() > 0;
   }
 
+  /** Returns whether a task can be in the same root as its key, whatever that is. */
+  public boolean isInEveryShard() {
+    return isPacked() && entry.getPartitionCount() == getMaxCount();
+  }
+
   public boolean isInShard(int index) {
     return isPacked() && index >= entry.getRootPartitionCount();
   }

@@ -3,11 +3,6 @@ package dev.wayline.core.queue;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.wayline.api.Limits;
-import dev.wayline.core.async.Join;
-import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.proto.QueueEntry;
@@ -20,17 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
- * Sizes a queue, and matches its consumers to its messages. It runs beside partition 0 while the
- * queue needs it, and keeps one long poll on each partition, so its work grows with their number
- * and not with its square. It stores nothing: two coordinators only repeat each other's orders.
- *
- * <p>A queue shrinks in three steps. The catalog lowers the partition count. Each retired partition
- * drains, and then commits that it is closed at the queue's present version. The catalog reduces
- * the span, if it still has that version. A closed partition that gets a follow-up first raises the
- * version, so no message is ever outside the span.
+ * Matches a queue's consumers to its messages, and gives its loads to the {@link QueueSizer}. It
+ * runs beside partition 0 while the queue needs it, and keeps one long poll on each partition, so
+ * its work grows with their number and not with its square. It stores nothing: two coordinators
+ * only repeat each other's orders.
  */
 final class Coordinator {
   private static final long MATCH_DELAY_MILLIS = 10;
@@ -38,18 +28,11 @@ final class Coordinator {
   /** Lets transferred consumers arrive before their partition is asked again. */
   private static final long TRANSFER_MILLIS = 200;
 
-  private static final long MAX_CLOSE_DELAY_MILLIS = 30_000;
-
   private final Partition partition;
   private final Root root;
+  private final QueueSizer sizer;
   private final Consumer<QueueEntry> onQueueEntry;
   private final List<Member> members = new ArrayList<>();
-  private int previousNeededCount;
-  private int highestRecentCount;
-  private long lowSinceMillis;
-  private long nextCloseMillis;
-  private long closeDelayMillis;
-  private boolean isClosing;
   private boolean isTicking;
   private boolean isMatchScheduled;
 
@@ -61,14 +44,15 @@ final class Coordinator {
     boolean isPolled;
   }
 
-  Coordinator(Partition partition, Consumer<QueueEntry> onQueueEntry) {
+  Coordinator(Partition partition, QueueSizer sizer, Consumer<QueueEntry> onQueueEntry) {
+    this.sizer = sizer;
     this.partition = partition;
     this.root = partition.root;
     this.onQueueEntry = onQueueEntry;
   }
 
   boolean isRunning() {
-    return isTicking || isClosing || Iterables.any(members, member -> member.isPolled);
+    return isTicking || sizer.isClosing() || Iterables.any(members, member -> member.isPolled);
   }
 
   /** Polls a partition that has asked for it, and any other that is not polled. */
@@ -82,29 +66,11 @@ final class Coordinator {
 
   /** Tells the partitions a new catalog entry, and starts to close those that are retired. */
   void onQueueChanged() {
-    nextCloseMillis = 0;
-    closeDelayMillis = LoadReporter.WINDOW_MILLIS;
-    if (isRunning() || isOversized()) {
+    sizer.onQueueChanged();
+    if (isRunning() || sizer.isOversized()) {
       members.forEach(member -> member.isPolled = false);
       wakeFor(0);
     }
-  }
-
-  /** Grows a queue of one partition without ticks, each of which waits for a saturated loop. */
-  void growForBurst(PartitionLoad load) {
-    if (partition.getIndex() == 0 && partition.getQueue().getPartitionCount() == 1) {
-      setPartitionCount(
-          SizingRules.computeCount(
-              partition.getRoutes(),
-              List.of(load),
-              1,
-              partition.getLimits().partitionWorkPerSecond()));
-    }
-  }
-
-  private boolean isOversized() {
-    QueueEntry queue = partition.getQueue();
-    return queue.getSpan() > (queue.getDeleted() ? 0 : partition.getRoutes().getMinCount());
   }
 
   private boolean isInUse() {
@@ -121,17 +87,14 @@ final class Coordinator {
   private void startTicks() {
     if (!isTicking) {
       isTicking = true;
-      lowSinceMillis = root.getClockMillis();
+      sizer.restartShrinkDelay();
       partition.scope.scheduleTask(LoadReporter.WINDOW_MILLIS, this::runTick);
     }
   }
 
   private void runTick() {
     List<PartitionLoad> loads = listLoads();
-    if (!partition.getQueue().getDeleted()) {
-      resizeQueue(loads);
-    }
-    closeRetiredPartitions();
+    sizer.resizeQueue(loads);
     List<Move> moves =
         MatchingRules.moveBusyConsumer(
             loads,
@@ -139,104 +102,13 @@ final class Coordinator {
             root.getLoop().getRandom());
     applyMoves(moves, 0);
     isTicking =
-        isOversized()
+        sizer.isOversized()
             || !moves.isEmpty()
             || loads.stream()
                 .anyMatch(load -> load.getWorkPerSecond() + load.getDequeuesPerSecond() != 0);
     if (isTicking) {
       partition.scope.scheduleTask(LoadReporter.WINDOW_MILLIS, this::runTick);
     }
-  }
-
-  private void resizeQueue(List<PartitionLoad> loads) {
-    CoreLimits limits = partition.getLimits();
-    int count = partition.getQueue().getPartitionCount();
-    int neededCount =
-        SizingRules.computeCount(partition.getRoutes(), loads, 1, limits.partitionWorkPerSecond());
-    // Growth takes two ticks in a row, so that one large call does not cause it.
-    int newCount = Math.max(count, Math.min(neededCount, previousNeededCount));
-    previousNeededCount = neededCount;
-    highestRecentCount =
-        Math.max(
-            highestRecentCount,
-            SizingRules.computeCount(
-                partition.getRoutes(), loads, 2, limits.partitionWorkPerSecond()));
-    if (highestRecentCount >= count
-        || root.getClockMillis() - lowSinceMillis >= limits.shrinkDelayMillis()) {
-      newCount = highestRecentCount >= count ? newCount : highestRecentCount;
-      lowSinceMillis = root.getClockMillis();
-      highestRecentCount = 0;
-    }
-    setPartitionCount(newCount);
-  }
-
-  private void setPartitionCount(int newCount) {
-    int count = partition.getQueue().getPartitionCount();
-    if (newCount != count) {
-      root.getStorage()
-          .counters()
-          .incrementCounter(newCount > count ? Counter.QUEUE_GROWTHS : Counter.QUEUE_SHRINKS);
-      partition.sendCommand(
-          RootId.CATALOG, Command.newBuilder().setSetPartitionCount(newCount), this::acceptEntries);
-    }
-  }
-
-  private void closeRetiredPartitions() {
-    QueueEntry queue = partition.getQueue();
-    if (isClosing
-        || queue.getSpan() <= QueueRoutes.getNeededSpan(queue)
-        || root.getClockMillis() < nextCloseMillis) {
-      return;
-    }
-    isClosing = true;
-    Consumer<Reply> finish =
-        partition.scope.guardCallback(
-            reply -> {
-              isClosing = false;
-              closeDelayMillis = Math.min(2 * closeDelayMillis, MAX_CLOSE_DELAY_MILLIS);
-              nextCloseMillis = root.getClockMillis() + closeDelayMillis;
-              acceptEntries(reply);
-            });
-    // The last partition goes first: while it has messages, closing the others gains nothing.
-    int lastIndex = queue.getSpan() - 1;
-    closePartitions(
-        queue,
-        lastIndex,
-        queue.getSpan(),
-        span -> {
-          if (span > lastIndex) {
-            finish.accept(Reply.getDefaultInstance());
-            return;
-          }
-          closePartitions(
-              queue,
-              QueueRoutes.getNeededSpan(queue),
-              lastIndex,
-              newSpan ->
-                  partition.sender.sendCommand(
-                      RootId.CATALOG,
-                      Command.newBuilder().setQueue(queue).setReduceSpan(newSpan),
-                      finish));
-        });
-  }
-
-  /** Reports the lowest index from which all partitions before {@code end} are closed. */
-  private void closePartitions(QueueEntry queue, int start, int end, Consumer<Integer> callback) {
-    Command close =
-        Command.newBuilder()
-            .setQueue(queue)
-            .setClosePartition(Command.Empty.getDefaultInstance())
-            .build();
-    Join.<Integer, Integer>runAll(
-        IntStream.range(start, end).boxed().toList(),
-        (index, onSpan, _) ->
-            partition.sender.sendCommand(
-                partition.getRoutes().getRoot(index),
-                close.toBuilder(),
-                reply -> onSpan.accept(reply.hasFailure() ? index + 1 : start)),
-        partition.scope.guardCallback(
-            spans -> callback.accept(spans.stream().reduce(start, Math::max))),
-        _ -> {});
   }
 
   private void acceptEntries(Reply reply) {

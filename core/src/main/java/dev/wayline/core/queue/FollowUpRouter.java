@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Selects the partitions of follow-ups: a task's key's shard, or else this root if possible. */
+/**
+ * Selects the partitions of follow-ups: for tasks, by key if they are many or that finds the key's
+ * shard; otherwise this root if possible.
+ */
 final class FollowUpRouter {
   /** A source keeps one destination for this long, so that its relays are few and large. */
   private static final long ROTATION_MILLIS = 1000;
@@ -46,7 +49,10 @@ final class FollowUpRouter {
             ? localIndex
             : Math.floorMod(position + root.getClockMillis() / ROTATION_MILLIS, count);
     List<NewRun> runs =
-        routes.isPacked() && count == routes.getMaxCount()
+        routes.isInEveryShard()
+                || (count > 1
+                    && batch.getMessageCount()
+                        >= SizingRules.getLargeBatchCount(root.getStorage().config().limits()))
             ? Envelope.parseVerified(batch.getRuns(), NewRuns.parser()).getRunsList()
             : List.of();
     if (!Iterables.any(runs, NewRun::getHasTasks)) {

@@ -31,6 +31,7 @@ final class Lanes {
   private Cancellable dueTimer = Cancellable.NONE;
   private long dueTimerWallMillis = Long.MAX_VALUE;
   private boolean arePostponedRunsPaused;
+  private boolean hasTasks;
 
   Lanes(Partition partition, Lane.Listener listener) {
     this.partition = partition;
@@ -100,6 +101,9 @@ final class Lanes {
     long previousCount = cursor.lane.getMessageCount();
     List<TakenMessage> messages = cursor.takeMessages(first, maxCount);
     countRemoval(cursor, key, previousCount - cursor.lane.getMessageCount());
+    if (first.hasRun() && !messages.isEmpty()) {
+      hasTasks = !messages.getFirst().getKey().isEmpty() && first.getRun().getCommonKey().isEmpty();
+    }
     return messages;
   }
 
@@ -152,6 +156,20 @@ final class Lanes {
         + retried.lane.getMessageCount()
         + redriven.lane.getMessageCount()
         + dueCounter.getCount();
+  }
+
+  /** Counts the ready and the delayed messages. */
+  long countWaiting() {
+    return countReady() + countDelayed();
+  }
+
+  /** Returns whether the run that was last added or read had tasks. No row records that. */
+  boolean hasTasks() {
+    return hasTasks;
+  }
+
+  void setHasTasks(boolean hasTasks) {
+    this.hasTasks = hasTasks;
   }
 
   long countDelayed() {

@@ -1,13 +1,13 @@
 package dev.wayline.core.queue;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,50 +23,58 @@ final class LoadReporter {
   private static final long RETURN_MILLIS = 200;
 
   private static final long WAKE_INTERVAL_MILLIS = 1000;
-  private static final int BURST_RUN_COUNT = 512;
+
+  /** A window with this many calls, enqueues or dequeues that got a task, is a burst. */
+  private static final int BURST_CALL_COUNT = 512;
 
   private final Partition partition;
   private final Root root;
   private final ConsumerQueue consumers;
-  private final Consumer<PartitionLoad> onBurst;
+  private final QueueSizer sizer;
   private PartitionLoad rates = PartitionLoad.getDefaultInstance();
   private @Nullable Call poll;
   private long pollMillis;
   private long windowStartMillis;
-  private long runCount;
+  private long callCount;
   private long workCount;
   private long taskCount;
   private long dequeueCount;
   private long lastDequeueMillis = -RETURN_MILLIS;
   private long nextWakeMillis;
-  private long announcedVersion;
+
   private int batchSize;
   private boolean isCheckScheduled;
 
-  LoadReporter(Partition partition, ConsumerQueue consumers, Consumer<PartitionLoad> onBurst) {
+  LoadReporter(Partition partition, ConsumerQueue consumers, QueueSizer sizer) {
     this.partition = partition;
     this.root = partition.root;
     this.consumers = consumers;
-    this.onBurst = onBurst;
+    this.sizer = sizer;
   }
 
   boolean isIdle() {
     return poll == null && !isCheckScheduled;
   }
 
+  /** Returns whether this partition's arrivals or its backlog exceed a second of its capacity. */
   boolean isOverloaded() {
-    return rates.getWorkPerSecond() > partition.getLimits().partitionWorkPerSecond()
-        || workCount * 1000 / WINDOW_MILLIS > partition.getLimits().partitionWorkPerSecond();
+    return Longs.max(
+            rates.getWorkPerSecond(),
+            workCount * 1000 / WINDOW_MILLIS,
+            consumers.backlog.getLanes().countWaiting())
+        > partition.getLimits().partitionWorkPerSecond();
   }
 
   void recordRun(NewRun run) {
     scheduleCheck();
     workCount += SizingRules.countWork(run);
     taskCount += SizingRules.countTasks(run);
-    if (++runCount % BURST_RUN_COUNT == 0) {
+    callCount += Math.clamp(SizingRules.countTasks(run), 1, 1 + consumers.getWaiterCount());
+    if (callCount >= BURST_CALL_COUNT) {
+      callCount = 0;
       long elapsedMillis =
           Math.clamp(root.getClockMillis() - windowStartMillis, WINDOW_MILLIS / 2, WINDOW_MILLIS);
-      onBurst.accept(
+      sizer.growForBurst(
           computeRates(elapsedMillis).setIdleConsumerCount(consumers.getWaiterCount()).build());
     }
   }
@@ -118,49 +126,22 @@ final class LoadReporter {
     return workCount + dequeueCount + rates.getWorkPerSecond() + rates.getDequeuesPerSecond() > 0;
   }
 
-  /**
-   * Has partition 0 commit an entry whose span covers this partition's messages. Consumers start
-   * there, and after a restart its entry and their cached ones could all be older.
-   */
-  void announceMessages() {
-    long version = partition.getQueue().getVersion();
-    if (partition.getIndex() == 0
-        || version == announcedVersion
-        || consumers.backlog.countStored() == 0) {
-      return;
-    }
-    announcedVersion = version;
-    partition.sendCommand(
-        partition.getRoutes().getRoot(0),
-        Command.newBuilder().setUpdateQueue(Command.Empty.getDefaultInstance()),
-        reply -> {
-          if (reply.hasFailure()) {
-            announcedVersion = 0;
-            partition.scope.scheduleTask(WAKE_INTERVAL_MILLIS, this::announceMessages);
-          }
-        });
-  }
-
   private void checkLoad() {
     isCheckScheduled = false;
-    announceMessages();
+    sizer.announceMessages();
     PartitionLoad load = measureLoad();
     long nowMillis = root.getClockMillis();
     boolean needsCoordinator =
         partition.getQueue().getSpan() > 1
             ? hasActivity() || consumers.getWaiterCount() > 0
-            : load.getWorkPerSecond() > 0
-                && SizingRules.computeCount(
-                        partition.getRoutes(),
-                        List.of(load),
-                        1,
-                        partition.getLimits().partitionWorkPerSecond())
-                    > 1;
+            : sizer.computeCount(List.of(load), 1) > 1;
     if (poll != null) {
       PartitionLoad assumed =
           MatchingRules.extrapolateLoad(
               poll.getCommand().getAwaitLoad().getAssumed(), nowMillis - pollMillis);
-      if (MatchingRules.isDifferent(assumed, load)) {
+      if (MatchingRules.isDifferent(assumed, load)
+          || SizingRules.hasBacklogChanged(
+              assumed, load, partition.getLimits().partitionWorkPerSecond())) {
         answerPoll();
       }
     } else if (needsCoordinator && nowMillis >= nextWakeMillis) {
@@ -202,15 +183,18 @@ final class LoadReporter {
     if (elapsedMillis >= WINDOW_MILLIS) {
       rates = computeRates(elapsedMillis).build();
       windowStartMillis = nowMillis;
-      runCount = 0;
+      callCount = 0;
       workCount = 0;
       taskCount = 0;
       dequeueCount = 0;
     }
+    Lanes lanes = consumers.backlog.getLanes();
     PartitionLoad.Builder load =
         rates.toBuilder()
             .setBatchSize(batchSize)
-            .setHasDeliveries(consumers.hasDeliveriesSince(nowMillis - WINDOW_MILLIS));
+            .setHasDeliveries(consumers.hasDeliveriesSince(nowMillis - WINDOW_MILLIS))
+            .setBacklogCount(lanes.countWaiting())
+            .setHasTaskBacklog(lanes.hasTasks());
     long deliverableCount = consumers.backlog.countDeliverable();
     if (deliverableCount == 0
         || consumers.getWaiterCount() > deliverableCount / Math.max(1, batchSize)) {
@@ -222,7 +206,6 @@ final class LoadReporter {
                           - Math.ceilDiv(deliverableCount, Math.max(1, batchSize))))
           .build();
     }
-    Lanes lanes = consumers.backlog.getLanes();
     // A retried message is old without having waited, so it counts only where nobody consumes.
     boolean hasConsumers =
         nowMillis - lastDequeueMillis < RETURN_MILLIS || consumers.getWaiterCount() > 0;

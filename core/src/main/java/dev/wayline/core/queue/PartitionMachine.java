@@ -38,6 +38,7 @@ final class PartitionMachine {
   private final Backlog backlog;
   private final LoadReporter load;
   private final PurgeCleaner cleaner;
+  private final QueueSizer sizer;
   private final Coordinator coordinator;
   private boolean isEvicted;
 
@@ -54,8 +55,9 @@ final class PartitionMachine {
     partition = new Partition(root, sender, digest, stored, () -> onChange.accept(this));
     consumers = new ConsumerQueue(partition, keys, this::onLoadChange);
     backlog = consumers.backlog;
-    coordinator = new Coordinator(partition, this::updateQueue);
-    load = new LoadReporter(partition, consumers, coordinator::growForBurst);
+    sizer = new QueueSizer(partition, () -> backlog.countStored() > 0, this::updateQueue);
+    coordinator = new Coordinator(partition, sizer, this::updateQueue);
+    load = new LoadReporter(partition, consumers, sizer);
     enqueuer = new Enqueuer(partition, keys, consumers, load, this::updateQueue);
     settlement = new Settlement(partition, keys, backlog, outbox);
     cleaner = new PurgeCleaner(partition);
@@ -74,7 +76,10 @@ final class PartitionMachine {
   void start() {
     cleaner.startIfNeeded();
     settlement.recoverTasks(_ -> true);
-    load.announceMessages();
+    sizer.announceMessages();
+    if (load.isOverloaded()) {
+      load.scheduleCheck();
+    }
     notifyCoordinator();
     if (!root.isConfirmed()) {
       root.afterCommit(consumers::onMessagesReady);

@@ -82,6 +82,7 @@ final class RunAppender {
     backlog
         .getLanes()
         .addEntry(Entry.newBuilder().setPayload(first.toPayload(data)).setRun(run).build());
+    backlog.getLanes().setHasTasks(first.run.getHasTasks() && first.run.getCommonKey().isEmpty());
     openRuns.clear();
     openBytes = 0;
     openCount = 0;

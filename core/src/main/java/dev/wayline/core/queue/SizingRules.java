@@ -1,9 +1,12 @@
 package dev.wayline.core.queue;
 
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.PartitionLoad;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
 /** How many partitions a queue needs, as a pure function of its load. */
 final class SizingRules {
@@ -18,6 +21,12 @@ final class SizingRules {
   private static final double SPREAD_TASK_FRACTION = 0.05;
 
   private static final int MIN_CONSUMERS_PER_SHARD = 4;
+
+  /** A backlog counts as the load that delivers it within this time. */
+  private static final int DRAIN_SECONDS = 10;
+
+  /** Partitions are not placed evenly on loops, so one for each would leave some loops without. */
+  private static final int PARTITIONS_PER_LOOP = 2;
 
   private SizingRules() {}
 
@@ -34,27 +43,62 @@ final class SizingRules {
         + run.getData().size() / BYTES_PER_WORK_UNIT;
   }
 
+  /** Returns the number of tasks whose deliveries occupy a partition for a tenth of a second. */
+  static int getLargeBatchCount(CoreLimits limits) {
+    return Math.max(2, limits.partitionWorkPerSecond() / (1 + EXTRA_WORK_PER_TASK) / 10);
+  }
+
   /** Returns the partition count for {@code factor} times the given loads. */
   static int computeCount(
-      QueueRoutes routes, List<PartitionLoad> loads, double factor, int workPerPartition) {
-    double work = factor * loads.stream().mapToLong(PartitionLoad::getWorkPerSecond).sum();
-    double tasks = factor * loads.stream().mapToLong(PartitionLoad::getTasksPerSecond).sum();
-    // A few consumers would spend their time moving between the shards.
-    double consumers =
-        factor
-            * loads.stream()
-                .mapToLong(load -> load.getIdleConsumerCount() + load.getDequeuesPerSecond())
-                .sum();
-    if (routes.isPacked()
-        && tasks >= SPREAD_TASK_FRACTION * workPerPartition
-        && consumers >= MIN_CONSUMERS_PER_SHARD * routes.getMaxCount()) {
+      QueueRoutes routes,
+      List<PartitionLoad> loads,
+      double factor,
+      int workPerPartition,
+      int loopCount) {
+    ToDoubleFunction<ToLongFunction<PartitionLoad>> sum =
+        term -> factor * loads.stream().mapToLong(term).sum();
+    double backlogTasks =
+        sum.applyAsDouble(load -> load.getHasTaskBacklog() ? load.getBacklogCount() : 0);
+    // Without a backlog, a few consumers would spend their time moving between the shards.
+    boolean hasManyConsumers =
+        sum.applyAsDouble(load -> load.getIdleConsumerCount() + load.getDequeuesPerSecond())
+            >= MIN_CONSUMERS_PER_SHARD * routes.getMaxCount();
+    double tasksPerSecond =
+        Math.max(
+            backlogTasks / DRAIN_SECONDS,
+            hasManyConsumers ? sum.applyAsDouble(PartitionLoad::getTasksPerSecond) : 0);
+    if (routes.isPacked() && tasksPerSecond >= SPREAD_TASK_FRACTION * workPerPartition) {
       return routes.getMaxCount();
     }
+
     int count = routes.entry().getPartitionCount();
-    long neededCount = (long) Math.ceil(HEADROOM_FACTOR * work / workPerPartition);
+    double arrivalCount = sum.applyAsDouble(PartitionLoad::getWorkPerSecond) / workPerPartition;
+    long countForArrivals = (long) Math.ceil(HEADROOM_FACTOR * arrivalCount);
+    double backlogWork =
+        sum.applyAsDouble(PartitionLoad::getBacklogCount) + EXTRA_WORK_PER_TASK * backlogTasks;
+    long countForBacklog = (long) Math.ceil(backlogWork / DRAIN_SECONDS / workPerPartition);
+    long neededCount =
+        Math.max(
+            countForBacklog,
+            arrivalCount > count ? countForArrivals : Math.min(count, countForArrivals));
+    long usefulCount = Math.min(neededCount, (long) PARTITIONS_PER_LOOP * loopCount);
+    // A partition that is retired with a backlog would get no new consumers.
     return Math.clamp(
-        work > (double) count * workPerPartition ? neededCount : Math.min(count, neededCount),
+        countForBacklog > 1 ? Math.max(count, usefulCount) : usefulCount,
         routes.getMinCount(),
         routes.getMaxCount());
+  }
+
+  /** Returns whether a backlog differs so much from {@code assumed} that the count may change. */
+  static boolean hasBacklogChanged(
+      PartitionLoad assumed, PartitionLoad load, int workPerPartition) {
+    long assumedCount =
+        assumed.getHasTaskBacklog() == load.getHasTaskBacklog() ? assumed.getBacklogCount() : 0;
+    long toleranceCount =
+        Math.max(assumedCount / 4, (long) (SPREAD_TASK_FRACTION * workPerPartition));
+    return Math.abs(load.getBacklogCount() - assumedCount) > toleranceCount
+        || (load.getBacklogCount() == 0
+            && assumed.getBacklogCount() > 0
+            && load.getWorkPerSecond() == 0);
   }
 }

@@ -102,6 +102,11 @@ public final class Router implements CommandSender {
   }
 
   @Override
+  public int getLoopCount() {
+    return view.owners().stream().mapToInt(View.Owner::loopCount).sum();
+  }
+
+  @Override
   public int getServerCount() {
     return view.owners().size();
   }

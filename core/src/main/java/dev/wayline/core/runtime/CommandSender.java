@@ -26,4 +26,7 @@ public interface CommandSender {
   RootId getKeyRoot(String key);
 
   int getServerCount();
+
+  /** Returns the number of loops of all servers that own roots. */
+  int getLoopCount();
 }

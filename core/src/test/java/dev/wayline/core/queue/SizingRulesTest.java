@@ -22,7 +22,7 @@ class SizingRulesTest {
                0,       1,       1,      48000,  8000,     30000,       10
                0,       1,      10,      58000,     0,         0,       10
                0,       4,      10,          0,     0,         0,        4
-               0,       1,       1, 2000000000,     0,         0,      256
+               0,       1,       1, 2000000000,     0,         0,       24
               64,       1,       1,       2400,   400,       256,       64
               64,       1,       1,       2400,   400,        16,        1
               64,     256,      64,          0,     0,         0,       64
@@ -35,13 +35,6 @@ class SizingRulesTest {
       int taskCount,
       int consumerCount,
       int expectedCount) {
-    QueueRoutes routes =
-        QueueRoutes.of(
-            Format.newBuilder().setShardCount(shardCount).build(),
-            QueueEntry.newBuilder()
-                .setSettings(QueueSettings.newBuilder().setPartitions(minimum))
-                .setPartitionCount(presentCount)
-                .build());
     PartitionLoad load =
         PartitionLoad.newBuilder()
             .setWorkPerSecond(work)
@@ -49,6 +42,45 @@ class SizingRulesTest {
             .setIdleConsumerCount(consumerCount)
             .build();
 
-    assertThat(SizingRules.computeCount(routes, List.of(load), 1, 6000)).isEqualTo(expectedCount);
+    assertThat(computeCount(shardCount, minimum, presentCount, load)).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          shards, present, backlog, tasks, expected
+               0,       1,   60000, false,        1
+               0,       1,   60000,  true,        5
+               0,       1, 1500000,  true,       24
+               0,      24,   20000,  true,       24
+               0,      24,    1000,  true,        1
+              64,       1,    2999,  true,        1
+              64,       1,    3000,  true,       64
+              64,       1, 1500000, false,       24
+              64,      64, 1500000, false,       64
+          """)
+  void countsABacklogUpToTheClustersLoops(
+      int shardCount, int presentCount, int backlogCount, boolean hasTasks, int expectedCount) {
+    PartitionLoad load =
+        PartitionLoad.newBuilder()
+            .setBacklogCount(backlogCount)
+            .setHasTaskBacklog(hasTasks)
+            .build();
+
+    assertThat(computeCount(shardCount, 1, presentCount, load)).isEqualTo(expectedCount);
+  }
+
+  private static int computeCount(
+      int shardCount, int minimum, int presentCount, PartitionLoad load) {
+    QueueRoutes routes =
+        QueueRoutes.of(
+            Format.newBuilder().setShardCount(shardCount).build(),
+            QueueEntry.newBuilder()
+                .setSettings(QueueSettings.newBuilder().setPartitions(minimum))
+                .setPartitionCount(presentCount)
+                .build());
+    return SizingRules.computeCount(routes, List.of(load), 1, 6000, 12);
   }
 }

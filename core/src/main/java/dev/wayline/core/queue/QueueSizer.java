@@ -1,0 +1,205 @@
+package dev.wayline.core.queue;
+
+import dev.wayline.core.async.Join;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.PartitionLoad;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.runtime.Root;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Changes a queue's partition count and span. The {@link Coordinator} beside partition 0 drives it.
+ *
+ * <p>A queue shrinks in three steps. The catalog lowers the partition count. Each retired partition
+ * drains, and then commits that it is closed at the queue's present version. The catalog reduces
+ * the span, if it still has that version. A closed partition that gets a follow-up first raises the
+ * version, so no message is ever outside the span.
+ */
+final class QueueSizer {
+  private static final long MIN_CLOSE_DELAY_MILLIS = 500;
+  private static final long MAX_CLOSE_DELAY_MILLIS = 30_000;
+  private static final long ANNOUNCE_RETRY_MILLIS = 1000;
+
+  private final Partition partition;
+  private final Root root;
+  private final BooleanSupplier hasMessages;
+  private final Consumer<QueueEntry> onQueueEntry;
+  private int previousNeededCount;
+  private int highestRecentCount;
+  private long lowSinceMillis;
+  private long nextCloseMillis;
+  private long closeDelayMillis;
+  private long announcedVersion;
+  private boolean isClosing;
+
+  QueueSizer(Partition partition, BooleanSupplier hasMessages, Consumer<QueueEntry> onQueueEntry) {
+    this.partition = partition;
+    this.root = partition.root;
+    this.hasMessages = hasMessages;
+    this.onQueueEntry = onQueueEntry;
+  }
+
+  boolean isClosing() {
+    return isClosing;
+  }
+
+  /** Returns whether the span would shrink if the queue had no load. */
+  boolean isOversized() {
+    QueueEntry queue = partition.getQueue();
+    return queue.getSpan() > (queue.getDeleted() ? 0 : partition.getRoutes().getMinCount());
+  }
+
+  void onQueueChanged() {
+    nextCloseMillis = 0;
+    closeDelayMillis = MIN_CLOSE_DELAY_MILLIS;
+  }
+
+  void restartShrinkDelay() {
+    lowSinceMillis = root.getClockMillis();
+    highestRecentCount = 0;
+  }
+
+  /** Returns the partition count for {@code factor} times the sum of {@code loads}. */
+  int computeCount(List<PartitionLoad> loads, double factor) {
+    return SizingRules.computeCount(
+        partition.getRoutes(),
+        loads,
+        factor,
+        partition.getLimits().partitionWorkPerSecond(),
+        partition.sender.getLoopCount());
+  }
+
+  /** Grows a queue of one partition without ticks, each of which waits for a saturated loop. */
+  void growForBurst(PartitionLoad load) {
+    if (partition.getIndex() == 0 && partition.getQueue().getPartitionCount() == 1) {
+      setPartitionCount(computeCount(List.of(load), 1));
+    }
+  }
+
+  /** Runs on each tick, with the load of every partition in the span. */
+  void resizeQueue(List<PartitionLoad> loads) {
+    if (!partition.getQueue().getDeleted()) {
+      setPartitionCount(selectCount(loads));
+    }
+    closeRetiredPartitions();
+  }
+
+  /**
+   * Has partition 0 commit an entry whose span covers this partition's messages. Consumers start
+   * there, and after a restart its entry and their cached ones could all be older.
+   */
+  void announceMessages() {
+    long version = partition.getQueue().getVersion();
+    if (partition.getIndex() == 0 || version == announcedVersion || !hasMessages.getAsBoolean()) {
+      return;
+    }
+    announcedVersion = version;
+    partition.sendCommand(
+        partition.getRoutes().getRoot(0),
+        Command.newBuilder().setUpdateQueue(Command.Empty.getDefaultInstance()),
+        reply -> {
+          if (reply.hasFailure()) {
+            announcedVersion = 0;
+            partition.scope.scheduleTask(ANNOUNCE_RETRY_MILLIS, this::announceMessages);
+          }
+        });
+  }
+
+  private int selectCount(List<PartitionLoad> loads) {
+    int count = partition.getQueue().getPartitionCount();
+    int neededCount = computeCount(loads, 1);
+    // Growth takes two ticks in a row, so that one large call does not cause it.
+    int newCount = Math.max(count, Math.min(neededCount, previousNeededCount));
+    previousNeededCount = neededCount;
+
+    highestRecentCount = Math.max(highestRecentCount, computeCount(loads, 2));
+    if (highestRecentCount >= count) {
+      restartShrinkDelay();
+    } else if (root.getClockMillis() - lowSinceMillis
+        >= partition.getLimits().shrinkDelayMillis()) {
+      newCount = highestRecentCount;
+      restartShrinkDelay();
+    }
+    return newCount;
+  }
+
+  private void setPartitionCount(int newCount) {
+    int count = partition.getQueue().getPartitionCount();
+    if (newCount != count) {
+      root.getStorage()
+          .counters()
+          .incrementCounter(newCount > count ? Counter.QUEUE_GROWTHS : Counter.QUEUE_SHRINKS);
+      partition.sendCommand(
+          RootId.CATALOG, Command.newBuilder().setSetPartitionCount(newCount), this::acceptEntries);
+    }
+  }
+
+  private void closeRetiredPartitions() {
+    QueueEntry queue = partition.getQueue();
+    if (isClosing
+        || queue.getSpan() <= QueueRoutes.getNeededSpan(queue)
+        || root.getClockMillis() < nextCloseMillis) {
+      return;
+    }
+    isClosing = true;
+    Consumer<Reply> finish =
+        partition.scope.guardCallback(
+            reply -> {
+              isClosing = false;
+              closeDelayMillis = Math.min(2 * closeDelayMillis, MAX_CLOSE_DELAY_MILLIS);
+              nextCloseMillis = root.getClockMillis() + closeDelayMillis;
+              acceptEntries(reply);
+            });
+    // The last partition goes first: while it has messages, closing the others gains nothing.
+    int lastIndex = queue.getSpan() - 1;
+    closePartitions(
+        queue,
+        lastIndex,
+        queue.getSpan(),
+        span -> {
+          if (span > lastIndex) {
+            finish.accept(Reply.getDefaultInstance());
+            return;
+          }
+          closePartitions(
+              queue,
+              QueueRoutes.getNeededSpan(queue),
+              lastIndex,
+              newSpan ->
+                  partition.sender.sendCommand(
+                      RootId.CATALOG,
+                      Command.newBuilder().setQueue(queue).setReduceSpan(newSpan),
+                      finish));
+        });
+  }
+
+  /** Reports the lowest index from which all partitions before {@code end} are closed. */
+  private void closePartitions(QueueEntry queue, int start, int end, Consumer<Integer> callback) {
+    Command close =
+        Command.newBuilder()
+            .setQueue(queue)
+            .setClosePartition(Command.Empty.getDefaultInstance())
+            .build();
+    Join.<Integer, Integer>runAll(
+        IntStream.range(start, end).boxed().toList(),
+        (index, onSpan, _) ->
+            partition.sender.sendCommand(
+                partition.getRoutes().getRoot(index),
+                close.toBuilder(),
+                reply -> onSpan.accept(reply.hasFailure() ? index + 1 : start)),
+        partition.scope.guardCallback(
+            spans -> callback.accept(spans.stream().reduce(start, Math::max))),
+        _ -> {});
+  }
+
+  private void acceptEntries(Reply reply) {
+    reply.getQueuesList().forEach(onQueueEntry);
+  }
+}
