@@ -43,7 +43,7 @@ record Scenario(
         random.drawLogUniform(2 << 10, 64 << 10),
         new CoreLimits(
             random.drawBoolean(0.1)
-                ? random.drawLogUniform(24 << 10, 128 << 10)
+                ? random.drawLogUniform(6 << 10, 64 << 10)
                 : random.drawLogUniform(SUFFICIENT_STATE_BYTES, 64 << 20),
             random.drawLogUniform(64, 4 << 10),
             random.drawLogUniform(512, 64 << 10),
