@@ -2,20 +2,12 @@ package dev.wayline.core.node;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.async.Join;
-import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.catalog.CatalogMachine;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
-import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.port.ObjectStore.Range;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.Payload;
@@ -26,38 +18,22 @@ import dev.wayline.core.queue.PartitionImporter;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.TaskKeys;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Iterator;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the entries of a format 1 root into rows. No payload is read or moved, and the root's next
- * commit stores format 2.
+ * Turns the entries of a format 1 root into rows, and flushes them as they accumulate. Only the IDs
+ * of the entries stay in memory. The root's next commit stores format 2.
  */
 final class Format1Upgrade {
-  /** Format 1 put no limit on the size of a segment. */
-  private static final int READ_BYTES = 8 << 20;
-
-  private static final int CONCURRENCY = 8;
   private static final int ENTRIES_PER_STEP = 4096;
 
   private final Root root;
   private final CommandSender sender;
-  private final NavigableMap<EntryId, Entry> entries =
-      new TreeMap<>(
-          Comparator.comparingInt(EntryId::kind)
-              .thenComparingLong(EntryId::high)
-              .thenComparingLong(EntryId::low));
+  private final Set<EntryId> visitedIds = new HashSet<>();
   private @Nullable PartitionImporter importer;
-  private @Nullable Failure failure;
 
   private record EntryId(int kind, long high, long low) {}
 
@@ -67,108 +43,53 @@ final class Format1Upgrade {
   }
 
   void start(RootVersion version, Runnable onDone, Consumer<Failure> onFailure) {
-    Join.<Payload, ByteString>runAll(
-        version.getV1SegmentsList(),
-        this::readSegment,
-        root.getScope()
-            .guardCallback(
-                segments -> {
-                  Iterator<Entry> stored =
-                      Iterators.concat(
-                          Iterators.transform(segments.iterator(), Format1Upgrade::parseEntries));
-                  visitInSteps(
-                      Iterators.concat(stored, version.getV1EntriesList().iterator()),
-                      this::mergeEntry,
-                      () -> convertEntries(version, onDone));
-                }),
-        onFailure);
-  }
-
-  private void convertEntries(RootVersion version, Runnable onDone) {
-    // A root that filled the old server's heap does not fit twice.
-    visitInSteps(
-        Stream.generate(entries::pollFirstEntry).limit(entries.size()).iterator(),
-        entry -> convertEntry(entry.getKey(), entry.getValue()),
-        () -> {
-          if (importer != null) {
-            importer.finish();
-          }
-          // The next commit deletes the segments that hold no payload.
-          version
-              .getV1SegmentsList()
-              .forEach(segment -> root.getStager().tryAdopt(segment.getObject()));
-          onDone.run();
-        });
+    // The next commit deletes the segments that hold no payload.
+    version.getV1SegmentsList().forEach(this::adoptObject);
+    convertEntries(new Format1Reader(root, version, onFailure), onDone);
   }
 
   /** In one task, a large root would stall the loop until the peers took the root over. */
-  private <T> void visitInSteps(Iterator<T> elements, Consumer<T> visitor, Runnable onDone) {
-    Iterators.limit(elements, ENTRIES_PER_STEP).forEachRemaining(visitor);
-    if (elements.hasNext()) {
-      root.getScope().scheduleTask(1, () -> visitInSteps(elements, visitor, onDone));
-    } else {
-      onDone.run();
-    }
-  }
-
-  /** Parses a V1Segment one entry at a time. */
-  private static Iterator<Entry> parseEntries(ByteString segment) {
-    CodedInputStream input = segment.newCodedInput();
-    return new AbstractIterator<>() {
-      @Override
-      protected @Nullable Entry computeNext() {
-        try {
-          return input.readTag() == 0 ? endOfData() : Entry.parseFrom(input.readByteArray());
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      }
-    };
-  }
-
-  private void readSegment(
-      Payload location, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
-    if (location.getLength() <= READ_BYTES) {
-      root.readPayload(location, onData, onFailure);
+  private void convertEntries(Format1Reader reader, Runnable onDone) {
+    Runnable resume = () -> root.getScope().scheduleTask(1, () -> convertEntries(reader, onDone));
+    Storage storage = root.getStorage();
+    long maxInlineBytes =
+        storage.stateMemory().isUnderPressure()
+            ? storage.config().rootFlushBytes()
+            : storage.config().limits().segmentBytes();
+    if (root.getTable().getInlineBytes() > maxInlineBytes) {
+      root.flushDuringLoad(resume);
       return;
     }
-    String name = ObjectNames.getDataName(root.getId(), location.getObject());
-    ByteString[] parts = new ByteString[Math.ceilDiv(location.getLength(), READ_BYTES)];
-    Pipeline.runSteps(
-        Iterables.filter(IntStream.range(0, parts.length).boxed().toList(), _ -> failure == null),
-        CONCURRENCY,
-        (index, onRead) -> {
-          int length = Math.min(READ_BYTES, location.getLength() - index * READ_BYTES);
-          root.getStorage()
-              .store()
-              .getData(
-                  name,
-                  new Range(location.getOffset() + (long) index * READ_BYTES, length),
-                  length,
-                  data -> data,
-                  data -> {
-                    parts[index] = data;
-                    onRead.run();
-                  },
-                  readFailure -> {
-                    failure = readFailure;
-                    onRead.run();
-                  });
-        },
-        () -> {
-          if (failure != null) {
-            onFailure.accept(failure);
-          } else if (Digests.computeCrc32c(parts) != location.getCrc32C()) {
-            onFailure.accept(
-                root.getStorage().store().reportCorruption(name, "its checksum does not match"));
-          } else {
-            onData.accept(ByteString.copyFrom(Arrays.asList(parts)));
-          }
-        });
+    for (int count = 0; count < ENTRIES_PER_STEP; count++) {
+      Entry entry = reader.pollEntry();
+      if (entry == null) {
+        if (reader.hasUnreadBytes()) {
+          reader.fillBuffer(resume);
+        } else {
+          finishUpgrade(onDone);
+        }
+        return;
+      }
+      EntryId id = new EntryId(entry.getV1Kind(), entry.getV1High(), entry.getV1Low());
+      if (visitedIds.add(id)) {
+        adoptObject(entry.getPayload());
+        convertEntry(id, entry);
+      }
+    }
+    resume.run();
   }
 
-  private void mergeEntry(Entry entry) {
-    entries.put(new EntryId(entry.getV1Kind(), entry.getV1High(), entry.getV1Low()), entry);
+  private void finishUpgrade(Runnable onDone) {
+    if (importer != null) {
+      importer.finish();
+    }
+    onDone.run();
+  }
+
+  private void adoptObject(Payload payload) {
+    if (payload.hasObject()) {
+      root.getStager().tryAdopt(payload.getObject());
+    }
   }
 
   private void convertEntry(EntryId id, Entry stored) {

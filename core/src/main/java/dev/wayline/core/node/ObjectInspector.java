@@ -91,7 +91,7 @@ public final class ObjectInspector {
 
   /** Returns the names of the immutable objects that a version with these rows references. */
   public static Set<String> listReferences(RootId root, RootVersion version, List<Row> rows) {
-    List<Payload> payloads = new ArrayList<>();
+    List<Payload> payloads = new ArrayList<>(version.getV1SegmentsList());
     for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
       tree.getLayersList()
           .forEach(

@@ -30,6 +30,8 @@ public final class PartitionImporter implements Lane.Listener {
     if (MessageRules.isInFlight(entry)) {
       partition.replaceDelivery(null, entry);
     } else {
+      // The retried lane is ordered by this number, and must follow the sequence numbers.
+      partition.state.setLastRetryNumber(entry.getMessage().getSequence());
       lanes.addEntry(entry);
     }
   }
@@ -43,6 +45,7 @@ public final class PartitionImporter implements Lane.Listener {
   }
 
   public void finish() {
+    partition.state.setLastRetryNumber(partition.state.getLastSequence() + 1);
     lanes.saveState();
     lanes.close();
     partition.table.putResident(

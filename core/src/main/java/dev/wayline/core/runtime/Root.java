@@ -54,6 +54,7 @@ public final class Root {
   private Cancellable expiryTimer = Cancellable.NONE;
   private long expiryTimerMillis = Long.MAX_VALUE;
   private long committedChangeCount;
+  private boolean isStarted;
   private boolean isConfirmed;
 
   /** Commits the root. */
@@ -76,7 +77,7 @@ public final class Root {
     content = new RootContent(id, storage, scope, context.blockCache(), version, getNumberFloor());
     clock = new RootClock(storage, version);
     deduplicator = new Deduplicator(storage, content.getRecords(), clock, this::confirmReply);
-    compactor = new Compactor(content, storage, scope, writer::onCompacted);
+    compactor = new Compactor(content, storage, scope, this::onCompacted);
     term = version.getSequence() + 1;
   }
 
@@ -204,7 +205,19 @@ public final class Root {
         });
   }
 
+  /** Moves the inline rows of a root that is being upgraded to a segment, if the store allows. */
+  public void flushDuringLoad(Runnable onDone) {
+    compactor.flushRows(onDone);
+  }
+
+  private void onCompacted() {
+    if (isStarted) {
+      writer.onCompacted();
+    }
+  }
+
   void start(@Nullable Root previous) {
+    isStarted = true;
     ExpiryIndex expiries = getTable().getExpiries();
     if (previous != null) {
       getTable().inheritExpiries(previous.getTable(), clock.getLeadMillis(previous.clock));

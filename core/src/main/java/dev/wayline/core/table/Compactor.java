@@ -1,5 +1,7 @@
 package dev.wayline.core.table;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Storage;
@@ -112,9 +114,14 @@ public final class Compactor {
 
   /** Starts a flush, unless one is in progress. */
   public void startFlush() {
-    if (isFlushing) {
-      return;
+    if (!isFlushing) {
+      flushRows(onChange);
     }
+  }
+
+  /** Starts a flush while none is in progress. {@code onDone} also runs after a failure. */
+  public void flushRows(Runnable onDone) {
+    checkState(!isFlushing, "%s is already being flushed", content.getId());
     isFlushing = true;
     commitCount = 0;
     committedBytes = 0;
@@ -124,7 +131,7 @@ public final class Compactor {
             () -> {
               isFlushing = false;
               startMerges();
-              onChange.run();
+              onDone.run();
             });
   }
 

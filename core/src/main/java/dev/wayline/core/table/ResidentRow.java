@@ -10,7 +10,7 @@ final class ResidentRow {
   /** Null once the row is removed. */
   @Nullable Entry entry;
 
-  /** What the tree and the space map have. They follow once for each commit. */
+  /** What the tree has. It follows {@code entry} once for each commit. */
   @Nullable Entry savedEntry;
 
   boolean isChanged;

@@ -72,6 +72,9 @@ final class SpaceMap {
 
   void replacePayload(Payload previous, Payload next) {
     if (next.hasObject()) {
+      // An object that the map has forgotten is deleted after the commit that forgot it.
+      long nonce = next.getObject().getNonce();
+      checkState(containsObject(nonce), "object %s is referenced after its release", nonce);
       addBytes(next.getObject(), next.getLength(), 0);
     }
     if (previous.hasObject()) {

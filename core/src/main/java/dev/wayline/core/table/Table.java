@@ -1,6 +1,7 @@
 package dev.wayline.core.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -112,7 +113,13 @@ public final class Table {
   /** Replaces {@code previous}, which must be the key's present entry. Null means no entry. */
   public void replacePaged(RowKey key, @Nullable Entry previous, @Nullable Entry entry) {
     checkArgument(entry == null || entry.getDeadlineMs() == 0, "paged row %s has a deadline", key);
-    if (pinnedEntries.containsKey(key)) {
+    Entry pinned = pinnedEntries.get(key);
+    // An outdated entry would release the bytes of the wrong object.
+    checkState(
+        pinned == null ? mayBeCurrent(key, previous) : pinned.equals(previous),
+        "the previous entry of paged row %s is outdated",
+        key);
+    if (pinned != null) {
       putPinned(key, entry);
     }
     changeCount += previous == null && entry == null ? 0 : 1;
@@ -211,6 +218,15 @@ public final class Table {
   void releaseSegment(SegmentRef segment) {
     space.removeSegment(segment);
     fetcher.cache.removeSegment(segment);
+  }
+
+  /** Checks the inline rows, and the cached blocks if {@code entry} references an object. */
+  private boolean mayBeCurrent(RowKey key, @Nullable Entry entry) {
+    if (entry != null && entry.getPayload().hasObject()) {
+      return new TreeReader(fetcher, paged).mayHaveEntry(key, entry);
+    }
+    Row row = paged.getInline(key);
+    return row == null || (row.isTombstone() ? entry == null : row.getEntry().equals(entry));
   }
 
   /** Runs with each change of a row, because cleanup may consult the space map in any task. */

@@ -76,6 +76,11 @@ public final class TreeReader {
     return row == null || row.isTombstone() ? Optional.empty() : Optional.of(row.getEntry());
   }
 
+  /** Returns false if the rows in memory show that {@code key} does not have {@code entry}. */
+  boolean mayHaveEntry(RowKey key, Entry entry) {
+    return entry.equals(findEntry(key).orElse(null)) || !misses.isEmpty();
+  }
+
   /**
    * Returns rows from {@code start} to before {@code end}. It visits about {@code maxBytes} of rows
    * and tombstones, so a page can be empty before the end.

@@ -20,6 +20,7 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,6 +34,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Compares a root with maps, while it is flushed, merged, evacuated and loaded from its objects.
  */
 class RootContentTest {
+  private static final DataObject STORED_OBJECT =
+      DataObject.newBuilder().setNonce(7).setSize(100).build();
+  private static final Entry STORED_ENTRY =
+      Entry.newBuilder()
+          .setPayload(Payload.newBuilder().setObject(STORED_OBJECT).setLength(10))
+          .build();
+
   private final ScriptedStore store = new ScriptedStore();
   private final Map<String, ByteString> objects = store.keepObjects();
   private final Storage storage =
@@ -107,12 +115,46 @@ class RootContentTest {
   @Test
   void objectOfAnUnsavedResidentRowIsNoOrphan() {
     loadVersion(RootVersion.getDefaultInstance());
-    DataObject object = DataObject.newBuilder().setNonce(7).setSize(100).build();
-    Payload payload = Payload.newBuilder().setObject(object).setLength(10).build();
 
-    content.getTable().putResident(RowKey.MIN, Entry.newBuilder().setPayload(payload).build());
+    content.getStager().tryAdopt(STORED_OBJECT);
+    content.getTable().putResident(RowKey.MIN, STORED_ENTRY);
 
-    assertThat(content.getStager().tryFenceOrphan(object.getEpoch(), object.getNonce())).isFalse();
+    assertThat(content.getTable().space.getLiveBytes()).isEqualTo(10);
+    assertThat(content.getStager().tryFenceOrphan(0, STORED_OBJECT.getNonce())).isFalse();
+  }
+
+  @Test
+  void outdatedEntryIsRefusedBeforeItChangesACount() {
+    loadVersion(RootVersion.getDefaultInstance());
+    Table table = content.getTable();
+    RowKey key = RowKind.KEY.toKey();
+    List<Entry> flushed = new ArrayList<>();
+    for (String text : List.of("first", "second")) {
+      replacePaged(key, ByteString.copyFromUtf8(text));
+      compactor.startFlush();
+      store.runForMillis(10_000);
+      commitVersion();
+      table.readPaged(
+          reader -> reader.findEntry(key),
+          found -> found.ifPresent(flushed::add),
+          RootContentTest::failTest);
+    }
+
+    assertThatThrownBy(() -> table.replacePaged(key, flushed.getFirst(), null))
+        .hasMessageContaining("is outdated");
+    table.replacePaged(key, flushed.getLast(), createEntry(ByteString.EMPTY));
+    assertThatThrownBy(() -> table.replacePaged(key, null, flushed.getLast()))
+        .hasMessageContaining("is outdated");
+  }
+
+  @Test
+  void objectThatACommitReleasedCannotBeReferenced() {
+    loadVersion(RootVersion.getDefaultInstance());
+    content.getStager().tryAdopt(STORED_OBJECT);
+    commitVersion();
+
+    assertThatThrownBy(() -> content.getTable().putResident(RowKey.MIN, STORED_ENTRY))
+        .hasMessageContaining("after its release");
   }
 
   @Test

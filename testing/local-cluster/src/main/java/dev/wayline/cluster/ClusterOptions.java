@@ -212,7 +212,7 @@ public final class ClusterOptions {
     return this;
   }
 
-  /** Creates the bucket and starts the servers with an older build, so that a restart upgrades. */
+  /** Sets the older build that servers run until {@link LocalCluster#enableUpgrade}. */
   @CanIgnoreReturnValue
   public ClusterOptions setInitialDistribution(ServerDistribution initialDistribution) {
     this.initialDistribution = initialDistribution;

@@ -42,6 +42,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Set<ChildProcess> isolatedServers = new HashSet<>();
   private final List<InstrumentationFile> instrumentation = new CopyOnWriteArrayList<>();
   private volatile boolean isBucketInitialized;
+  private volatile boolean isUpgradeEnabled;
   private volatile Faults faultsBeforeKill;
 
   private LocalCluster(ClusterOptions options) {
@@ -126,6 +127,11 @@ public final class LocalCluster implements AutoCloseable {
     return simulators.getUsage();
   }
 
+  /** Ends the use of the initial distribution, for each server at its next start. */
+  public void enableUpgrade() {
+    isUpgradeEnabled = true;
+  }
+
   /** Starts one more server, and returns its index. */
   @CanIgnoreReturnValue
   public int addServer() {
@@ -155,7 +161,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     arguments.addAll(appendEnvironmentFlags(options.serverFlags, "WAYLINE_SERVER_FLAGS"));
     ServerDistribution distribution =
-        isBucketInitialized || options.initialDistribution == null
+        isUpgradeEnabled || options.initialDistribution == null
             ? options.distribution
             : options.initialDistribution;
     server.startProcess(

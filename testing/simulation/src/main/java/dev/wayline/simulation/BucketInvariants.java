@@ -3,6 +3,7 @@ package dev.wayline.simulation;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.base.VerifyException;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.node.ObjectInspector;
@@ -11,6 +12,7 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.ObjectUsage;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.Row;
@@ -36,6 +38,7 @@ final class BucketInvariants implements Persistence {
   private final Map<String, ByteString> immutableObjects = new HashMap<>();
   private final Map<String, Set<String>> referencesByRoot = new TreeMap<>();
   private final Map<Payload, List<Row>> decodedSegments = new HashMap<>();
+  private final Map<String, Integer> featureLevelsByRoot = new HashMap<>();
   private boolean isDisabled;
 
   private record NamedBody(String name, Body content) implements Body {
@@ -111,6 +114,31 @@ final class BucketInvariants implements Persistence {
     return orphans;
   }
 
+  void setReferences(String rootName, Set<String> references) {
+    referencesByRoot.put(rootName, references);
+  }
+
+  /** A count that is too low deletes a live object later, and one that is too high leaks one. */
+  private static void verifySpaceMap(String rootName, List<Row> rows) {
+    Map<Long, Long> countedBytes = new HashMap<>();
+    Map<Long, Long> referencedBytes = new HashMap<>();
+    for (Row row : rows) {
+      Payload payload = row.getEntry().getPayload();
+      if (row.getEntry().hasUsage()) {
+        ObjectUsage usage = row.getEntry().getUsage();
+        countedBytes.put(usage.getObject().getNonce(), usage.getPayloadBytes());
+      } else if (payload.hasObject()) {
+        referencedBytes.merge(
+            payload.getObject().getNonce(), (long) payload.getLength(), Long::sum);
+      }
+    }
+    verify(
+        countedBytes.equals(referencedBytes),
+        "The space map of %s differs from its rows: %s",
+        rootName,
+        Maps.difference(countedBytes, referencedBytes));
+  }
+
   private void verifyRoot(RootId root, String name, ByteString body) {
     try {
       RootVersion version = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());
@@ -124,7 +152,13 @@ final class BucketInvariants implements Persistence {
             name,
             reference);
       }
-      referencesByRoot.put(name, references);
+      setReferences(name, references);
+      verifySpaceMap(name, rows);
+      verify(
+          featureLevelsByRoot.merge(name, version.getFeatureLevel(), Math::max)
+              == version.getFeatureLevel(),
+          "A server of an older release committed %s",
+          name);
       partitions.verifyCommit(root, rows);
     } catch (CorruptObjectException e) {
       throw new VerifyException("Root " + name + " is unreadable", e);

@@ -21,7 +21,7 @@ final class RollingUpgrade {
   }
 
   /** Returns the time after which the new level is active, unless faults delay it. */
-  static long scheduleUpgrades(VirtualScheduler scheduler, Cluster cluster) {
+  static long startUpgrades(VirtualScheduler scheduler, Cluster cluster) {
     RandomSource random = scheduler.getRandom();
     boolean pausesServer = cluster.getProcesses().size() > 1 && random.drawBoolean(0.1);
     String pausedAddress = pausesServer ? cluster.drawProcess().getAddress() : "";
@@ -38,6 +38,10 @@ final class RollingUpgrade {
             }
           });
     }
-    return pausesServer ? MAX_UPGRADE_MILLIS + LONG_PAUSE_MILLIS : ACTIVATION_MILLIS;
+    if (pausesServer) {
+      // Faults during the whole pause would nearly always kill the server before it resumes.
+      scheduler.runForMillis(LONG_PAUSE_MILLIS);
+    }
+    return ACTIVATION_MILLIS;
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Multiset;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.port.Layout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -91,7 +92,7 @@ final class Simulation {
     Workload workload = new Workload(scheduler, clients);
     FaultInjector faults = new FaultInjector(scheduler, cluster, workload);
     workload.start();
-    long upgradeMillis = isUpgrade ? RollingUpgrade.scheduleUpgrades(scheduler, cluster) : 0;
+    long upgradeMillis = isUpgrade ? RollingUpgrade.startUpgrades(scheduler, cluster) : 0;
     // A few runs outlast the deduplication window, so that request records expire under load.
     faults.runWithFaults(
         random.drawBoolean(0.01)
@@ -111,6 +112,9 @@ final class Simulation {
     verify(scheduler.runUntil(clients::isIdle, 600_000), "No progress: calls are still open");
 
     scheduler.traceEvent("run", "the audit starts");
+    if (cluster.getScenario().layout() == Layout.OBJECTS && random.drawBoolean(0.2)) {
+      new Format1Downgrade(scheduler, cluster).downgradeAndSweep();
+    }
     if (random.nextBoolean() || cluster.getScenario().lacksMemory()) {
       cluster.killAllServers();
       cluster.startAllServers();

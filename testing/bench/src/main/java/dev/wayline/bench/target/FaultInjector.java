@@ -34,6 +34,8 @@ final class FaultInjector {
 
   /** Returns when the fault has been undone. */
   void runFault(Fault fault, int server) {
+    // Not earlier, because the restart after the preload would upgrade all servers at once.
+    cluster.enableUpgrade();
     Duration duration = Duration.ofSeconds(fault.durationSeconds());
     switch (fault.kind()) {
       case KILL_SERVER ->

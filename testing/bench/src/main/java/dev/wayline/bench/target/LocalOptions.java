@@ -67,7 +67,7 @@ public final class LocalOptions {
   @Option(
       names = "--upgrade-from",
       paramLabel = "DIRECTORY",
-      description = "Starts with the servers of an older distribution. Each restart upgrades one.")
+      description = "Starts with older servers. A fault that restarts one upgrades it.")
   @Nullable Path initialDistribution;
 
   @Option(

@@ -81,8 +81,7 @@ class LargeSegmentTest extends ClusterFixture {
   @EnumSource
   @Tag("slow")
   void largeSegmentOfFormat1IsReplacedByBoundedObjects(Layout layout) throws Exception {
-    // The upgrade holds the whole segment and its entries in memory.
-    startCluster(createOptions(layout).setServerCount(0).setServerHeapMebibytes(1536));
+    startCluster(createOptions(layout).setServerCount(0));
     BucketArchive.restoreBucket(
         Path.of("src/test/buckets", layout + "-0.1.0.zip"), cluster.getStoreAccess());
     addFormat1Segment();

@@ -3,8 +3,13 @@ package dev.wayline.integration.faults;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.v1.GetClusterStatusRequest;
+import dev.wayline.api.v1.Request;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
+import dev.wayline.integration.support.Waits;
+import dev.wayline.simulator.model.WriteRule;
 import dev.wayline.store.RoutingCheck;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,13 +63,32 @@ class StoredBucketTest extends ClusterFixture {
   private void verifyArchive(Path archive) throws Exception {
     Layout layout =
         archive.getFileName().toString().startsWith("packed-") ? Layout.PACKED : Layout.OBJECTS;
-    startCluster(createOptions(layout).setServerCount(0));
+    startCluster(
+        createOptions(layout).setServerCount(0).addServerFlags("--cleanup-interval-ms=1000"));
     BucketArchive.restoreBucket(archive, cluster.getStoreAccess());
+    // Without the catalog, no scan loads a root before the sweep does.
+    WriteRule catalogRule = WriteRule.of(WriteRule.Action.HOLD_REQUEST, "/catalog/");
+    cluster.getStore().addWriteRule(catalogRule);
     cluster.addServer();
+    waitForSweeps();
+    cluster.getStore().removeWriteRule(catalogRule);
     cluster.addServer();
     client = TestClient.connectTo(cluster.getEndpoints());
     client.waitForOwningServers(2);
     new SampleBucket(cluster, client).verifyContent();
+  }
+
+  /** Waits for the start of the third sweep, because the first may skip objects as too new. */
+  private void waitForSweeps() {
+    Request status =
+        Request.newBuilder()
+            .setGetClusterStatus(GetClusterStatusRequest.getDefaultInstance())
+            .build();
+    try (TestClient observer = TestClient.connectTo(cluster.getEndpoints())) {
+      Waits.pollUntil(
+          () -> observer.runRequest(status).getGetClusterStatus().getServers(0),
+          server -> server.getCountersOrDefault("store_lists", 0) > 2 * ObjectNames.PREFIX_COUNT);
+    }
   }
 
   private void assertEveryStructureIsStored(Layout layout) {
