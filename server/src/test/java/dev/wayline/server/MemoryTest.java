@@ -93,6 +93,35 @@ class MemoryTest {
   }
 
   @Test
+  void floodOfOneQueueLeavesMemoryForOthers() throws Exception {
+    Request poll =
+        Request.newBuilder()
+            .setDequeue(
+                DequeueRequest.newBuilder()
+                    .setQueue("flooded")
+                    .setOwner("x".repeat(50_000))
+                    .setWaitMs(60_000))
+            .build();
+    for (int index = 0; index < 10; index++) {
+      List<Request> polls = new ArrayList<>();
+      for (int callId = 1; callId <= 150; callId++) {
+        polls.add(poll.toBuilder().setCallId(callId).build());
+      }
+      var _ = sendBatch(polls);
+    }
+    waitUntil(
+        () ->
+            server
+                .callHttp("GET /metrics", "")
+                .getText()
+                .matches("(?s).*dequeue[^\n]*overloaded[^\n]* [1-9].*"));
+    waitUntilStable(server.node.waitCount::get);
+
+    assertThat(server.memory.requests().hasSpace(0, 0.7)).isTrue();
+    assertThat(server.callHttp("POST /v1/queues/other/dequeue", "{}").status()).isEqualTo(200);
+  }
+
+  @Test
   void announcedBodiesAreReservedBeforeTheyArrive() throws Exception {
     List<Integer> statuses = new ArrayList<>();
     for (int index = 0; index < 4; index++) {

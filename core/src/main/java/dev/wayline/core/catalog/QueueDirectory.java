@@ -1,17 +1,22 @@
 package dev.wayline.core.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.runtime.CommandSender;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
@@ -22,22 +27,16 @@ import java.util.function.IntSupplier;
 public final class QueueDirectory {
   private static final int MAX_CACHED_COUNT = 20_000;
 
+  private final Loop loop;
   private final Format format;
   private final CommandSender sender;
   private final SequencedMap<String, QueueRoutes> cache = new LinkedHashMap<>();
-  private final Map<String, Lookup> lookups = new HashMap<>();
 
-  /** An open catalog command, and the callers that continue when it ends. */
-  private static final class Lookup {
-    final int timeoutMillis;
-    final List<Runnable> followers = new ArrayList<>();
+  /** For each open catalog command, the other callers that continue when it ends. */
+  private final Map<String, Set<Runnable>> followersByName = new HashMap<>();
 
-    Lookup(int timeoutMillis) {
-      this.timeoutMillis = timeoutMillis;
-    }
-  }
-
-  public QueueDirectory(Format format, CommandSender sender) {
+  public QueueDirectory(Loop loop, Format format, CommandSender sender) {
+    this.loop = loop;
     this.format = format;
     this.sender = sender;
   }
@@ -82,22 +81,36 @@ public final class QueueDirectory {
       return;
     }
     int timeoutMillis = remainingMillis.getAsInt();
-    Lookup shared = lookups.get(name);
-    if (shared != null && shared.timeoutMillis <= timeoutMillis) {
-      shared.followers.add(() -> openAlone(name, remainingMillis.getAsInt(), onOpen, onFailure));
+    Set<Runnable> followers = followersByName.get(name);
+    if (followers != null) {
+      // The shared lookup may be lost, so a follower keeps half of its time for its own.
+      awaitLookup(
+          followers,
+          timeoutMillis / 2,
+          () -> sendLookup(name, remainingMillis.getAsInt(), onOpen, onFailure));
       return;
     }
-    Lookup lookup = new Lookup(timeoutMillis);
-    lookups.put(name, lookup);
+    followersByName.put(name, new LinkedHashSet<>());
     Consumer<Object> finish =
-        _ -> {
-          lookups.remove(name, lookup);
-          lookup.followers.forEach(Runnable::run);
-        };
-    openAlone(name, timeoutMillis, onOpen.andThen(finish), onFailure.andThen(finish));
+        _ -> List.copyOf(requireNonNull(followersByName.remove(name))).forEach(Runnable::run);
+    sendLookup(name, timeoutMillis, onOpen.andThen(finish), onFailure.andThen(finish));
   }
 
-  private void openAlone(
+  private void awaitLookup(Set<Runnable> followers, int timeoutMillis, Runnable onEnd) {
+    followers.add(
+        new Runnable() {
+          private final Cancellable timer = loop.schedule(timeoutMillis, this);
+
+          @Override
+          public void run() {
+            timer.cancel();
+            followers.remove(this);
+            onEnd.run();
+          }
+        });
+  }
+
+  private void sendLookup(
       String name, int timeoutMillis, Consumer<QueueRoutes> onOpen, Consumer<Failure> onFailure) {
     QueueRoutes cached = cache.get(name);
     if (cached != null) {

@@ -39,6 +39,9 @@ public final class Counters {
     COMMANDS,
     /** Calls that were refused because the memory for resident state was used up. */
     MEMORY_REFUSALS,
+    /** Requests and commands that waited for their turn on a saturated loop. */
+    ADMISSION_DELAYED_CALLS,
+    ADMISSION_DELAY_MILLISECONDS,
     QUEUE_GROWTHS,
     QUEUE_SHRINKS,
     PARTITION_CLOSES,

@@ -6,8 +6,10 @@ import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.admission.CallScheduler;
+import dev.wayline.core.admission.Demand;
+import dev.wayline.core.admission.Priorities;
 import dev.wayline.core.frontend.Frontend;
-import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -23,6 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Service} of one loop. It refuses every call until the bucket has been opened. */
 final class LoopService implements Service {
+  private static final Response ADMISSION_TIMEOUT =
+      Response.newBuilder()
+          .setFailure(
+              Failures.create(
+                  FailureCode.OVERLOADED, "The request waited too long for CPU time; retry"))
+          .build();
+
   private Response refusal = createRefusal("The server has not opened its bucket yet; retry");
   private @Nullable Handlers handlers;
   private boolean isRefusing;
@@ -30,7 +39,38 @@ final class LoopService implements Service {
       _ -> PeerResponse.getDefaultInstance();
 
   /** What serves the calls. */
-  record Handlers(Storage storage, Frontend frontend, Router router, StatusReporter status) {}
+  record Handlers(Storage storage, Frontend frontend, Router router, StatusReporter status) {
+    Cancellable startRequest(Request request, long arrivalMillis, Consumer<Response> callback) {
+      return frontend.handleRequest(
+          request,
+          arrivalMillis,
+          response -> {
+            if (mayStartExpiry(response)) {
+              storage.counters().incrementCounter(Counter.LEASE_CALLS);
+            }
+            callback.accept(response);
+          });
+    }
+  }
+
+  /** A cancelled request still starts, because an earlier attempt may have a result to replay. */
+  private static final class DeferredHandle implements Cancellable {
+    private Cancellable delegate = Cancellable.NONE;
+    private boolean isCancelled;
+
+    void setDelegate(Cancellable started) {
+      delegate = started;
+      if (isCancelled) {
+        started.cancel();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      delegate.cancel();
+    }
+  }
 
   /** Makes this the control loop's service, which answers nothing else. */
   void setHeartbeatHandler(Function<PeerRequest, PeerResponse> handler) {
@@ -66,18 +106,26 @@ final class LoopService implements Service {
           request.getTimeoutMs(),
           status -> callback.accept(Response.newBuilder().setGetClusterStatus(status).build()));
     } else {
-      Counters counters = handlers.storage.counters();
-      return handlers.frontend.handleRequest(
-          request,
-          arrivalMillis,
-          response -> {
-            if (mayStartExpiry(response)) {
-              counters.incrementCounter(Counter.LEASE_CALLS);
-            }
-            callback.accept(response);
-          });
+      return scheduleRequest(handlers, request, arrivalMillis, callback);
     }
     return Cancellable.NONE;
+  }
+
+  private static Cancellable scheduleRequest(
+      Handlers handlers, Request request, long arrivalMillis, Consumer<Response> callback) {
+    CallScheduler scheduler = handlers.router.getScheduler();
+    if (scheduler.tryStartCall(Priorities.getPriority(request))) {
+      return handlers.startRequest(request, arrivalMillis, callback);
+    }
+    long nowMillis = handlers.storage.loop().getMonotonicMillis();
+    long startMillis = Math.min(arrivalMillis, nowMillis);
+    DeferredHandle handle = new DeferredHandle();
+    scheduler.queueCall(
+        Demand.ofRequest(request),
+        nowMillis - startMillis,
+        () -> handle.setDelegate(handlers.startRequest(request, startMillis, callback)),
+        () -> callback.accept(ADMISSION_TIMEOUT));
+    return handle;
   }
 
   private static boolean mayStartExpiry(Response response) {

@@ -5,12 +5,17 @@ package dev.wayline.core.port;
  * readers cannot block writers.
  *
  * @param requests requests from their first byte until their response, and uploads' chunks
+ * @param requestTenants each queue's and each connection's part of {@code requests}
  * @param responses responses that their clients have not read yet, outside the heap
  * @param downloads the one unsent slice of each streamed read, outside the heap
  * @param chunkCacheBytes the chunks that all readers share
  */
 public record TransferMemory(
-    MemoryPool requests, MemoryPool responses, MemoryPool downloads, long chunkCacheBytes) {
+    MemoryPool requests,
+    TenantUsage requestTenants,
+    MemoryPool responses,
+    MemoryPool downloads,
+    long chunkCacheBytes) {
   // The parts of the request pool that each kind of work may fill. The rest is for urgent calls.
 
   /** New uploads. It is the lowest, so that those in progress can receive their messages. */
@@ -23,6 +28,7 @@ public record TransferMemory(
   public static TransferMemory createForHeap(long heapBytes) {
     return new TransferMemory(
         new MemoryPool(heapBytes / 8),
+        new TenantUsage(heapBytes / 8),
         new MemoryPool(heapBytes / 8),
         new MemoryPool(heapBytes / 8),
         heapBytes / 13);

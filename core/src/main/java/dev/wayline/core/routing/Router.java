@@ -3,6 +3,8 @@ package dev.wayline.core.routing;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.RoutingTable;
+import dev.wayline.core.admission.CallScheduler;
+import dev.wayline.core.admission.Demand;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.metrics.Counters.Counter;
@@ -35,7 +37,6 @@ public final class Router implements CommandSender {
   private static final int MAX_HOP_COUNT = 3;
 
   private static final long REROUTE_MILLIS = 20;
-  private static final long MAX_LOOP_LAG_MILLIS = 1000;
 
   private final Loop loop;
   private final Storage storage;
@@ -45,6 +46,7 @@ public final class Router implements CommandSender {
   private final List<Router> routers;
   private final Consumer<String> onUnreachable;
   private final RootHost host;
+  private final CallScheduler scheduler;
   private final QueueDirectory directory;
   private final Set<Forwarding> forwardings = new LinkedHashSet<>();
   private View view = View.EMPTY;
@@ -63,7 +65,8 @@ public final class Router implements CommandSender {
     this.transport = transport;
     this.routers = routers;
     this.onUnreachable = onUnreachable;
-    this.directory = new QueueDirectory(format, this);
+    this.scheduler = new CallScheduler(loop, storage.counters());
+    this.directory = new QueueDirectory(loop, format, this);
     this.host = new RootHost(storage, format, machines.apply(this, directory), this::routeCall);
   }
 
@@ -73,6 +76,10 @@ public final class Router implements CommandSender {
 
   public QueueDirectory getDirectory() {
     return directory;
+  }
+
+  public CallScheduler getScheduler() {
+    return scheduler;
   }
 
   public RootHost getHost() {
@@ -168,27 +175,36 @@ public final class Router implements CommandSender {
   }
 
   private void moveToLoop(Router target, Call call) {
-    long queuedMillis = loop.getMonotonicMillis();
+
     if (target.equals(this)) {
-      loop.execute(() -> submitCall(call, queuedMillis));
+      loop.execute(() -> scheduleCall(call));
       return;
     }
     Call copy = call.copyTo(target.loop, reply -> loop.execute(() -> call.sendReply(reply)));
     call.markInFlight();
     call.setCancelListener(
         () -> target.loop.execute(call.isAbandoned() ? copy::abandonWait : copy::cancelWait));
-    target.loop.execute(() -> target.submitCall(copy, queuedMillis));
+    target.loop.execute(() -> target.scheduleCall(copy));
   }
 
-  private void submitCall(Call call, long queuedMillis) {
+  private void scheduleCall(Call call) {
+    if (scheduler.tryStartCall(call.getPriority())) {
+      submitCall(call);
+    } else {
+      scheduler.queueCall(
+          Demand.ofCommand(call.getCommand()),
+          call.getMillisUntil(loop.getMonotonicMillis()),
+          () -> submitCall(call),
+          () -> call.sendFailure(FailureCode.OVERLOADED, "waited too long for CPU time"));
+    }
+  }
+
+  private void submitCall(Call call) {
     if (!call.isLive() || !isHost(call.getRootId())) {
       routeCall(call);
     } else if (view.isStoreDown()) {
       call.sendFailure(FailureCode.UNAVAILABLE, "needs the store, which does not answer");
-    } else if (call.getCommand().hasEnqueue()
-        && loop.getMonotonicMillis() - queuedMillis > MAX_LOOP_LAG_MILLIS) {
-      // Only producers are not slowed down by their replies, so only they need to be refused.
-      call.sendFailure(FailureCode.OVERLOADED, "exceeds what the partition's core can take now");
+
     } else {
       host.submitCall(call);
     }

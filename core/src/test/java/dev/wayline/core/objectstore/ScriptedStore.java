@@ -99,10 +99,15 @@ public final class ScriptedStore implements ObjectStore, Loop {
   public void runForMillis(long durationMillis) {
     long endMillis = nowMillis + durationMillis;
     while (!tasks.isEmpty() && tasks.firstKey() >> 32 <= endMillis) {
-      nowMillis = tasks.firstKey() >> 32;
+      nowMillis = Math.max(nowMillis, tasks.firstKey() >> 32);
       tasks.pollFirstEntry().getValue().run();
     }
-    nowMillis = endMillis;
+    nowMillis = Math.max(nowMillis, endMillis);
+  }
+
+  /** Advances the clock as a task that computes does, so that no other task runs. */
+  public void spendMillis(long durationMillis) {
+    nowMillis += durationMillis;
   }
 
   @Override

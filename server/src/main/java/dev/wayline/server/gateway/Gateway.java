@@ -99,7 +99,7 @@ public final class Gateway {
   }
 
   public RequestMemory openRequestMemory(boolean isUrgent) {
-    return new RequestMemory(memory.requests(), isUrgent);
+    return new RequestMemory(memory, isUrgent);
   }
 
   /** {@code onStall} must discard the unsent responses. */
@@ -120,6 +120,7 @@ public final class Gateway {
     call.requestMemory = requestMemory;
     try {
       admitCall(caller, operation, (Message) request.getField(operation.requestField()));
+      requestMemory.chargeTenants(request, caller.connection());
       // The core counts from the same reading, so no pause can fall between the two.
       long nowMillis = loop.getMonotonicMillis();
       call.handle =

@@ -2,9 +2,16 @@ package dev.wayline.server.gateway;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
+import dev.wayline.core.admission.Demand;
+import dev.wayline.core.admission.Priorities;
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.port.MemoryPool;
+import dev.wayline.core.port.TenantUsage;
 import dev.wayline.core.port.TransferMemory;
+import dev.wayline.server.connection.ClientConnection;
 import dev.wayline.server.security.RefusedException;
+import java.util.Arrays;
 
 /**
  * The memory of one request, from its first byte until its response. A request that does not fit is
@@ -22,13 +29,24 @@ public final class RequestMemory {
 
   private static final int MIN_LARGE_BYTES = 128 << 10;
 
+  /** Below this part of the pool, the loops need not contend for the tenants' counters. */
+  private static final double UNCHARGED_FRACTION = 0.25;
+
+  private static final long[] NO_TENANTS = {};
+
+  private final MemoryPool pool;
+  private final TenantUsage tenants;
   private final MemoryPool.Reservation reservation;
   private final boolean isUrgent;
 
   /** On a small heap, the largest legal request exceeds the pool. One at a time is admitted. */
   private final long maxCountedBytes;
 
-  RequestMemory(MemoryPool pool, boolean isUrgent) {
+  private long[] tenantHashes = NO_TENANTS;
+
+  RequestMemory(TransferMemory memory, boolean isUrgent) {
+    this.pool = memory.requests();
+    this.tenants = memory.requestTenants();
     this.reservation = pool.openReservation();
     this.isUrgent = isUrgent;
     this.maxCountedBytes = pool.getCapacityBytes() * 2 / 3;
@@ -60,6 +78,31 @@ public final class RequestMemory {
     }
   }
 
+  /** Refuses a fully reserved request whose queue or connection has used up its share. */
+  void chargeTenants(Request request, ClientConnection connection) throws RefusedException {
+    if (pool.hasSpace(0, UNCHARGED_FRACTION)
+        || Priorities.getPriority(request) == Priority.RENEWAL) {
+      return;
+    }
+    long byteCount = reservation.getReservedBytes();
+    long freeBytes =
+        (long) (getMaxFraction(0) * pool.getCapacityBytes()) - pool.getUsedBytes() + byteCount;
+    long[] hashes = {Demand.ofRequest(request).flow().hashCode(), connection.hashCode()};
+    if (!Arrays.stream(hashes).allMatch(hash -> tenants.isWithinShare(hash, freeBytes))) {
+      throw new RefusedException(
+          FailureCode.OVERLOADED,
+          "This queue or connection is using its whole share of the request memory. Retry later.");
+    }
+    tenantHashes = hashes;
+    addTenantBytes(byteCount);
+  }
+
+  private void addTenantBytes(long byteCount) {
+    for (long hash : tenantHashes) {
+      tenants.addBytes(hash, byteCount);
+    }
+  }
+
   private double getMaxFraction(long totalBytes) {
     if (totalBytes >= COPY_COUNT * MIN_LARGE_BYTES) {
       return isUrgent ? TransferMemory.NORMAL_FRACTION : TransferMemory.LARGE_FRACTION;
@@ -68,6 +111,8 @@ public final class RequestMemory {
   }
 
   public void release() {
+    addTenantBytes(-reservation.getReservedBytes());
+    tenantHashes = NO_TENANTS;
     reservation.releaseAll();
   }
 }

@@ -20,6 +20,20 @@ final class JobCycleModelTest {
     }
   }
 
+  @Test
+  void overloadOfTasksKeepsTheGoodputAndTheFollowUpsPrompt() {
+    JobCycleModel model =
+        startModel(Layout.OBJECTS, "--servers 1 --cores 1 --rate 400 --slowdown 3 --rate-factor 4");
+    model.measureFigures(10);
+
+    Map<String, Double> figures = model.measureFigures(5);
+
+    assertThat(figures.get("busiest_loop")).isGreaterThan(0.99);
+    assertThat(figures.get("cycles_per_second")).isGreaterThan(200);
+    assertThat(figures.get("delivery_p99")).isLessThan(4000);
+    assertThat(figures.get("lost_leases")).isZero();
+  }
+
   private static Map<String, Double> measureCluster(int serverCount) {
     JobCycleModel model =
         startModel(

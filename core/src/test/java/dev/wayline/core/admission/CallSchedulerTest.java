@@ -1,0 +1,112 @@
+package dev.wayline.core.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.objectstore.ScriptedStore;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.RootRef;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each call takes one millisecond of the loop's time. */
+class CallSchedulerTest {
+  private static final Request RENEW =
+      Request.newBuilder().setRenew(RenewRequest.getDefaultInstance()).build();
+  private static final Request ACK =
+      Request.newBuilder().setAck(AckRequest.getDefaultInstance()).build();
+
+  private final ScriptedStore loop = new ScriptedStore();
+  private final CallScheduler scheduler = new CallScheduler(loop, new Counters());
+  private final List<String> events = new ArrayList<>();
+
+  @Test
+  void loopThatKeepsUpDelaysNoCall() {
+    for (int count = 1; count <= 200; count++) {
+      submitRequests("enqueue", createEnqueue("queue"), 1);
+      assertThat(events).hasSize(count);
+      loop.runForMillis(0);
+    }
+  }
+
+  @Test
+  void renewalsGoFirstAndNewWorkIsNotStarved() {
+    submitRequests("enqueue", createEnqueue("queue"), 1000);
+    events.clear();
+    submitRequests("ack", ACK, 1000);
+    submitRequests("renew", RENEW, 1);
+
+    loop.runForMillis(5000);
+
+    assertThat(events).startsWith("renew");
+    assertThat(Collections.frequency(events.subList(0, 1000), "ack")).isBetween(600, 850);
+  }
+
+  @Test
+  void floodOfOneQueueDoesNotDelayAnother() {
+    submitRequests("flood", createEnqueue("flooded"), 3000);
+    events.clear();
+    submitRequests("other", createEnqueue("other"), 1);
+
+    loop.runForMillis(5000);
+
+    assertThat(events.subList(0, 20)).contains("other");
+  }
+
+  @Test
+  void callIsRefusedOnceTooLittleOfItsTimeoutRemains() {
+    submitRequests("enqueue", createEnqueue("queue"), 9000);
+
+    loop.runForMillis(7100);
+
+    assertThat(events).hasSize(9000).endsWith("timeout");
+    assertThat(Collections.frequency(events, "enqueue")).isBetween(6900, 7100);
+  }
+
+  @Test
+  void nextDequeueStaysBehindItsCompletion() {
+    RootRef shard = RootRef.newBuilder().setKind(RootRef.Kind.SHARD).build();
+    Command.Builder complete = Command.newBuilder().setRoot(shard).setTimeoutMs(10_000);
+    Command.Builder next =
+        complete.clone().setDequeue(Command.Dequeue.newBuilder().setIsNext(true));
+    complete.setKey("key").setComplete(Command.Complete.getDefaultInstance());
+    next.getQueueBuilder().setName("queue");
+    for (int index = 0; index < 500; index++) {
+      submitCall("c", Demand.ofCommand(complete.build()));
+      submitCall("n", Demand.ofCommand(next.build()));
+    }
+
+    loop.runForMillis(5000);
+
+    assertThat(String.join("", events)).isEqualTo("cn".repeat(500));
+  }
+
+  private static Request createEnqueue(String queue) {
+    return Request.newBuilder().setEnqueue(EnqueueRequest.newBuilder().setQueue(queue)).build();
+  }
+
+  private void submitRequests(String name, Request request, int count) {
+    for (int index = 0; index < count; index++) {
+      submitCall(name, Demand.ofRequest(request));
+    }
+  }
+
+  private void submitCall(String name, Demand demand) {
+    Runnable start =
+        () -> {
+          events.add(name);
+          loop.spendMillis(1);
+        };
+    if (scheduler.tryStartCall(demand.priority())) {
+      start.run();
+    } else {
+      scheduler.queueCall(demand, 0, start, () -> events.add("timeout"));
+    }
+  }
+}
