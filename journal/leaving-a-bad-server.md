@@ -33,3 +33,9 @@ reaches it with probability 1/3, and three attempts take 3 + 6 + 12 s, more than
 
 So for a minute after a failure, a new connection is probed with `GET /v1/time` before it carries a call. The probe needs no store, so the first two get an eighth of the
 connect timeout. Five connections are tried, which leaves 1 in 243 for each attempt. After four consecutive refusals only every eighth reconnects, so a store outage does not cost a TLS handshake for each retry.
+
+## Handshakes at a cold start
+
+A client whose handshake was overdue after 1.5 s connected to the next endpoint too, so 30,000 clients of three cold servers could make 90,000 TLS handshakes. That was inferred
+from servers and generators running out of files, not counted. While a client has no ready connection, a third handshake now waits 4 to 8 s for the open ones, and after a total crash a
+second waits 2 to 4 s. A new client's second handshake does not wait, because every CLI command would otherwise pay for one frozen server.

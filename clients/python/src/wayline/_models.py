@@ -80,6 +80,7 @@ class Message:
     _deadline: float = field(repr=False)
     key: str | None
     token: int | None
+    last_error: str = ""
 
     @property
     def is_valid(self) -> bool:
@@ -149,6 +150,7 @@ def parse_message(fields: Json, sent_at: float) -> Message:
         _deadline=compute_expiry(sent_at, fields),
         key=fields.get("key") or None,
         token=int(fields.get("token", 0)) or None,
+        last_error=fields.get("last_error", ""),
     )
 
 

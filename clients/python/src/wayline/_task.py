@@ -38,6 +38,8 @@ class Task(LeaseHandle):
         self.body = message.body
         self.attempt = message.attempt
         """The number of this delivery, from 1."""
+        self.last_error = message.last_error
+        """The `error` of an earlier attempt's nack."""
         self._receipt = message.receipt
         self._queue_path = queue_path
         self._needs_completion = True

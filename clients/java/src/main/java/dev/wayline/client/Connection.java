@@ -60,6 +60,7 @@ final class Connection {
   long serverId;
 
   boolean hasRequestedTable;
+  final long openedNanos = System.nanoTime();
   final LinkMonitor link = new LinkMonitor();
   private final Dispatcher dispatcher;
   private final Endpoint endpoint;
@@ -119,6 +120,10 @@ final class Connection {
 
   String getAddress() {
     return endpoint.address;
+  }
+
+  boolean isConnecting() {
+    return phase == Phase.CONNECTING;
   }
 
   boolean isReady() {

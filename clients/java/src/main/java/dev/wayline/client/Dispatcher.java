@@ -52,6 +52,8 @@ final class Dispatcher {
   private final String idPrefix;
   private final AtomicLong idCounter = new AtomicLong();
   private final Future<?> ticker;
+  private final long handshakeIntervalNanos =
+      TimeUnit.MILLISECONDS.toNanos(ThreadLocalRandom.current().nextInt(2_000, 4_000));
   private long lastCallId;
   private long coldUntilNanos = System.nanoTime();
   private int candidateCount;
@@ -162,6 +164,21 @@ final class Dispatcher {
     return waitingForRetry.remove(call) || waitingForConnection.remove(call);
   }
 
+  /**
+   * Returns whether to open a connection beside the handshakes in progress. When a whole fleet
+   * connects at once every handshake is overdue, and further ones would only multiply the load. A
+   * new client still leaves one frozen server at once.
+   */
+  boolean mayStartHandshake(long nowNanos) {
+    long handshakeCount = connections.stream().filter(Connection::isConnecting).count();
+    return connections.stream().anyMatch(Connection::isReady)
+        || handshakeCount < (isClusterCold(nowNanos) ? 1 : 2)
+        || connections.stream()
+            .filter(Connection::isConnecting)
+            .allMatch(
+                open -> nowNanos - open.openedNanos >= handshakeCount * handshakeIntervalNanos);
+  }
+
   Connection openConnection(Endpoint endpoint) {
     Connection connection = new Connection(this, endpoint);
     connections.add(connection);
@@ -207,7 +224,7 @@ final class Dispatcher {
     for (int index = 1; index < endpoints.size(); index++) {
       endpoints.get(index).disconnectIfIdle(nowNanos);
     }
-    searchForServer();
+    searchForServer(nowNanos);
     compareLinks();
     router.runTick(peakOpenCallCount, nowNanos);
     if (--ticksUntilMaintenance == 0) {
@@ -223,11 +240,12 @@ final class Dispatcher {
    * because an outage of all servers looks the same. It starts higher with more endpoints, which
    * are then less likely to be load balancers.
    */
-  private void searchForServer() {
+  private void searchForServer(long nowNanos) {
     boolean hasCalls = peakOpenCallCount > 0 || !waitingForConnection.isEmpty();
     if (!hasCalls || !endpoints.stream().allMatch(Endpoint::isSuspect)) {
       candidateCount = 0;
-    } else if (--ticksUntilCandidate > 0) {
+    } else if (--ticksUntilCandidate > 0
+        || (endpoints.size() > 1 && !mayStartHandshake(nowNanos))) {
       return;
     } else {
       endpoints.get(candidateCount++ % endpoints.size()).openCandidate();

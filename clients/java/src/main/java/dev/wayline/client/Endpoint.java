@@ -53,7 +53,9 @@ final class Endpoint {
   /** Returns the connection if it is ready. Otherwise starts one, unless the backoff forbids it. */
   @Nullable Connection acquireConnection(long nowNanos) {
     lastUsedNanos = nowNanos;
-    if (connection == null && (disconnectionCount == 0 || nowNanos - reconnectAtNanos >= 0)) {
+    if (connection == null
+        && (disconnectionCount == 0 || nowNanos - reconnectAtNanos >= 0)
+        && dispatcher.mayStartHandshake(nowNanos)) {
       connection = dispatcher.openConnection(this);
     }
     return connection != null && connection.isReady() ? connection : null;

@@ -10,7 +10,10 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.client.FakeServer.OpenCall;
+import io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,6 +164,26 @@ final class FailoverTest extends ClientTestBase {
 
     assertThat(reply.attemptCount()).isEqualTo(1);
     assertThat(server.requests).isEmpty();
+  }
+
+  @Test
+  void thirdHandshakeWaitsWhileTwoAreOpen() throws Exception {
+    server.answersHandshakes = false;
+    server.answersPings = false;
+    List<Long> connectedNanos = new CopyOnWriteArrayList<>();
+    ClientOptions.Builder options =
+        ClientOptions.newBuilder("a.invalid:1,b.invalid:1,c.invalid:1")
+            .setChannelFactory(
+                (address, loop) -> {
+                  connectedNanos.add(System.nanoTime());
+                  FakeServer target = connectedNanos.size() < 3 ? server : standby;
+                  return NettyChannelBuilder.forTarget(target.getEndpoint()).usePlaintext().build();
+                });
+
+    createClient(options).call(createAcquireRequest(0)).getOrThrow();
+
+    assertThat(Duration.ofNanos(connectedNanos.get(2) - connectedNanos.get(1)))
+        .isGreaterThan(Duration.ofSeconds(3));
   }
 
   @Test

@@ -129,6 +129,24 @@ class CliJobsTest extends CliFixture {
   }
 
   @Test
+  void commandThatCannotStartOrIsInterruptedUsesNoAttempt() throws Exception {
+    shell.runScript(
+        """
+        wayline queue configure refunded --max-attempts 1
+        wayline queue enqueue refunded body --key refunded/key
+        """);
+    shell.assertFailure(
+        "wayline work refunded --wait 1m -- ./no-such-script",
+        127,
+        "with key \"refunded/key\" failed: ./no-such-script could not be started");
+    shell.assertFailure(
+        "exec wayline work refunded -- sh -c 'kill -s INT $PPID; sleep 600'", 130, "");
+
+    assertThat(shell.runScript("wayline work refunded --max-messages 1 --wait 1m -- cat"))
+        .isEqualTo("body");
+  }
+
+  @Test
   void hungCommandFailsItsAttemptAtTheTaskTimeout() throws Exception {
     shell.assertFailure(
         """

@@ -4,7 +4,10 @@ import static dev.wayline.integration.support.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.client.WaylineClient;
+import dev.wayline.client.WorkQueue;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -48,6 +51,10 @@ class WorkerConformanceTest extends CliFixture {
     assertThat(queue.readStartedSteps("short"))
         .isEqualTo(IntStream.rangeClosed(0, queue.readLastCompletedStep("short")).boxed().toList());
     assertThat(worker.readErrors()).contains(queue.getKey("failing"), queue.getKey("hung"));
+    shell.sendSignal(worker, "KILL");
+    assertThat(readErrorsOfDeadLetters(2))
+        .anyMatch(error -> error.matches("(?s).*task.timeout.*"))
+        .anyMatch(error -> error.matches("(?s)(exit status 1|SystemExit: 1|.*the job fails).*"));
   }
 
   @ParameterizedTest
@@ -71,6 +78,36 @@ class WorkerConformanceTest extends CliFixture {
     shell.sendSignal(worker, "CONT");
 
     assertSecondAttemptCompletes();
+  }
+
+  /** A Java worker has no interruption: it lets its handlers finish. */
+  @ParameterizedTest
+  @EnumSource(names = {"CLI", "PYTHON", "ASYNCIO"})
+  void interruptionUsesNoAttempt(WorkerProgram program) throws Exception {
+    queue.setMaxAttempts(1);
+    Shell.Script worker = startLongJob(program);
+
+    shell.sendSignal(worker, "INT");
+    worker.awaitResult();
+    program.startWorker(shell, queue.name(), VISIBILITY, 1, HOUR);
+
+    assertSecondAttemptCompletes();
+  }
+
+  private List<String> readErrorsOfDeadLetters(int count) throws InterruptedException {
+    WorkQueue source = client.getQueue(queue.name());
+    source.redrive().getOrThrow();
+    List<String> errors = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      errors.add(
+          source
+              .dequeue(1, HOUR, Duration.ofMinutes(2))
+              .getOrThrow()
+              .getFirst()
+              .getDelivery()
+              .getLastError());
+    }
+    return errors;
   }
 
   private Shell.Script startLongJob(WorkerProgram program) throws Exception {
