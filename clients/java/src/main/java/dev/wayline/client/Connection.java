@@ -55,6 +55,7 @@ final class Connection {
   private static final int SILENT_TICKS_BEFORE_PING = 2;
   private static final int MAX_SILENT_TICKS = 6;
   private static final int HANDSHAKE_TIMEOUT_TICKS = 60;
+  private static final int MAX_PING_DEFERRAL_MILLIS = 3000;
 
   /** Per connection, because an endpoint may be a load balancer. 0 until the server reports it. */
   long serverId;
@@ -78,6 +79,8 @@ final class Connection {
 
   /** Counts ticks instead of time, so that a pause of this process does not fail the server. */
   private int silentTickCount;
+
+  private int pingDeferralMillis;
 
   Connection(Dispatcher dispatcher, Endpoint endpoint) {
     this.dispatcher = dispatcher;
@@ -195,7 +198,11 @@ final class Connection {
     if (openCalls.isEmpty() && phase != Phase.CONNECTING) {
       return;
     }
-    silentTickCount++;
+    if (canDeferPing()) {
+      pingDeferralMillis += Dispatcher.TICK_MILLIS;
+    } else {
+      silentTickCount++;
+    }
     if (silentTickCount == SILENT_TICKS_BEFORE_PING) {
       sendPing();
     } else if (isUnresponsive(nowNanos)) {
@@ -218,6 +225,25 @@ final class Connection {
     stream.sendMessage(RequestBatch.getDefaultInstance());
   }
 
+  /**
+   * Silence is normal for idle consumers, and their pings would outnumber a fleet's calls. A
+   * message that a frozen server withholds loses at most a fifth of its visibility timeout to the
+   * deferral.
+   */
+  private boolean canDeferPing() {
+    return phase == Phase.READY
+        && silentTickCount < SILENT_TICKS_BEFORE_PING
+        && pingDeferralMillis < MAX_PING_DEFERRAL_MILLIS
+        && openCalls.values().stream()
+            .map(call -> call.getRequest().getDequeue())
+            .allMatch(
+                dequeue ->
+                    dequeue.getWaitMs() > pingDeferralMillis
+                        && (dequeue.getVisibilityMs() == 0
+                            || dequeue.getVisibilityMs() / 5
+                                >= pingDeferralMillis + Dispatcher.TICK_MILLIS));
+  }
+
   private boolean isUnresponsive(long nowNanos) {
     if (phase == Phase.CONNECTING) {
       return silentTickCount >= HANDSHAKE_TIMEOUT_TICKS;
@@ -229,6 +255,7 @@ final class Connection {
   private void recordActivity() {
     // The tick in progress is not a silent one.
     silentTickCount = -1;
+    pingDeferralMillis = 0;
   }
 
   private void receiveBatch(ResponseBatch responses) {

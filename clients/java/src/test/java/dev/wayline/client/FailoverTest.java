@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
@@ -49,6 +50,23 @@ final class FailoverTest extends ClientTestBase {
 
     assertThat(reply.get().response().hasAcquire()).isTrue();
     assertThat(standby.requests.element().getAcquire().getWaitMs()).isGreaterThan(30_000);
+  }
+
+  @Test
+  void idleConsumerPingsRarelyAndStillLeavesFrozenServer() throws Exception {
+    var dequeue = DequeueRequest.newBuilder().setQueue("queue").setWaitMs(60_000);
+    long startNanos = System.nanoTime();
+    createFailoverClient()
+        .getExchangeClient()
+        .send(Request.newBuilder().setDequeue(dequeue).build(), reply -> {});
+    server.takeCall();
+    int handshakePingCount = server.pingCount.get();
+    server.answersPings = false;
+
+    waitUntil(() -> server.pingCount.get() > handshakePingCount);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(3));
+    waitUntil(() -> standby.requests.stream().anyMatch(Request::hasDequeue));
   }
 
   @Test
