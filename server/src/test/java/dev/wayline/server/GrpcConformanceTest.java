@@ -3,7 +3,10 @@ package dev.wayline.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
@@ -11,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Requests that the gRPC specification says how to refuse. */
+/** What the gRPC and HTTP/2 specifications require of a server. */
 class GrpcConformanceTest {
   @AutoClose private final TestServer server;
   @AutoClose private final RawHttp2 client;
@@ -49,6 +52,21 @@ class GrpcConformanceTest {
     assertSuccess(
         createHeaders()
             .path("/grpc.reflection." + version + ".ServerReflection/ServerReflectionInfo"));
+  }
+
+  @Test
+  void smallResponsesWaitForBothWindows() throws Exception {
+    int streamId = client.openStream(createHeaders().path("/wayline.v1.Wayline/Exchange"));
+    // An empty batch has 5 bytes, and so has its answer.
+    for (int count = 0; count < 20; count++) {
+      client.writeFrame(Http2FrameTypes.DATA, 0, streamId, Unpooled.wrappedBuffer(new byte[5000]));
+    }
+    assertThat(client.countDataBytes()).isEqualTo(Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+
+    client.writeFrame(Http2FrameTypes.WINDOW_UPDATE, 0, 0, Unpooled.copyInt(1000));
+    assertThat(client.countDataBytes() + client.countDataBytes()).isZero();
+    client.writeFrame(Http2FrameTypes.WINDOW_UPDATE, 0, streamId, Unpooled.copyInt(100_000));
+    assertThat(client.countDataBytes() + client.countDataBytes()).isEqualTo(1000);
   }
 
   private void assertSuccess(Http2Headers headers) throws Exception {

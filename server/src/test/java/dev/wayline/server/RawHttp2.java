@@ -1,5 +1,6 @@
 package dev.wayline.server;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -26,6 +27,8 @@ final class RawHttp2 implements AutoCloseable {
   private final DefaultHttp2HeadersDecoder decoder = new DefaultHttp2HeadersDecoder();
   private int streamId = -1;
 
+  private record Frame(byte type, Http2Flags flags, int streamId, ByteBuf payload) {}
+
   RawHttp2(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(1000 * TestServer.TIMEOUT_SECONDS);
@@ -40,6 +43,15 @@ final class RawHttp2 implements AutoCloseable {
    * Sends one empty gRPC message on a new stream, and returns the response's headers and trailers.
    */
   Http2Headers sendCall(Http2Headers headers) throws IOException, Http2Exception {
+    openStream(headers);
+    writeFrame(
+        Http2FrameTypes.DATA, Http2Flags.END_STREAM, streamId, Unpooled.wrappedBuffer(new byte[5]));
+    return readResponse();
+  }
+
+  /** Returns the ID of the new stream. */
+  @CanIgnoreReturnValue
+  int openStream(Http2Headers headers) throws IOException, Http2Exception {
     streamId += 2;
     ByteBuf block = Unpooled.buffer();
     encoder.encodeHeaders(streamId, headers, block);
@@ -50,29 +62,42 @@ final class RawHttp2 implements AutoCloseable {
           block.readSlice(Math.min(block.readableBytes(), Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE));
       writeFrame(type, block.isReadable() ? 0 : Http2Flags.END_HEADERS, streamId, part);
     }
-    writeFrame(
-        Http2FrameTypes.DATA, Http2Flags.END_STREAM, streamId, Unpooled.wrappedBuffer(new byte[5]));
-    return readResponse();
+    return streamId;
+  }
+
+  /** Counts the bytes in DATA frames until the server has answered a new PING frame. */
+  int countDataBytes() throws IOException {
+    writeFrame(Http2FrameTypes.PING, 0, 0, Unpooled.copyLong(0));
+    int dataBytes = 0;
+    for (Frame frame = readFrame(); frame.type != Http2FrameTypes.PING; frame = readFrame()) {
+      dataBytes += frame.type == Http2FrameTypes.DATA ? frame.payload.readableBytes() : 0;
+    }
+    return dataBytes;
   }
 
   private Http2Headers readResponse() throws IOException, Http2Exception {
     Http2Headers response = new DefaultHttp2Headers();
     while (true) {
-      int lengthAndType = input.readInt();
-      Http2Flags flags = new Http2Flags((short) input.readUnsignedByte());
-      int frameStreamId = input.readInt();
-      ByteBuf payload = Unpooled.wrappedBuffer(input.readNBytes(lengthAndType >>> Byte.SIZE));
-      if ((byte) lengthAndType == Http2FrameTypes.HEADERS) {
-        response.add(decoder.decodeHeaders(frameStreamId, payload));
-        if (flags.endOfStream()) {
+      Frame frame = readFrame();
+      if (frame.type == Http2FrameTypes.HEADERS) {
+        response.add(decoder.decodeHeaders(frame.streamId, frame.payload));
+        if (frame.flags.endOfStream()) {
           return response;
         }
       }
     }
   }
 
-  private void writeFrame(byte type, int flags, int frameStreamId, ByteBuf payload)
-      throws IOException {
+  private Frame readFrame() throws IOException {
+    int lengthAndType = input.readInt();
+    return new Frame(
+        (byte) lengthAndType,
+        new Http2Flags((short) input.readUnsignedByte()),
+        input.readInt(),
+        Unpooled.wrappedBuffer(input.readNBytes(lengthAndType >>> Byte.SIZE)));
+  }
+
+  void writeFrame(byte type, int flags, int frameStreamId, ByteBuf payload) throws IOException {
     output.writeInt(payload.readableBytes() << Byte.SIZE | type);
     output.writeByte(flags);
     output.writeInt(frameStreamId);

@@ -12,7 +12,6 @@ import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelFuture;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -198,13 +197,6 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
     batch = null;
     stream.sendBuffer.addBytes(-batchBytes);
     batchBytes = 0;
-    stream.sendBuffer.writeBytes(
-        stream.encodeMessage(message.getSerializedSize(), message::writeTo), this::writeAndFlush);
-  }
-
-  private ChannelFuture writeAndFlush(ByteBuf data) {
-    ChannelFuture result = stream.writeData(data);
-    stream.connection.flushFrames();
-    return result;
+    stream.sendAndFlush(message);
   }
 }

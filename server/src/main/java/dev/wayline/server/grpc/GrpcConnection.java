@@ -21,6 +21,7 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
@@ -88,7 +89,11 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
             .build();
     this.encoder = handler.encoder();
     this.context =
-        client.getChannel().pipeline().addLast(handler, new ErrorHandler()).context(handler);
+        client
+            .getChannel()
+            .pipeline()
+            .addLast(new EmptyFlushFilter(), handler, new ErrorHandler())
+            .context(handler);
   }
 
   void start() throws Http2Exception {
@@ -135,6 +140,26 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
 
   void flushFrames() {
     handler.flush(context);
+  }
+
+  /** Takes window for a frame that is written at once. Fails if it would overtake queued frames. */
+  boolean tryTakeSendWindow(int streamId, int byteCount) {
+    Http2RemoteFlowController windows = encoder.flowController();
+    Http2Stream stream = handler.connection().stream(streamId);
+    Http2Stream connectionStream = handler.connection().connectionStream();
+    if (stream.isResetSent()
+        || windows.hasFlowControlled(stream)
+        || Math.min(windows.windowSize(stream), windows.windowSize(connectionStream)) < byteCount
+        || !context.channel().isWritable()) {
+      return false;
+    }
+    try {
+      windows.incrementWindowSize(stream, -byteCount);
+      windows.incrementWindowSize(connectionStream, -byteCount);
+    } catch (Http2Exception exception) {
+      throw new IllegalStateException("A window overflowed although it shrank", exception);
+    }
+    return true;
   }
 
   /** Lets the client send {@code byteCount} more bytes on a stream. */

@@ -15,13 +15,23 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** The gRPC protocol on one HTTP/2 stream. Output after the end of the RPC is discarded. */
 final class GrpcStream {
+  private static final int FRAME_PREFIX_BYTES =
+      Http2CodecUtil.FRAME_HEADER_LENGTH + MessageDeframer.HEADER_BYTES;
+
+  /** Protobuf writes to an array faster than to a direct buffer. */
+  private static final ThreadLocal<byte[]> ENCODING_ARRAY =
+      ThreadLocal.withInitial(() -> new byte[Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE]);
+
   final GrpcConnection connection;
   final Gateway gateway;
   final SendBuffer sendBuffer;
@@ -128,6 +138,39 @@ final class GrpcStream {
     sendBuffer.writeBytes(
         encodeMessage(message.getSerializedSize(), message::writeTo), this::writeData);
     connection.scheduleFlush();
+  }
+
+  /**
+   * Sends and flushes a message. One that fits in a frame and in both windows bypasses the flow
+   * controller's queues, and reaches the socket as a single buffer. See journal/cycle-cpu.md.
+   */
+  void sendAndFlush(MessageLite message) {
+    int messageBytes = message.getSerializedSize();
+    int dataBytes = MessageDeframer.HEADER_BYTES + messageBytes;
+    if (dataBytes > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE
+        || !hasSentHeaders
+        || hasEnded
+        || !connection.tryTakeSendWindow(streamId, dataBytes)) {
+      sendBuffer.writeBytes(
+          encodeMessage(messageBytes, message::writeTo),
+          data -> {
+            ChannelFuture result = writeData(data);
+            connection.flushFrames();
+            return result;
+          });
+      return;
+    }
+    byte[] encoded = ENCODING_ARRAY.get();
+    try {
+      message.writeTo(CodedOutputStream.newInstance(encoded));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    ByteBuf frame = context.alloc().ioBuffer(FRAME_PREFIX_BYTES + messageBytes);
+    Http2CodecUtil.writeFrameHeader(
+        frame, dataBytes, Http2FrameTypes.DATA, new Http2Flags(), streamId);
+    frame.writeByte(0).writeInt(messageBytes).writeBytes(encoded, 0, messageBytes);
+    sendBuffer.writeBytes(frame, context::writeAndFlush);
   }
 
   /** Queues {@code data}. The caller accounts for its memory, and flushes the connection. */
