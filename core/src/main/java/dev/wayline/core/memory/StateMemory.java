@@ -63,6 +63,15 @@ public final class StateMemory {
     usedBytes.addAndGet(byteCount);
   }
 
+  /** Includes {@link #getRecordBytes}. */
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  public long getRecordBytes() {
+    return recordBytes.get();
+  }
+
   /** Marks {@code byteCount} of the counted bytes as request records. */
   public void addRecordBytes(long byteCount) {
     recordBytes.addAndGet(byteCount);

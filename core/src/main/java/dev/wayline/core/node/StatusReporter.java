@@ -98,6 +98,9 @@ final class StatusReporter {
             .putAllCounters(storage.counters().toMap());
     Map<String, GetQueueResponse> queues = new TreeMap<>();
     Map<String, Long> memoryBytes = new TreeMap<>();
+    long recordBytes = storage.stateMemory().getRecordBytes();
+    memoryBytes.put("request_records", recordBytes);
+    memoryBytes.put("roots", Math.max(0, storage.stateMemory().getUsedBytes() - recordBytes));
     for (ServerStatus loop : loops) {
       status.setCachedRootCount(status.getCachedRootCount() + loop.getCachedRootCount());
       loop.getMemoryBytesMap()

@@ -22,7 +22,6 @@ import dev.wayline.core.runtime.RootWriter.Lost;
 import dev.wayline.core.runtime.RootWriter.Predicted;
 import dev.wayline.core.runtime.RootWriter.Refused;
 import dev.wayline.core.table.RequestRecords;
-import dev.wayline.core.table.RootContent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -125,10 +124,6 @@ final class Committer implements Root.Writer {
     if (openCalls.isEmpty()) {
       uncommittedBytes = 0;
     }
-  }
-
-  @Nullable RootContent getContent() {
-    return root == null ? null : root.getContent();
   }
 
   boolean hasOpenCalls() {

@@ -14,16 +14,13 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.table.BlockCache;
-import dev.wayline.core.table.RootContent;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The committers of one loop, and the admission control in front of them. */
@@ -119,23 +116,17 @@ public final class RootHost {
 
   public ServerStatus getStatus() {
     ServerStatus.Builder status = ServerStatus.newBuilder().setCachedRootCount(committers.size());
-    committers.values().forEach(committer -> committer.addStatus(status));
-    long recordBytes = sumContents(content -> content.getRecords().getMemoryBytes());
+    // Thousands of key roots are cached, and only one with waiters has a status.
+    committers.forEach(
+        (id, committer) -> {
+          if (!id.isSingleKey() || committer.hasOpenCalls()) {
+            committer.addStatus(status);
+          }
+        });
     return status
         .putMemoryBytes(
             "cache", context.blockCache().getUsedBytes() + storage.reader().getCacheMemoryBytes())
-        .putMemoryBytes("request_records", recordBytes)
-        .putMemoryBytes(
-            "roots", sumContents(content -> content.getMemory().getBytes()) - recordBytes)
         .build();
-  }
-
-  private long sumContents(ToLongFunction<RootContent> measure) {
-    return committers.values().stream()
-        .map(Committer::getContent)
-        .filter(Objects::nonNull)
-        .mapToLong(measure)
-        .sum();
   }
 
   private void evictUnderPressure() {
