@@ -2,17 +2,21 @@ package dev.wayline.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.store.S3Request.Header;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -35,12 +39,16 @@ final class RequestSigner {
       AwsCredentials credentials,
       long epochSecond,
       String timestamp,
-      String scope,
-      HashFunction hmac) {}
+      String signedPrefix,
+      String authorizationPrefix,
+      Mac hmac) {}
 
   private final Endpoint endpoint;
   private final String region;
   private final InstantSource clock;
+  private final MessageDigest sha256 = Digests.createSha256();
+  private final StringBuilder canonicalRequest = new StringBuilder();
+  private final StringBuilder head = new StringBuilder();
   private @Nullable Context cachedContext;
 
   RequestSigner(Endpoint endpoint, String region, InstantSource clock) {
@@ -54,16 +62,22 @@ final class RequestSigner {
     Context context = getContext(credentials);
     String path = endpoint.getPath(request.encodedKey());
     List<Header> headers = listSignedHeaders(request, context);
-    headers.add(new Header("authorization", computeAuthorization(request, path, headers, context)));
-    if (!request.method().equals("GET")) {
-      headers.add(new Header("content-length", Integer.toString(request.body().size())));
-    }
-    StringBuilder head = new StringBuilder(768).append(request.method()).append(' ').append(path);
+    head.setLength(0);
+    head.append(request.method()).append(' ').append(path);
     head.append(request.query().isEmpty() ? "" : "?")
         .append(request.query())
         .append(" HTTP/1.1\r\n");
+    StringJoiner names = new StringJoiner(";");
     for (Header header : headers) {
       head.append(header.name()).append(": ").append(header.value()).append("\r\n");
+      names.add(header.name());
+    }
+    String signedNames = names.toString();
+    byte[] signature = computeSignature(request, path, headers, signedNames, context);
+    head.append(context.authorizationPrefix()).append(signedNames).append(", Signature=");
+    head.append(HexFormat.of().formatHex(signature)).append("\r\n");
+    if (!request.method().equals("GET")) {
+      head.append("content-length: ").append(request.body().size()).append("\r\n");
     }
     return head.append("\r\n").toString();
   }
@@ -81,24 +95,18 @@ final class RequestSigner {
     return headers;
   }
 
-  private static String computeAuthorization(
-      S3Request request, String path, List<Header> headers, Context context) {
-    StringBuilder canonicalRequest = new StringBuilder(512).append(request.method()).append('\n');
+  private byte[] computeSignature(
+      S3Request request, String path, List<Header> headers, String signedNames, Context context) {
+    canonicalRequest.setLength(0);
+    canonicalRequest.append(request.method()).append('\n');
     canonicalRequest.append(path).append('\n').append(request.query()).append('\n');
-    StringJoiner names = new StringJoiner(";");
     for (Header header : headers) {
       canonicalRequest.append(header.name()).append(':').append(header.value()).append('\n');
-      names.add(header.name());
     }
-    String signedNames = names.toString();
     canonicalRequest.append('\n').append(signedNames).append('\n').append(PAYLOAD_HASH);
-    String digest = Hashing.sha256().hashString(canonicalRequest, UTF_8).toString();
-    String stringToSign =
-        String.join("\n", ALGORITHM, context.timestamp(), context.scope(), digest);
-    return ALGORITHM
-        + (" Credential=" + context.credentials().accessKeyId() + "/" + context.scope())
-        + (", SignedHeaders=" + signedNames)
-        + (", Signature=" + context.hmac().hashString(stringToSign, UTF_8));
+    byte[] digest = sha256.digest(canonicalRequest.toString().getBytes(UTF_8));
+    context.hmac().update(context.signedPrefix().getBytes(UTF_8));
+    return context.hmac().doFinal(HexFormat.of().formatHex(digest).getBytes(UTF_8));
   }
 
   private Context getContext(AwsCredentials credentials) {
@@ -114,11 +122,28 @@ final class RequestSigner {
   private Context createContext(AwsCredentials credentials, long epochSecond) {
     String timestamp = TIMESTAMP_FORMAT.format(Instant.ofEpochSecond(epochSecond));
     List<String> scope = List.of(timestamp.substring(0, 8), region, "s3", "aws4_request");
-    HashFunction hmac =
-        Hashing.hmacSha256(("AWS4" + credentials.secretAccessKey()).getBytes(UTF_8));
+    Mac hmac = createHmac(("AWS4" + credentials.secretAccessKey()).getBytes(UTF_8));
     for (String part : scope) {
-      hmac = Hashing.hmacSha256(hmac.hashString(part, UTF_8).asBytes());
+      hmac = createHmac(hmac.doFinal(part.getBytes(UTF_8)));
     }
-    return new Context(credentials, epochSecond, timestamp, String.join("/", scope), hmac);
+    String scopePath = String.join("/", scope);
+    return new Context(
+        credentials,
+        epochSecond,
+        timestamp,
+        String.join("\n", ALGORITHM, timestamp, scopePath, ""),
+        "authorization: %s Credential=%s/%s, SignedHeaders="
+            .formatted(ALGORITHM, credentials.accessKeyId(), scopePath),
+        hmac);
+  }
+
+  private static Mac createHmac(byte[] key) {
+    try {
+      Mac hmac = Mac.getInstance("HmacSHA256");
+      hmac.init(new SecretKeySpec(key, hmac.getAlgorithm()));
+      return hmac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

@@ -20,7 +20,9 @@ public final class Authorization {
    */
   public static void checkRequest(Principal caller, Rights required, Message request)
       throws RefusedException {
-    if (caller.equals(Principal.UNRESTRICTED)) {
+    if (caller.rights().compareTo(required) >= 0
+        && caller.coversKey("")
+        && caller.coversQueue("")) {
       return;
     }
     checkNames(caller, required, request, false);
