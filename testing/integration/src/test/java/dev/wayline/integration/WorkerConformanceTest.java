@@ -51,7 +51,9 @@ class WorkerConformanceTest extends CliFixture {
     assertThat(queue.readStartedSteps("short"))
         .isEqualTo(IntStream.rangeClosed(0, queue.readLastCompletedStep("short")).boxed().toList());
     assertThat(worker.readErrors()).contains(queue.getKey("failing"), queue.getKey("hung"));
-    shell.sendSignal(worker, "KILL");
+    // The worker's poll must end before the redrive, or it would take a message.
+    worker.process().destroyForcibly().waitFor();
+    waitUntil("the end of the poll", () -> queue.getStatus().getConsumerCount() == 0);
     assertThat(readErrorsOfDeadLetters(2))
         .anyMatch(error -> error.matches("(?s).*task.timeout.*"))
         .anyMatch(error -> error.matches("(?s)(exit status 1|SystemExit: 1|.*the job fails).*"));
