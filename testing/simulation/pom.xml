@@ -35,6 +35,11 @@
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.wayline</groupId>
+      <artifactId>wayline-store</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.wayline.bench.BenchCommand;
 import dev.wayline.bench.capacity.CapacityCommand;
 import dev.wayline.cluster.DevCommand;
+import dev.wayline.server.BackupCommand;
 import dev.wayline.server.InitCommand;
 import dev.wayline.server.RecoverCommand;
+import dev.wayline.server.RestoreCommand;
 import dev.wayline.server.ServerCommand;
 import dev.wayline.simulator.SimulatorCommand;
 import dev.wayline.store.DoctorCommand;
@@ -40,6 +42,8 @@ public final class Main {
           "dev",
           "init",
           "recover",
+          "backup",
+          "restore",
           "server",
           "doctor",
           "inspect",
@@ -147,6 +151,8 @@ public final class Main {
       case "dev" -> DevCommand.class;
       case "init" -> InitCommand.class;
       case "recover" -> RecoverCommand.class;
+      case "backup" -> BackupCommand.class;
+      case "restore" -> RestoreCommand.class;
       case "server" -> ServerCommand.class;
       case "doctor" -> DoctorCommand.class;
       case "inspect" -> InspectCommand.class;

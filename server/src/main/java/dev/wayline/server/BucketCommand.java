@@ -26,8 +26,8 @@ abstract class BucketCommand implements Callable<Integer> {
   private final String verb;
   private final boolean probesStore;
 
-  @Spec private @Nullable CommandSpec command;
-  @Mixin private StoreOptions storeOptions = new StoreOptions();
+  @Spec @Nullable CommandSpec command;
+  @Mixin StoreOptions storeOptions = new StoreOptions();
 
   BucketCommand(String verb, boolean probesStore) {
     this.verb = verb;
@@ -38,7 +38,8 @@ abstract class BucketCommand implements Callable<Integer> {
   abstract void validateFlags();
 
   /** Returns the text that follows the bucket's URL in the output. */
-  abstract String changeBucket(Loop loop, ObjectStore store) throws UnusableBucketException;
+  abstract String changeBucket(Loop loop, ObjectStore store)
+      throws UnusableBucketException, InterruptedException;
 
   @Override
   public Integer call() throws InterruptedException {

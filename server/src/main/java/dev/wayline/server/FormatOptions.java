@@ -43,6 +43,18 @@ final class FormatOptions {
         shardCount);
   }
 
+  /** Returns the shard count of a bucket that is restored from {@code original}; 0 for objects. */
+  int selectShardCount(Format original) {
+    if (layout == null
+        ? original.getShardCount() == 0 && shardCount == null
+        : layout == Layout.OBJECTS) {
+      return 0;
+    }
+    return requireNonNullElse(
+        shardCount,
+        original.getShardCount() > 0 ? original.getShardCount() : NodeConfig.DEFAULT_SHARD_COUNT);
+  }
+
   /** Returns the bucket's format. It blocks for as long as the store is unreachable. */
   Format readFormat(Loop loop, ObjectStore store) throws UnusableBucketException {
     return awaitMatchingFormat(loop, store, BucketFormat::readFormat);

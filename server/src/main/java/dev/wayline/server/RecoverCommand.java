@@ -8,6 +8,7 @@ import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code wayline recover} command. */
@@ -33,12 +34,7 @@ public final class RecoverCommand extends BucketCommand {
           "Instead, grants nothing for this long. It must exceed the longest TTL and visibility timeout in use.")
   private Duration waitDuration = Duration.ZERO;
 
-  @Option(
-      names = "--min-generation",
-      paramLabel = "N",
-      description =
-          "For a copy that predates an earlier recovery: a number above the generation that it printed.")
-  private int minGeneration = 1;
+  @Mixin private GenerationOption generation = new GenerationOption();
 
   public RecoverCommand() {
     super("recover", /* probesStore= */ true);
@@ -49,11 +45,7 @@ public final class RecoverCommand extends BucketCommand {
     checkArgument(
         areWorkersStopped || waitDuration.isPositive(),
         "Workers may still hold leases that the bucket has forgotten. Stop them and pass --workers-stopped, or pass --wait with more than the longest TTL.");
-    checkArgument(
-        minGeneration >= 1 && minGeneration <= BucketRecovery.MAX_GENERATION,
-        "--min-generation must be 1 to %s, not %s.",
-        BucketRecovery.MAX_GENERATION,
-        minGeneration);
+    generation.validateFlag();
   }
 
   @Override
@@ -63,7 +55,7 @@ public final class RecoverCommand extends BucketCommand {
             loop,
             (onFormat, onRefused) ->
                 new BucketRecovery(loop, store, onRefused)
-                    .recoverBucket(minGeneration, waitDuration.toMillis(), onFormat));
+                    .recoverBucket(generation.minGeneration, waitDuration.toMillis(), onFormat));
     return "is recovered: generation " + format.getGeneration();
   }
 }

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -83,6 +85,25 @@ public final class StoreOptions {
               endpoints,
               region != null ? region : findDefaultRegion(endpoints.isEmpty()))
           .withEncryption(new Encryption(encryption, kmsKeyId));
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns the configuration of a second store, for which null means this one's endpoints or
+   * region.
+   */
+  public StoreConfig toConfig(
+      String otherUrl, @Nullable List<String> otherEndpointUrls, @Nullable String otherRegion) {
+    StoreConfig config = toConfig();
+    try {
+      return StoreConfig.parse(
+              otherUrl,
+              requireNonNullElse(
+                  otherEndpointUrls, Lists.transform(config.endpoints(), URI::toString)),
+              requireNonNullElse(otherRegion, config.region()))
+          .withEncryption(config.encryption());
     } catch (IllegalArgumentException e) {
       throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
     }

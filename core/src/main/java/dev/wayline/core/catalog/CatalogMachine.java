@@ -1,11 +1,13 @@
 package dev.wayline.core.catalog;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
@@ -16,6 +18,7 @@ import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogMachine implements StateMachine {
   private static final int PAGE_SIZE = 1000;
+  private static final ImmutableList<RowKind> ROW_KINDS =
+      ImmutableList.of(RowKind.QUEUE, RowKind.DELETED_QUEUE, RowKind.ROOT_QUEUE);
   private static final int SCAN_BYTES = 128 << 10;
 
   private final Root root;
@@ -36,13 +41,25 @@ public final class CatalogMachine implements StateMachine {
 
   /** Stores {@code queue} in place of {@code previous}, whose version is 0 if there was none. */
   public static void replaceQueue(Root root, QueueEntry previous, QueueEntry queue) {
-    for (RowKind kind : List.of(RowKind.QUEUE, RowKind.DELETED_QUEUE, RowKind.ROOT_QUEUE)) {
+    for (RowKind kind : ROW_KINDS) {
       root.getTable()
           .replacePaged(
               toRowKey(kind, queue.getName()),
-              toEntry(root, kind, previous),
-              toEntry(root, kind, queue));
+              toEntry(root.getFormat(), kind, previous),
+              toEntry(root.getFormat(), kind, queue));
     }
+  }
+
+  /** Returns the rows that the catalog of a bucket with {@code format} has for {@code queue}. */
+  public static List<Row> listRows(Format format, QueueEntry queue) {
+    List<Row> rows = new ArrayList<>();
+    for (RowKind kind : ROW_KINDS) {
+      Entry entry = toEntry(format, kind, queue);
+      if (entry != null) {
+        rows.add(new Row(toRowKey(kind, queue.getName()), entry));
+      }
+    }
+    return rows;
   }
 
   @Override
@@ -135,10 +152,10 @@ public final class CatalogMachine implements StateMachine {
   }
 
   /** Returns null unless {@code queue} has a row of that kind. */
-  private static @Nullable Entry toEntry(Root root, RowKind kind, QueueEntry queue) {
+  private static @Nullable Entry toEntry(Format format, RowKind kind, QueueEntry queue) {
     boolean hasRow =
         kind == RowKind.ROOT_QUEUE
-            ? queue.getSpan() > 0 && !QueueRoutes.of(root.getFormat(), queue).isInShard(0)
+            ? queue.getSpan() > 0 && !QueueRoutes.of(format, queue).isInShard(0)
             : queue.getVersion() > 0 && queue.getDeleted() == (kind == RowKind.DELETED_QUEUE);
     return hasRow ? Entry.newBuilder().setQueue(queue).build() : null;
   }

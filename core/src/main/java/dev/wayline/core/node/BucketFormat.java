@@ -54,7 +54,7 @@ public final class BucketFormat {
   }
 
   /** Returns whether release 0.1.0 wrote {@code format}, and may still be serving its bucket. */
-  static boolean isLegacy(Format format) {
+  public static boolean isLegacy(Format format) {
     return format.getStorageVersion() < STORAGE_VERSION;
   }
 
@@ -131,6 +131,10 @@ public final class BucketFormat {
 
   private void decodeFormat(Found found, Consumer<Format> onFormat, Runnable retry) {
     try {
+      if (Envelope.decodeObject(found.body()).kind() == Envelope.Kind.BACKUP) {
+        throw new CorruptObjectException(
+            "it belongs to a backup or an unfinished restore; run `wayline restore`");
+      }
       Format format = Envelope.decodeObject(found.body(), Envelope.Kind.FORMAT, Format.parser());
       tag = found.tag();
       notFoundCount = 0;

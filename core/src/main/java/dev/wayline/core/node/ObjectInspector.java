@@ -10,6 +10,8 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Alarm;
+import dev.wayline.core.proto.BackupManifest;
+import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Blob;
 import dev.wayline.core.proto.ClockReadings;
 import dev.wayline.core.proto.Entry;
@@ -55,6 +57,8 @@ public final class ObjectInspector {
             case CLOCKS -> ClockReadings.parseFrom(envelope.message());
             case WITNESS -> WitnessVersion.parseFrom(envelope.message());
             case ALARM -> Alarm.parseFrom(envelope.message());
+            case BACKUP -> BackupManifest.parseFrom(envelope.message());
+            case BACKUP_PART -> BackupPart.parseFrom(envelope.message());
             case ROOT -> RootVersion.parseFrom(envelope.message());
             case SEGMENT, ITEM, CHUNK -> V1Segment.parseFrom(envelope.message());
           };
@@ -89,8 +93,8 @@ public final class ObjectInspector {
     return listReferences(root, version, listRows(root, version, readObject, new HashMap<>()));
   }
 
-  /** Returns the names of the immutable objects that a version with these rows references. */
-  public static Set<String> listReferences(RootId root, RootVersion version, List<Row> rows) {
+  /** Returns the locations of a version's segments and request records. */
+  public static List<Payload> listStructure(RootVersion version) {
     List<Payload> payloads = new ArrayList<>(version.getV1SegmentsList());
     for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
       tree.getLayersList()
@@ -99,6 +103,12 @@ public final class ObjectInspector {
                   layer.getSegmentsList().forEach(segment -> payloads.add(segment.getIndex())));
     }
     version.getRecordLogsList().forEach(log -> payloads.addAll(log.getPartsList()));
+    return payloads;
+  }
+
+  /** Returns the names of the immutable objects that a version with these rows references. */
+  public static Set<String> listReferences(RootId root, RootVersion version, List<Row> rows) {
+    List<Payload> payloads = listStructure(version);
     Set<String> names = new LinkedHashSet<>();
     for (Row row : rows) {
       Entry entry = row.getEntry();

@@ -37,6 +37,8 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
     CLOCKS('T'),
     WITNESS('W'),
     ALARM('A'),
+    BACKUP('B'),
+    BACKUP_PART('P'),
     ROOT('R'),
     SEGMENT('S'),
     ITEM('I'),

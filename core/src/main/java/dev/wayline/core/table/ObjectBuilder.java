@@ -76,9 +76,13 @@ final class ObjectBuilder {
         .setTombstoneCount(layer.getTombstoneCount() + rows.getTombstoneCount());
   }
 
+  ByteString buildBody() {
+    return Envelope.encodeObject(Envelope.Kind.SEGMENT, parts);
+  }
+
   /** Returns the body, and caches its parts: the store may not return a new object for a while. */
   ByteString buildAndCache(PayloadReader reader, BlockCache cache) {
-    ByteString body = Envelope.encodeObject(Envelope.Kind.SEGMENT, parts);
+    ByteString body = buildBody();
     if (payloadEnd > 0) {
       reader.addToCache(object, body.substring(0, payloadEnd));
     }

@@ -30,7 +30,7 @@ public final class Row {
   private @Nullable Entry entry;
   private @Nullable ByteString encoded;
 
-  Row(RowKey key, Entry entry) {
+  public Row(RowKey key, Entry entry) {
     this.key = key;
     this.entry = entry;
     size = getEntryOffset() + entry.getSerializedSize();

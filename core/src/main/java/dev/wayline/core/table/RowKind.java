@@ -22,6 +22,15 @@ public enum RowKind {
     this.code = (byte) code;
   }
 
+  public static RowKind fromKey(RowKey key) {
+    for (RowKind kind : values()) {
+      if (kind.code == key.bytes[0]) {
+        return kind;
+      }
+    }
+    throw new IllegalArgumentException("the row " + key + " has an unknown kind");
+  }
+
   /** Returns the prefix of all keys of this kind. */
   public RowKey toKey() {
     return new RowKey(new byte[] {code});

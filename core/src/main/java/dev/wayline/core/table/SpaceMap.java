@@ -145,7 +145,7 @@ final class SpaceMap {
     return unreferenced;
   }
 
-  private static Row createRow(Usage usage) {
+  static Row createRow(Usage usage) {
     RowKey key = RowKind.USAGE.toKey().withLong(usage.object.getNonce());
     if (usage.payloadBytes == 0) {
       return Row.createTombstone(key);

@@ -9,6 +9,7 @@ import dev.wayline.core.proto.SegmentRef;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,11 +63,15 @@ public final class StoredRows {
   private static List<Row> decodeSegment(SegmentRef segment, ByteString body)
       throws CorruptObjectException {
     int end = segment.getIndex().getOffset() + segment.getIndex().getLength();
-    return SegmentFetcher.decodeParts(segment, null, new Range(0, end), body.substring(0, end))
-        .blocks()
-        .values()
-        .stream()
+    return decodeSegment(segment, new Range(0, end), body.substring(0, end));
+  }
+
+  /** Returns the sorted rows of a segment that lies within {@code range}. */
+  static List<Row> decodeSegment(SegmentRef segment, Range range, ByteString data)
+      throws CorruptObjectException {
+    return SegmentFetcher.decodeParts(segment, null, range, data).blocks().values().stream()
         .flatMap(block -> IntStream.range(0, block.getRowCount()).mapToObj(block::getRow))
+        .sorted(Comparator.comparing(Row::getKey))
         .toList();
   }
 }

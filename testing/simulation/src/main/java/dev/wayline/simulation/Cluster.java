@@ -1,5 +1,6 @@
 package dev.wayline.simulation;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.node.BucketFormat;
@@ -17,6 +18,7 @@ import dev.wayline.simulator.model.SimulatedStore;
 import dev.wayline.simulator.model.StoreReply;
 import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +40,8 @@ final class Cluster {
   private final List<String> addresses;
   private final Network network;
   private final Format format;
-  private final BucketInvariants bucket;
-  private final SimulatedStore store;
+  private BucketInvariants bucket;
+  private SimulatedStore store;
   private final SimulatedStore copiedStore;
   private final Map<String, ServerProcess> processesByAddress = new HashMap<>();
   private final Map<String, Long> wallOffsetsByAddress = new HashMap<>();
@@ -89,6 +91,21 @@ final class Cluster {
 
   int getMaxFeatureLevel(String address) {
     return maxFeatureLevelsByAddress.getOrDefault(address, FeatureLevel.LATEST);
+  }
+
+  /** Gives later processes another bucket, which has {@code objects} and {@code newFormat}. */
+  void replaceBucket(Format newFormat, Map<String, ByteString> objects) {
+    bucket = new BucketInvariants(scheduler, newFormat);
+    store = createStore(bucket);
+    // A root's invariants involve the catalog and the objects that it references.
+    Comparator<String> order =
+        Comparator.<String, Boolean>comparing(name -> ObjectNames.parseRootName(name) != null)
+            .thenComparing(name -> !name.contains("/catalog/"));
+    for (String name : objects.keySet().stream().sorted(order).toList()) {
+      byte[] body = Objects.requireNonNull(objects.get(name)).toByteArray();
+      ObjectSummary object = new ObjectSummary(name, body.length, "0", 0);
+      store.restoreObject(object, bucket.recordPut(object, Body.of(body), null), 0);
+    }
   }
 
   /** Starts a process at {@code address}, unless one is running. */

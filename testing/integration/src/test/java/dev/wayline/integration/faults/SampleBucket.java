@@ -93,6 +93,27 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
         .containsAll(TASK_NAMES);
   }
 
+  /** Verifies what a restore keeps. It fences the earlier leases, and raises new tokens. */
+  void verifyRestoredContent() {
+    setWallTime(WALL_TIME);
+    client.assertRefused(createAcquire("held"), FailureCode.LEASE_HELD);
+    assertState("large", LARGE_VALUE);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      String key = "größe/" + index;
+      assertState(key, key.repeat(4000));
+      assertThat(client.acquireToken(key)).isGreaterThan(1L << 40);
+    }
+    assertThat(getQueue("ready").getReadyCount()).isEqualTo(BODIES.size());
+    assertThat(getQueue("dead").getDeadCount()).isEqualTo(1);
+    assertThat(getQueue("delayed").getDelayedCount()).isEqualTo(1);
+    for (String name : List.of("completed", "handed-over", "relayed")) {
+      assertState(name, "checkpoint of " + name);
+      Waits.pollUntil(
+          () -> getQueue(name), queue -> queue.getInFlightCount() + queue.getOutgoingCount() == 0);
+      assertOnlyMessage("after-" + name, "follow-up of " + name);
+    }
+  }
+
   private void writeKeys() {
     writeHeldKey();
     client.runRequest(createPutState("large", client.acquireToken("large"), LARGE_VALUE));

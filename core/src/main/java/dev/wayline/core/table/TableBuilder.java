@@ -1,0 +1,145 @@
+package dev.wayline.core.table;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.DataObject;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.proto.StoredLayer;
+import dev.wayline.core.proto.StoredTree;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Builds the table of a new root outside a server, from rows with distinct keys in any order. Only
+ * the rows since the last {@link #flushRows} are in memory.
+ */
+public final class TableBuilder {
+  private static final int EPOCH = 1;
+  private static final int BLOCK_BYTES = 32 << 10;
+  private static final int MAX_KEPT_PAYLOAD_BYTES = 128;
+  private static final int MAX_INLINE_BYTES = 32 << 10;
+
+  private final RandomGenerator random;
+  private final BiConsumer<DataObject, ByteString> objectWriter;
+  private final TreeBuilder resident = new TreeBuilder();
+  private final TreeBuilder paged = new TreeBuilder();
+  private int payloadBytes;
+  private int rowBytes;
+
+  private static final class TreeBuilder {
+    final StoredTree.Builder stored = StoredTree.newBuilder();
+    final List<Row> rowsWithPayloads = new ArrayList<>();
+    final List<Row> rows = new ArrayList<>();
+    final List<RowKey> lastKeysOfLayers = new ArrayList<>();
+
+    /**
+     * Returns a layer to which the sorted rows can be appended, so sorted input makes one layer.
+     */
+    StoredLayer.Builder selectLayer() {
+      for (int index = 0; index < lastKeysOfLayers.size(); index++) {
+        if (lastKeysOfLayers.get(index).isBefore(rows.getFirst().getKey())) {
+          lastKeysOfLayers.set(index, rows.getLast().getKey());
+          return stored.getLayersBuilder(index);
+        }
+      }
+      lastKeysOfLayers.add(rows.getLast().getKey());
+      return stored.addLayersBuilder();
+    }
+
+    StoredTree buildTree() {
+      Stream.concat(rows.stream(), rowsWithPayloads.stream())
+          .sorted(Comparator.comparing(Row::getKey))
+          .forEach(row -> stored.addRows(row.getEncoded()));
+      return stored.build();
+    }
+  }
+
+  public TableBuilder(RandomGenerator random, BiConsumer<DataObject, ByteString> objectWriter) {
+    this.random = random;
+    this.objectWriter = objectWriter;
+  }
+
+  /** Adds a row whose payload is inline. */
+  public void addRow(Row row, boolean isResident) {
+    TreeBuilder tree = isResident ? resident : paged;
+    if (row.getEntry().getPayload().getData().size() > MAX_KEPT_PAYLOAD_BYTES) {
+      tree.rowsWithPayloads.add(row);
+      payloadBytes += row.getSize();
+    } else {
+      addEncodedRow(tree, row);
+    }
+  }
+
+  /** Writes the payloads, and then the rows, if they exceed {@code maxBytes}. */
+  public void flushRows(int maxBytes) {
+    if (payloadBytes > maxBytes) {
+      writePayloads(resident);
+      writePayloads(paged);
+      payloadBytes = 0;
+    }
+    if (rowBytes > maxBytes) {
+      writeSegment(resident);
+      writeSegment(paged);
+      rowBytes = 0;
+    }
+  }
+
+  /** Returns a version with the table and its epoch. A key's own root keeps its value inline. */
+  public RootVersion.Builder buildVersion(RootId root) {
+    if (!root.isSingleKey()) {
+      flushRows(MAX_INLINE_BYTES);
+    }
+    return RootVersion.newBuilder()
+        .setEpoch(EPOCH)
+        .setResident(resident.buildTree())
+        .setPaged(paged.buildTree());
+  }
+
+  /** A decoded entry would take several times the memory. */
+  private void addEncodedRow(TreeBuilder tree, Row row) {
+    tree.rows.add(new Row(row.getEncoded()));
+    rowBytes += row.getSize();
+  }
+
+  private void writePayloads(TreeBuilder tree) {
+    int byteCount =
+        tree.rowsWithPayloads.stream()
+            .mapToInt(row -> row.getEntry().getPayload().getData().size())
+            .sum();
+    if (byteCount == 0) {
+      return;
+    }
+    ObjectBuilder builder = createBuilder(byteCount);
+    for (Row row : tree.rowsWithPayloads) {
+      Payload location = builder.appendPayload(row.getEntry().getPayload().getData());
+      addEncodedRow(
+          tree, new Row(row.getKey(), row.getEntry().toBuilder().setPayload(location).build()));
+    }
+    tree.rowsWithPayloads.clear();
+    SpaceMap.Usage usage = new SpaceMap.Usage(builder.object);
+    usage.payloadBytes = byteCount;
+    addEncodedRow(resident, SpaceMap.createRow(usage));
+    objectWriter.accept(builder.object, builder.buildBody());
+  }
+
+  private void writeSegment(TreeBuilder tree) {
+    if (!tree.rows.isEmpty()) {
+      tree.rows.sort(Comparator.comparing(Row::getKey));
+      ObjectBuilder builder = createBuilder(tree.rows.stream().mapToInt(Row::getSize).sum());
+      builder.appendSegment(tree.selectLayer(), tree.rows);
+      tree.rows.clear();
+      objectWriter.accept(builder.object, builder.buildBody());
+    }
+  }
+
+  private ObjectBuilder createBuilder(int size) {
+    return new ObjectBuilder(
+        DataObject.newBuilder().setEpoch(EPOCH).setNonce(random.nextLong()).setSize(size).build(),
+        BLOCK_BYTES);
+  }
+}

@@ -1,0 +1,25 @@
+package dev.wayline.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.wayline.core.node.BucketRecovery;
+import picocli.CommandLine.Option;
+
+/** The flag of the commands that raise a bucket's generation. */
+final class GenerationOption {
+  @Option(
+      names = "--min-generation",
+      paramLabel = "N",
+      description =
+          "For a copy that predates an earlier recovery or restore: a number above the generation that it printed.")
+  int minGeneration = 1;
+
+  /** Throws {@link IllegalArgumentException} if the flag is invalid. */
+  void validateFlag() {
+    checkArgument(
+        minGeneration >= 1 && minGeneration <= BucketRecovery.MAX_GENERATION,
+        "--min-generation must be 1 to %s, not %s.",
+        BucketRecovery.MAX_GENERATION,
+        minGeneration);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.wayline.store.backup;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.StoreClient.Decoder;
+import dev.wayline.core.port.ObjectStore;
+import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
+import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.core.port.ObjectStore.IfMatch;
+import dev.wayline.core.port.ObjectStore.ListedObject;
+import dev.wayline.core.port.ObjectStore.NotFound;
+import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.port.ObjectStore.PreconditionFailed;
+import dev.wayline.core.port.ObjectStore.Range;
+import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.store.FutureStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Store operations that repeat failed, stale and damaged attempts. Thread-safe. */
+final class BlockingStore {
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+  private static final int MAX_REQUEST_COUNT = 1024;
+  private static final int MAX_DAMAGED_READ_COUNT = 5;
+  private static final int MAX_BACKOFF_MILLIS = 2000;
+
+  private final FutureStore store;
+  private final Budget requests = new Budget(MAX_REQUEST_COUNT);
+
+  BlockingStore(FutureStore store) {
+    this.store = store;
+  }
+
+  /** Reads an object that must exist, so a 404 is taken for stale. */
+  <T> T readObject(String name, @Nullable Range range, Decoder<T> decoder) {
+    Retries retries = new Retries(name);
+    while (true) {
+      GetResult result = sendRequest(() -> store.get(name, range));
+      try {
+        if (result instanceof Found found) {
+          return decoder.decodeBody(found.body());
+        }
+      } catch (CorruptObjectException e) {
+        retries.recordDamage(e);
+      }
+      retries.awaitRetry(result);
+    }
+  }
+
+  /** Returns some intact version of an object, or null for a 404, which may be stale. */
+  @Nullable Found findObject(String name) {
+    Retries retries = new Retries(name);
+    while (true) {
+      GetResult result = sendRequest(() -> store.get(name, null));
+      try {
+        if (result instanceof Found found) {
+          Envelope.decodeObject(found.body());
+          return found;
+        }
+      } catch (CorruptObjectException e) {
+        retries.recordDamage(e);
+      }
+      if (result instanceof NotFound) {
+        return null;
+      }
+      retries.awaitRetry(result);
+    }
+  }
+
+  /**
+   * Replaces an object by CAS, and returns the new body. Even an unchanged body is written, because
+   * only that proves that {@code update} has seen the newest version.
+   *
+   * @param update receives null for an absent object
+   */
+  ByteString updateObject(String name, Function<@Nullable ByteString, ByteString> update) {
+    Retries retries = new Retries(name);
+    while (true) {
+      Found found = findObject(name);
+      ByteString body = update.apply(found == null ? null : found.body());
+      if (tryWrite(name, body, found == null ? new IfAbsent() : new IfMatch(found.tag()))) {
+        return body;
+      }
+      retries.awaitRetry(new PreconditionFailed());
+    }
+  }
+
+  /** Leaves an existing object alone, so that a late attempt cannot undo a server's commit. */
+  void createObject(String name, ByteString body) {
+    var _ = tryWrite(name, body, new IfAbsent());
+  }
+
+  void deleteObjects(List<String> names) {
+    for (List<String> batch : Lists.partition(names, ObjectStore.MAX_DELETE_COUNT)) {
+      var _ = repeatUntilAnswered(batch.getFirst(), () -> store.delete(batch));
+    }
+  }
+
+  void listObjects(String prefix, Consumer<List<ListedObject>> onPage) {
+    String nextPageToken = null;
+    do {
+      String pageToken = nextPageToken;
+      Page page = (Page) repeatUntilAnswered(prefix, () -> store.list(prefix, pageToken));
+      onPage.accept(page.objects());
+      nextPageToken = page.nextPageToken();
+    } while (nextPageToken != null);
+  }
+
+  /** Decodes a body whose checksum has been verified. */
+  static <T extends Message> T decodeObject(
+      String name, ByteString body, Envelope.Kind kind, Parser<T> parser) {
+    try {
+      return Envelope.decodeObject(body, kind, parser);
+    } catch (CorruptObjectException e) {
+      throw new BackupException(name, e);
+    }
+  }
+
+  private boolean tryWrite(String name, ByteString body, Precondition precondition) {
+    return repeatUntilAnswered(name, () -> store.put(name, body, precondition)) instanceof Written;
+  }
+
+  private <R> R repeatUntilAnswered(String name, Supplier<CompletableFuture<R>> request) {
+    Retries retries = new Retries(name);
+    while (true) {
+      R result = sendRequest(request);
+      if (!(result instanceof Failed)) {
+        return result;
+      }
+      retries.awaitRetry(result);
+    }
+  }
+
+  private <R> R sendRequest(Supplier<CompletableFuture<R>> request) {
+    return requests.callStep(1, () -> request.get().join());
+  }
+
+  private static final class Retries {
+    private final String name;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+    private int backoffMillis = 10;
+    private int damagedReadCount;
+
+    Retries(String name) {
+      this.name = name;
+    }
+
+    void recordDamage(CorruptObjectException exception) {
+      if (++damagedReadCount == MAX_DAMAGED_READ_COUNT) {
+        throw new BackupException(name, exception);
+      }
+    }
+
+    void awaitRetry(Object result) {
+      boolean isPermanent =
+          result instanceof Failed failed && failed.cause() == Failed.Cause.PERMANENT;
+      if (isPermanent || stopwatch.elapsed().compareTo(RETRY_TIMEOUT) > 0) {
+        String reason =
+            switch (result) {
+              case Failed failed -> failed.reason();
+              case NotFound _ -> "it does not exist";
+              default -> "it keeps changing, or its reads are stale";
+            };
+        throw new BackupException("The requests for " + name + " fail: " + reason);
+      }
+      backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+      LockSupport.parkNanos(
+          ThreadLocalRandom.current().nextLong(TimeUnit.MILLISECONDS.toNanos(backoffMillis)));
+    }
+  }
+}

@@ -1,0 +1,320 @@
+package dev.wayline.store.backup;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
+import dev.wayline.core.catalog.CatalogMachine;
+import dev.wayline.core.key.KeyRow;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Blob;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Lease;
+import dev.wayline.core.proto.Outgoing;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.proto.TaskId;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import dev.wayline.core.task.TaskKeys;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Moves each row of a backup to its root in another layout. Rows mean the same in every root,
+ * except for deadlines, references to partitions, and the numbers of follow-ups in transit.
+ *
+ * <p>Each new root's rows depend only on the backup, so roots that an interrupted attempt has
+ * written fit those of the next.
+ */
+final class LayoutConversion {
+  private static final int TOTAL_BUFFER_BYTES = 128 << 20;
+  private static final int MIN_BUFFER_BYTES = 8 << 10;
+  private static final int MAX_BATCH_ROW_COUNT = 4096;
+  private static final int KEY_CONCURRENCY = 1024;
+  private static final int ROOT_CONCURRENCY = 256;
+
+  private final Transfer transfer;
+  private final Format sourceFormat;
+  private final Format format;
+  private final QueueMapping queues;
+  private final Map<RootId, NewRoot> sharedRoots = new ConcurrentHashMap<>();
+  private final Map<Mark, Long> acceptedNumbers = new ConcurrentHashMap<>();
+  private final Map<RootId, Outbox> outboxes = new ConcurrentHashMap<>();
+
+  /** The row in which a destination counts the follow-ups from one source. */
+  private record Mark(RootId destination, RowKey key) {}
+
+  private record Outbox(StoredRoot root, List<Row> rows) {}
+
+  LayoutConversion(Transfer transfer, Format sourceFormat, Format format) {
+    this.transfer = transfer;
+    this.sourceFormat = sourceFormat;
+    this.format = format;
+    this.queues = new QueueMapping(sourceFormat, format);
+  }
+
+  /** Runs before any other method. */
+  void convertCatalog(StoredRoot catalog) {
+    checkUpgraded(catalog);
+    catalog
+        .scanRows(catalog.version().getPaged())
+        .forEachRemaining(
+            row -> {
+              if (RowKind.fromKey(row.getKey()) != RowKind.ROOT_QUEUE) {
+                CatalogMachine.listRows(format, queues.addQueue(row.getEntry().getQueue()))
+                    .forEach(converted -> addRow(RootId.CATALOG, converted, false, catalog));
+              }
+            });
+  }
+
+  /** Thread-safe. */
+  void convertRoot(StoredRoot root) {
+    List<Row> residentRows =
+        root.isFormat1()
+            ? readFormat1Key(root)
+            : Lists.newArrayList(root.scanRows(root.version().getResident()));
+    ListMultimap<Digest, Row> resultsByKey =
+        Multimaps.index(
+            Iterables.filter(residentRows, row -> row.getEntry().hasTaskResult()),
+            row -> row.getKey().getDigest());
+    convertRows(root, residentRows.iterator(), true, resultsByKey);
+    convertRows(root, root.scanRows(root.version().getPaged()), false, resultsByKey);
+  }
+
+  /** Runs after every root has been converted. */
+  void finishRoots() {
+    moveFollowUps();
+    Parallel.runAll(sharedRoots.values(), ROOT_CONCURRENCY, NewRoot::writeRoot);
+  }
+
+  private void convertRows(
+      StoredRoot root,
+      Iterator<Row> rows,
+      boolean isResident,
+      ListMultimap<Digest, Row> resultsByKey) {
+    while (rows.hasNext()) {
+      List<Row> batch = takeMovedRows(root, rows);
+      List<Row> keys = new ArrayList<>();
+      for (Row row : inlinePayloads(root, batch)) {
+        if (row.getEntry().hasKey()) {
+          keys.add(row);
+        } else {
+          convertPartitionRow(root, row, isResident);
+        }
+      }
+      Parallel.runAll(
+          keys,
+          KEY_CONCURRENCY,
+          key -> convertKey(root, key, resultsByKey.get(key.getKey().getDigest())));
+    }
+  }
+
+  /** Returns the next rows of keys and partitions, and records those of follow-ups in transit. */
+  private List<Row> takeMovedRows(StoredRoot root, Iterator<Row> rows) {
+    List<Row> batch = new ArrayList<>();
+    long byteCount = 0;
+    while (rows.hasNext()
+        && byteCount < Transfer.BATCH_BYTES
+        && batch.size() < MAX_BATCH_ROW_COUNT) {
+      Row row = rows.next();
+      boolean isMoved =
+          switch (RowKind.fromKey(row.getKey())) {
+            case KEY, PARTITION, DELIVERY, BLOCKED_KEY, LANE -> true;
+            case OUTGOING -> {
+              outboxes
+                  .computeIfAbsent(root.id(), _ -> new Outbox(root, new ArrayList<>()))
+                  .rows
+                  .add(row);
+              yield false;
+            }
+            case RELAY_MARK -> {
+              acceptedNumbers.put(
+                  new Mark(root.id(), row.getKey()), row.getEntry().getOutgoingNumber());
+              yield false;
+            }
+            // Results move with their keys, and the other kinds are rebuilt.
+            case TASK_RESULT, USAGE, OUTGOING_COUNTER, QUEUE, DELETED_QUEUE, ROOT_QUEUE -> false;
+          };
+      if (isMoved) {
+        batch.add(row);
+        byteCount += Payloads.getSize(row.getEntry().getPayload());
+      }
+    }
+    return batch;
+  }
+
+  private static List<Row> inlinePayloads(StoredRoot root, List<Row> rows) {
+    Map<Payload, ByteString> values =
+        root.readPayloads(Lists.transform(rows, row -> row.getEntry().getPayload()));
+    return rows.stream()
+        .map(
+            row -> {
+              ByteString value = values.isEmpty() ? null : values.get(row.getEntry().getPayload());
+              return value == null
+                  ? row
+                  : new Row(
+                      row.getKey(),
+                      row.getEntry().toBuilder().setPayload(Payloads.createInline(value)).build());
+            })
+        .toList();
+  }
+
+  private void convertKey(StoredRoot root, Row row, List<Row> results) {
+    RootId id = RootId.forKey(format, row.getKey().getDigest());
+    Entry.Builder entry = row.getEntry().toBuilder();
+    KeyState key = entry.getKey();
+    if (key.getLease().hasTask()) {
+      TaskId task = queues.convertTask(key.getLease().getTask());
+      Lease.Builder lease = key.getLease().toBuilder();
+      entry
+          .getKeyBuilder()
+          .setLease(task == null ? lease.clearTask().clearClaim() : lease.setTask(task));
+    }
+    Blob blob = key.getValue().getBlob();
+    for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
+      transfer.copyObject(
+          ObjectNames.getChunkName(root.id(), key.getName(), blob, index),
+          ObjectNames.getChunkName(id, key.getName(), blob, index),
+          key.getValue().getSize() / blob.getChunkCrc32CCount());
+    }
+    NewRoot target = id.isSingleKey() ? new NewRoot(id, format, transfer) : getSharedRoot(id);
+    int bufferBytes = id.isSingleKey() ? Transfer.BATCH_BYTES : getBufferBytes();
+    target.addRow(
+        new Row(row.getKey(), entry.build()),
+        key.hasLease() || id.isSingleKey(),
+        root.version(),
+        bufferBytes);
+    for (Row result : inlinePayloads(root, results)) {
+      convertResult(result)
+          .ifPresent(converted -> target.addRow(converted, true, root.version(), bufferBytes));
+    }
+    if (id.isSingleKey()) {
+      target.writeRoot();
+    }
+  }
+
+  private Optional<Row> convertResult(Row row) {
+    Entry.Builder entry = row.getEntry().toBuilder();
+    TaskId task = queues.convertTask(entry.getTaskResult().getTask());
+    if (task == null) {
+      return Optional.empty();
+    }
+    entry.getTaskResultBuilder().setTask(task);
+    entry.setPayload(Payloads.createInline(queues.convertFollowUps(entry.getPayload().getData())));
+    return Optional.of(new Row(row.getKey(), entry.build()));
+  }
+
+  private void convertPartitionRow(StoredRoot root, Row row, boolean isResident) {
+    QueueMapping.Routes routes = queues.getRoutes(row.getKey().getDigest());
+    QueueEntry queue = routes.target().entry();
+    int index = routes.source().getIndexIn(root.id());
+    if (index >= queue.getSpan()) {
+      checkState(
+          RowKind.fromKey(row.getKey()) != RowKind.DELIVERY,
+          "%s has a delivery outside its queue's span",
+          root.id());
+      return;
+    }
+    Entry entry = row.getEntry();
+    if (entry.hasPartition()) {
+      entry =
+          entry.toBuilder().setPartition(entry.getPartition().toBuilder().setQueue(queue)).build();
+    } else if (entry.getMessage().getStatus() == QueuedMessage.Status.IN_FLIGHT
+        && entry.getDeadlineMs() == 0) {
+      // A task in its key's root has no deadline. In another root, it needs one to ask the key.
+      entry = entry.toBuilder().setDeadlineMs(1).build();
+    }
+    addRow(routes.target().getRoot(index), new Row(row.getKey(), entry), isResident, root);
+  }
+
+  /**
+   * Drops the follow-ups that their destination has accepted. The others get new numbers, below the
+   * new generation's floor, in the root of their queue's first partition.
+   */
+  private void moveFollowUps() {
+    List<Outbox> sorted =
+        outboxes.values().stream()
+            .sorted(Comparator.comparing(outbox -> outbox.root.id().toString()))
+            .toList();
+    long number = 0;
+    for (Outbox outbox : sorted) {
+      for (Row row : outbox.rows) {
+        Outgoing outgoing = row.getEntry().getOutgoing();
+        QueueMapping.Routes routes = queues.getRoutes(Digests.hashText(outgoing.getQueue()));
+        RootId destination =
+            RootId.forPartition(
+                sourceFormat,
+                routes.source().getPartition(outgoing.getPartition(), outgoing.getInShard()));
+        RootId source = outbox.root.id();
+        RowKey markKey =
+            RowKind.RELAY_MARK
+                .toKey()
+                .withDigest(new Digest(source.high(), source.low() + source.index()));
+        if (row.getKey().getLastLong()
+            > acceptedNumbers.getOrDefault(new Mark(destination, markKey), 0L)) {
+          Entry.Builder entry =
+              inlinePayloads(outbox.root, List.of(row)).getFirst().getEntry().toBuilder();
+          entry.getOutgoingBuilder().setPartition(0).setInShard(routes.target().isInShard(0));
+          addRow(
+              routes.target().getRoot(0),
+              new Row(RowKind.OUTGOING.toKey().withLong(++number), entry.build()),
+              true,
+              outbox.root);
+        }
+      }
+    }
+  }
+
+  /** Servers rewrite every shared root of format 1, but a key's root only when it is used. */
+  private static List<Row> readFormat1Key(StoredRoot root) {
+    if (!root.id().isSingleKey()) {
+      checkUpgraded(root);
+    }
+    RowKey key = KeyRow.toRowKey(new Digest(root.id().high(), root.id().low()));
+    return Lists.transform(
+        root.readFormat1Entries(),
+        entry ->
+            new Row(
+                entry.hasKey() ? key : TaskKeys.toResultKey(key, entry.getTaskResult().getTask()),
+                entry));
+  }
+
+  private static void checkUpgraded(StoredRoot root) {
+    if (root.isFormat1()) {
+      throw new BackupException(
+          "The root "
+              + root.id()
+              + " still has the format of release 0.1.0; restore in the original layout, run a server for a minute, and back up again");
+    }
+  }
+
+  private void addRow(RootId id, Row row, boolean isResident, StoredRoot origin) {
+    getSharedRoot(id).addRow(row, isResident, origin.version(), getBufferBytes());
+  }
+
+  private NewRoot getSharedRoot(RootId id) {
+    return sharedRoots.computeIfAbsent(id, _ -> new NewRoot(id, format, transfer));
+  }
+
+  private int getBufferBytes() {
+    return Math.clamp(
+        TOTAL_BUFFER_BYTES / (1 + sharedRoots.size()), MIN_BUFFER_BYTES, Transfer.BATCH_BYTES);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.wayline.store.backup;
+
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.RecordLog;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.TableBuilder;
+import java.util.SplittableRandom;
+
+/** A root of the restored bucket, which collects rows from any number of the backup's roots. */
+final class NewRoot {
+  private final RootId id;
+  private final Format format;
+  private final Transfer transfer;
+  private final TableBuilder table;
+  private long requestHorizonMillis;
+  private long clusterTimeMillis;
+  private long sequence;
+
+  NewRoot(RootId id, Format format, Transfer transfer) {
+    this.id = id;
+    this.format = format;
+    this.transfer = transfer;
+    this.table =
+        new TableBuilder(
+            new SplittableRandom(),
+            (object, body) -> transfer.writeObject(ObjectNames.getDataName(id, object), body));
+  }
+
+  /**
+   * Adds a row of {@code origin} whose payload is inline, and keeps about {@code bufferBytes} in
+   * memory.
+   */
+  synchronized void addRow(Row row, boolean isResident, RootVersion origin, int bufferBytes) {
+    // A record does not say which row it concerns, so requests that had one become unknown.
+    requestHorizonMillis = Math.max(requestHorizonMillis, origin.getRequestHorizonMs());
+    for (RecordLog log : origin.getRecordLogsList()) {
+      requestHorizonMillis = Math.max(requestHorizonMillis, log.getMaxRequestTimeMs());
+    }
+    clusterTimeMillis = Math.max(clusterTimeMillis, origin.getClusterTimeMs());
+    // The claims in tasks' leases must be older than the partition's next owner.
+    sequence = Math.max(sequence, origin.getSequence());
+    Entry.Builder entry = row.getEntry().toBuilder();
+    if (entry.getDeadlineMs() != 0) {
+      // This root's logical clock starts at 0.
+      entry.setDeadlineMs(Math.max(1, entry.getDeadlineMs() - origin.getClockMs()));
+    }
+    table.addRow(new Row(row.getKey(), entry.build()), isResident);
+    table.flushRows(bufferBytes);
+  }
+
+  synchronized void writeRoot() {
+    RootVersion version =
+        table
+            .buildVersion(id)
+            .setSequence(sequence + 1)
+            .setRequestHorizonMs(requestHorizonMillis)
+            .setClusterTimeMs(clusterTimeMillis)
+            .setFeatureLevel(format.getFeatureLevel())
+            .build();
+    transfer.writeObject(
+        ObjectNames.getRootName(id), Envelope.encodeObject(Envelope.Kind.ROOT, version));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.wayline.store.backup;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.proto.FollowUps;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.TaskId;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where each queue's partitions are in two layouts. A partition keeps its index, and so its message
+ * IDs. One outside the queue's span has no messages, and is left behind.
+ */
+final class QueueMapping {
+  private final Format sourceFormat;
+  private final Format targetFormat;
+  private final Map<Digest, Routes> routesByDigest = new HashMap<>();
+
+  record Routes(QueueRoutes source, QueueRoutes target) {}
+
+  QueueMapping(Format sourceFormat, Format targetFormat) {
+    this.sourceFormat = sourceFormat;
+    this.targetFormat = targetFormat;
+  }
+
+  /** Returns the target's catalog entry. Every call precedes those of the other methods. */
+  QueueEntry addQueue(QueueEntry source) {
+    // A shard holds at most one partition of a queue, so any excess become roots of their own.
+    int shardCount = targetFormat.getShardCount();
+    QueueEntry.Builder target =
+        source.toBuilder()
+            .setRootPartitionCount(
+                shardCount == 0 ? 0 : Math.max(0, source.getSpan() - shardCount));
+    int maxCount = QueueRoutes.of(targetFormat, target.build()).getMaxCount();
+    target
+        .setPartitionCount(Math.min(maxCount, source.getPartitionCount()))
+        .setInitialPartitionCount(Math.min(maxCount, source.getInitialPartitionCount()));
+    Routes routes =
+        new Routes(
+            QueueRoutes.of(sourceFormat, source), QueueRoutes.of(targetFormat, target.build()));
+    // The default routes are right for the others, such as any number of deleted queues.
+    if (source.getSpan() > 0 || source.getRootPartitionCount() > 0) {
+      routesByDigest.put(routes.source.digest(), routes);
+    }
+    return routes.target.entry();
+  }
+
+  Routes getRoutes(Digest queue) {
+    Routes routes = routesByDigest.get(queue);
+    QueueEntry unused = QueueEntry.getDefaultInstance();
+    return routes != null
+        ? routes
+        : new Routes(
+            new QueueRoutes(sourceFormat, unused, queue),
+            new QueueRoutes(targetFormat, unused, queue));
+  }
+
+  /** Returns null if the task's partition is left behind, which implies that the task has ended. */
+  @Nullable TaskId convertTask(TaskId task) {
+    PartitionRef partition = task.getPartition();
+    QueueRoutes target = getRoutes(new Digest(partition.getHigh(), partition.getLow())).target;
+    return partition.getIndex() < target.entry().getSpan()
+        ? task.toBuilder().setPartition(target.getPartition(partition.getIndex())).build()
+        : null;
+  }
+
+  /**
+   * Replaces the routes in a task result's payload, which apply until the catalog has been read.
+   */
+  ByteString convertFollowUps(ByteString payload) {
+    FollowUps.Builder followUps = Envelope.parseVerified(payload, FollowUps.parser()).toBuilder();
+    for (FollowUps.Batch.Builder batch : followUps.getBatchesBuilderList()) {
+      QueueEntry queue = getRoutes(Digests.hashText(batch.getQueue())).target.entry();
+      batch.setPartitionCount(1).setRootPartitionCount(queue.getRootPartitionCount());
+    }
+    return followUps.build().toByteString();
+  }
+}

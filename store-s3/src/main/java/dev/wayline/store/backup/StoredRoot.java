@@ -1,0 +1,182 @@
+package dev.wayline.store.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.ObjectStore.Range;
+import dev.wayline.core.proto.BackupPart;
+import dev.wayline.core.proto.DataObject;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.proto.SegmentRef;
+import dev.wayline.core.proto.StoredTree;
+import dev.wayline.core.proto.V1Segment;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.TreeIterator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** One version of a root, and the store that has the objects that it references. */
+record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
+  /** Reading this many unneeded bytes is faster than another request. */
+  private static final int MAX_GAP_BYTES = 16 << 10;
+
+  private static final int READ_CONCURRENCY = 256;
+
+  static StoredRoot decodeRoot(BackupPart.Root root, BlockingStore store) {
+    return new StoredRoot(
+        requireNonNull(ObjectNames.parseRootName(root.getName())),
+        BlockingStore.decodeObject(
+            root.getName(), root.getBody(), Envelope.Kind.ROOT, RootVersion.parser()),
+        store);
+  }
+
+  boolean isFormat1() {
+    return version.getV1SegmentsCount() + version.getV1EntriesCount() > 0;
+  }
+
+  /** Estimates the memory of a scan, which holds one decoded segment of each layer. */
+  long estimateScanBytes() {
+    return Stream.of(version.getResident(), version.getPaged())
+        .flatMap(tree -> tree.getLayersList().stream())
+        .mapToLong(
+            layer ->
+                4L
+                    * layer.getSegmentsList().stream()
+                        .mapToInt(SegmentRef::getBlockBytes)
+                        .max()
+                        .orElse(0))
+        .sum();
+  }
+
+  Iterator<Row> scanRows(StoredTree tree) {
+    return new TreeIterator(
+        tree,
+        (object, range, decoder) ->
+            store.readObject(ObjectNames.getDataName(id, object), range, decoder));
+  }
+
+  /** Returns the entries of a root of format 1, which its server also kept in memory. */
+  List<Entry> readFormat1Entries() {
+    List<Entry> stored = new ArrayList<>();
+    Map<Payload, ByteString> segments = readPayloads(version.getV1SegmentsList());
+    for (Payload segment : version.getV1SegmentsList()) {
+      stored.addAll(
+          Envelope.parseVerified(
+                  segments.getOrDefault(segment, segment.getData()), V1Segment.parser())
+              .getEntriesList());
+    }
+    stored.addAll(version.getV1EntriesList());
+    Map<List<Number>, Entry> entries = new LinkedHashMap<>();
+    for (Entry entry : stored) {
+      entries.put(
+          List.of(entry.getV1Kind(), entry.getV1High(), entry.getV1Low()),
+          entry.toBuilder().clearV1Kind().clearV1High().clearV1Low().build());
+    }
+    return entries.values().stream()
+        .filter(entry -> entry.getValueCase() != Entry.ValueCase.VALUE_NOT_SET)
+        .toList();
+  }
+
+  /**
+   * Reads and verifies those of {@code payloads} that are not inline. Neighbours share a request.
+   */
+  Map<Payload, ByteString> readPayloads(List<Payload> payloads) {
+    List<Payload> sorted =
+        payloads.stream()
+            .filter(Payload::hasObject)
+            .sorted(
+                Comparator.<Payload>comparingLong(payload -> payload.getObject().getNonce())
+                    .thenComparingInt(Payload::getOffset))
+            .toList();
+    List<List<Payload>> groups = new ArrayList<>();
+    for (Payload payload : sorted) {
+      Payload previous = groups.isEmpty() ? null : groups.getLast().getLast();
+      if (previous == null
+          || !previous.getObject().equals(payload.getObject())
+          || payload.getOffset() > getEndOffset(previous) + MAX_GAP_BYTES) {
+        groups.add(new ArrayList<>());
+      }
+      groups.getLast().add(payload);
+    }
+    Map<Payload, ByteString> values = new HashMap<>();
+    Parallel.mapAll(groups, READ_CONCURRENCY, this::readGroup).forEach(values::putAll);
+    return values;
+  }
+
+  /** Returns the approximate size of each object that the root references, by its name. */
+  Map<String, Long> listReferences() {
+    Map<String, Long> sizesByName = new HashMap<>();
+    Set<DataObject> objects = new HashSet<>();
+    Consumer<Payload> addPayload =
+        payload -> {
+          if (payload.hasObject()) {
+            objects.add(payload.getObject());
+          }
+        };
+    Consumer<Entry> addEntry =
+        entry -> {
+          addPayload.accept(entry.getPayload());
+          KeyState key = entry.getKey();
+          int chunkCount = key.getValue().getBlob().getChunkCrc32CCount();
+          for (int index = 0; index < chunkCount; index++) {
+            sizesByName.put(
+                ObjectNames.getChunkName(id, key.getName(), key.getValue().getBlob(), index),
+                key.getValue().getSize() / chunkCount);
+          }
+        };
+    ObjectInspector.listStructure(version).forEach(addPayload);
+    if (isFormat1()) {
+      readFormat1Entries().forEach(addEntry);
+    }
+    for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
+      scanRows(tree).forEachRemaining(row -> addEntry.accept(row.getEntry()));
+    }
+    objects.forEach(
+        object -> sizesByName.put(ObjectNames.getDataName(id, object), (long) object.getSize()));
+    return sizesByName;
+  }
+
+  private Map<Payload, ByteString> readGroup(List<Payload> group) {
+    int start = group.getFirst().getOffset();
+    int length = group.stream().mapToInt(StoredRoot::getEndOffset).max().orElseThrow() - start;
+    return store.readObject(
+        ObjectNames.getDataName(id, group.getFirst().getObject()),
+        new Range(start, length),
+        data -> {
+          if (data.size() != length) {
+            throw new CorruptObjectException("it ends before offset " + (start + length));
+          }
+          Map<Payload, ByteString> values = new HashMap<>();
+          for (Payload payload : group) {
+            ByteString value =
+                data.substring(payload.getOffset() - start, getEndOffset(payload) - start);
+            Payloads.verifyChecksum(value, payload.getCrc32C(), payload.getOffset());
+            // A copy, which does not keep the gaps in memory.
+            values.put(payload, ByteString.copyFrom(value.asReadOnlyByteBuffer()));
+          }
+          return values;
+        });
+  }
+
+  private static int getEndOffset(Payload payload) {
+    return payload.getOffset() + payload.getLength();
+  }
+}

@@ -1,0 +1,192 @@
+package dev.wayline.simulation;
+
+import static com.google.common.base.Verify.verify;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.HashMultiset;
+import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.simulator.model.SimulatedStore;
+import dev.wayline.store.backup.BucketBackup;
+import dev.wayline.store.backup.BucketRestore;
+import dev.wayline.store.backup.Progress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Kills all servers in the middle of a random workload, and backs their bucket up. The history
+ * checker then audits the restored bucket as if it were the original.
+ */
+final class BackupTest {
+  private static final int SEED_COUNT = Integer.getInteger("backupSeedCount", 30);
+
+  @Test
+  void restoredBucketKeepsEveryPromiseInAnyLayout() {
+    assertThat(IntStream.rangeClosed(1, SEED_COUNT).parallel().boxed().flatMap(BackupTest::runSeed))
+        .isEmpty();
+  }
+
+  private static Stream<String> runSeed(int seed) {
+    try {
+      Run run = new Run(seed);
+      run.backUp();
+      run.auditBucket(run.restore(List.of(0, 0, 1, 2, 5).get(seed % 5)));
+      return Stream.of();
+    } catch (RuntimeException e) {
+      return Stream.of(
+          new Simulation.Result(seed, e, HashMultiset.create())
+              .describeFailure()
+              .lines()
+              .findFirst()
+              .orElseThrow());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedCommandsContinue(boolean changesLayout) {
+    Run run = new Run(1);
+    int shardCount = run.format.getShardCount() + (changesLayout ? 3 : 0);
+    run.backup.writeFilter =
+        name -> !name.equals(ObjectNames.FORMAT) || run.backup.objects.size() <= 1;
+    assertThatThrownBy(run::backUp).hasMessageContaining("interrupted");
+    assertThatThrownBy(() -> run.restore(shardCount)).hasMessageContaining("no complete backup");
+    run.backup.staleObjects.putAll(run.backup.objects);
+    run.backup.writeFilter = ObjectNames.FORMAT::equals;
+    run.backUp();
+
+    run.restored.writeFilter = name -> !name.contains("/catalog/");
+    assertThatThrownBy(() -> run.restore(shardCount)).hasMessageContaining("interrupted");
+    run.restored.writeFilter = _ -> true;
+    assertThatThrownBy(() -> run.restore(shardCount + 1)).hasMessageContaining("other options");
+    run.auditBucket(run.restore(shardCount));
+  }
+
+  @Test
+  void neitherCommandOverwritesAnything() {
+    Run run = new Run(2);
+    run.backUp();
+    assertThatThrownBy(run::backUp).hasMessageContaining("holds a complete backup");
+    run.restored.objects.putAll(run.bucket.objects);
+    assertThatThrownBy(() -> run.restore(0)).hasMessageContaining("holds a bucket");
+    assertThat(run.restored.objects).isEqualTo(run.bucket.objects);
+  }
+
+  @Test
+  void damagedObjectFailsEitherCommand() {
+    Run run = new Run(3);
+    run.backUp();
+    for (MemoryStore store : List.of(run.bucket, run.backup)) {
+      store.objects.replaceAll(
+          (name, body) ->
+              name.contains("/data/") ? ByteString.copyFrom(new byte[body.size()]) : body);
+      store.staleObjects.clear();
+    }
+    assertThatThrownBy(() -> run.restore(7)).hasMessageContaining("cannot be used");
+    run.backup.objects.clear();
+    assertThatThrownBy(run::backUp).hasMessageContaining("cannot be used");
+  }
+
+  @Test
+  void commitOfAPausedServerFailsTheBackup() {
+    Run run = new Run(4);
+    ByteString otherVersion =
+        Envelope.encodeObject(
+            Envelope.Kind.ROOT, RootVersion.newBuilder().setSequence(1 << 20).build());
+    run.backup.writeFilter =
+        name -> {
+          if (name.contains("/backup/")) {
+            synchronized (run.bucket) {
+              run.bucket.objects.put(ObjectNames.getRootName(RootId.CATALOG), otherVersion);
+            }
+          }
+          return true;
+        };
+    assertThatThrownBy(run::backUp).hasMessageContaining("during the backup");
+  }
+
+  private static final class Run {
+    final MemoryStore bucket = new MemoryStore();
+    final MemoryStore backup = new MemoryStore();
+    final MemoryStore restored = new MemoryStore();
+    final Format format;
+    private final Simulation simulation;
+    private final Workload workload;
+
+    Run(int seed) {
+      RandomSource random = new RandomSource(seed);
+      simulation = new Simulation(random, Scenario.draw(random).withStateBytes(64 << 20), null);
+      VirtualScheduler scheduler = simulation.scheduler;
+      workload = new Workload(scheduler, simulation.clients);
+      workload.start();
+      scheduler.runForMillis(random.nextInt(5_000, 30_000));
+      copyObjects(bucket.staleObjects);
+      // Roots that cannot commit leave task results and follow-ups in transit, and unconfirmed.
+      int salt = random.nextInt();
+      simulation.cluster.setStoreRequestFilter(
+          (_, request) -> {
+            RootId root = ObjectNames.parseRootName(request.names().getFirst());
+            return !request.isWrite()
+                || root == null
+                || Digests.mixBits(root.getStableHash() + salt) % 4 != 0;
+          });
+      scheduler.runForMillis(random.drawLogUniform(10, 5_000));
+      workload.stop();
+      simulation.cluster.killAllServers();
+      verify(scheduler.runUntil(simulation.clients::isIdle, 600_000));
+      scheduler.runForMillis(200_000);
+      simulation.cluster.setStoreRequestFilter((_, _) -> true);
+      copyObjects(bucket.objects);
+      format =
+          Assertions.assertDoesNotThrow(
+              () ->
+                  Envelope.decodeObject(
+                      bucket.objects.get(ObjectNames.FORMAT),
+                      Envelope.Kind.FORMAT,
+                      Format.parser()));
+    }
+
+    void backUp() {
+      try {
+        new BucketBackup(bucket.toFutureStore(), backup.toFutureStore(), new Progress())
+            .runBackup(format, Duration.ZERO);
+      } catch (InterruptedException e) {
+        throw new AssertionError(e);
+      }
+    }
+
+    Format restore(int shardCount) {
+      return new BucketRestore(backup.toFutureStore(), restored.toFutureStore(), new Progress())
+          .runRestore(shardCount, 1);
+    }
+
+    void auditBucket(Format restoredFormat) {
+      simulation.cluster.replaceBucket(restoredFormat, restored.objects);
+      simulation.cluster.startAllServers();
+      simulation.audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
+      simulation.audit.awaitLongLeases(workload.getLongLeaseKeys());
+      simulation.finishAudit(workload.getKeys(), workload.getQueues());
+    }
+
+    private void copyObjects(Map<String, ByteString> destination) {
+      SimulatedStore store = simulation.cluster.getStore();
+      for (ObjectSummary object : store.listObjects("")) {
+        destination.put(object.name(), ByteString.copyFrom(store.readObject(object.name())));
+      }
+    }
+  }
+}
