@@ -51,6 +51,8 @@ public final class Counters {
     DEQUEUE_REDIRECTS,
     /** Ended deliveries of tasks whose key and partition are in the same root. */
     SAME_ROOT_TASKS,
+    /** Keys that were acquired before a consumer asked for their task. */
+    PREFETCHED_LEASES,
     CAS_CONFLICTS,
     STALE_READS,
     DAMAGED_READS,

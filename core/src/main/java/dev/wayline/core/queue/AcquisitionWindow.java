@@ -1,17 +1,29 @@
 package dev.wayline.core.queue;
 
 /**
- * A congestion window on a partition's key acquisitions. While the store throttles, it keeps tasks
- * in the backlog, where waiting is free, instead of in requests that time out after their write.
+ * A congestion window on a partition's key acquisitions. While the store or the keys' owners are
+ * overloaded, it keeps tasks in the backlog, where waiting is free, instead of in requests that
+ * time out after their write.
  */
 final class AcquisitionWindow {
   private static final long TARGET_LATENCY_MILLIS = 600;
-  private static final double MIN_SIZE = 16;
-  private static final double MAX_SIZE = 1024;
+  private static final int MIN_SIZE = 16;
+  private static final int INITIAL_SIZE = 128;
+  private static final int MAX_SIZE = 1024;
   private static final double INCREMENT = 0.2;
 
-  private double size = MAX_SIZE;
+  private double size = INITIAL_SIZE;
   private int openCount;
+
+  /**
+   * Unless the store is the limit, a queue's windows together keep about {@link #MAX_SIZE}, so that
+   * the keys of one slow server do not stall all deliveries.
+   */
+  static int computeMinSize(int partitionCount, boolean isStorePacing) {
+    return isStorePacing
+        ? MIN_SIZE
+        : Math.clamp(MAX_SIZE / Math.max(1, partitionCount), MIN_SIZE, INITIAL_SIZE);
+  }
 
   boolean isFull() {
     return openCount >= size;
@@ -21,9 +33,12 @@ final class AcquisitionWindow {
     openCount++;
   }
 
-  void recordEnd(long latencyMillis, boolean hasFailed) {
-    boolean isCongested = hasFailed || latencyMillis > TARGET_LATENCY_MILLIS;
-    size = Math.clamp(isCongested ? size - 1 : size + INCREMENT, MIN_SIZE, MAX_SIZE);
+  void recordEnd() {
     openCount--;
+  }
+
+  void adaptSize(long latencyMillis, boolean hasFailed, int minSize) {
+    boolean isCongested = hasFailed || latencyMillis > TARGET_LATENCY_MILLIS;
+    size = Math.clamp(isCongested ? size - 1 : size + INCREMENT, minSize, MAX_SIZE);
   }
 }

@@ -19,17 +19,20 @@ final class Backlog {
   /** Each task can carry a state value into the reply. */
   private static final int MAX_TASKS_PER_REPLY = 100;
 
-  /** Bounds the rows that one commit gets from tasks that are set aside. */
+  /** Bounds the rows that one commit gets from tasks that move to their keys' lanes. */
   private static final int MAX_MOVED_BYTES = 4 << 20;
 
   private static final int MAX_LOOK_AHEAD_COUNT = 1024;
+
+  /** A larger body of a returned message is read again, since its memory is not reserved. */
+  private static final int MAX_RETURNED_BODY_BYTES = 4096;
 
   final BlockedTasks blocked;
   private final Partition partition;
   private final Lane.Listener listener;
 
-  /** Deliveries that were not claimed, and go first. */
-  private final Deque<Long> returnedSequences = new ArrayDeque<>(0);
+  /** Deliveries that were prefetched or not claimed, and go first. */
+  private final Deque<TakenMessage> returnedMessages = new ArrayDeque<>(0);
 
   private Lanes lanes;
   private int turn;
@@ -55,19 +58,23 @@ final class Backlog {
       blocked.lockKey(message);
     }
     if (!MessageRules.isInFlight(message)) {
-      returnedSequences.add(message.getMessage().getSequence());
+      returnedMessages.add(new TakenMessage(message, null));
     }
   }
 
-  void returnDelivery(long sequence) {
-    returnedSequences.add(sequence);
+  int getReturnedCount() {
+    return returnedMessages.size();
+  }
+
+  void returnDelivery(TakenMessage message) {
+    boolean keepsBody = Payloads.getSize(message.entry().getPayload()) <= MAX_RETURNED_BODY_BYTES;
+    returnedMessages.add(keepsBody ? message : new TakenMessage(message.entry(), null));
     listener.onMessagesReady();
   }
 
   /**
-   * Adapts the look-ahead. After repeated refusals, more and more of the next tasks are set aside
-   * and their keys watched at once, so that one consumer does not try thousands of held keys in
-   * turn.
+   * Adapts the look-ahead. After repeated refusals, more and more of the next tasks are blocked and
+   * their keys watched at once, so that one consumer does not try thousands of held keys in turn.
    */
   void recordAttempt(boolean wasRefused) {
     lookAheadCount = wasRefused ? lookAheadWindow : 0;
@@ -84,7 +91,7 @@ final class Backlog {
   /** Returns whether {@link #takeMessages} has something to try, and starts the reads it needs. */
   boolean hasReady() {
     boolean hasReady =
-        !returnedSequences.isEmpty() || (blocked.getWokenKeyCount() > 0 && !blocked.isLoading());
+        !returnedMessages.isEmpty() || (blocked.getWokenKeyCount() > 0 && !blocked.isLoading());
     for (LaneCursor cursor : lanes.listCursors()) {
       Entry first = lanes.peekReady(cursor);
       hasReady |= first != null && (!first.hasRun() || cursor.findData(first) != null);
@@ -94,7 +101,7 @@ final class Backlog {
 
   /** Estimates the number of deliverable messages, without reading any payload. */
   long countDeliverable() {
-    long count = returnedSequences.size() + blocked.getWokenKeyCount() + lanes.countReady();
+    long count = returnedMessages.size() + blocked.getWokenKeyCount() + lanes.countReady();
     return count == 0
             && Iterables.any(lanes.listCursors(), cursor -> lanes.peekReady(cursor) != null)
         ? 1
@@ -104,16 +111,26 @@ final class Backlog {
   /** Makes the next messages deliveries, and locks their keys. */
   List<TakenMessage> takeMessages(int maxCount) {
     Selection selection = new Selection(maxCount);
-    while (selection.hasSpace() && !returnedSequences.isEmpty()) {
-      Entry message = partition.findDelivery(returnedSequences.remove());
+    while (selection.hasSpace() && !returnedMessages.isEmpty()) {
+      TakenMessage returned = returnedMessages.remove();
+      Entry message = partition.findDelivery(returned.getSequence());
       if (message != null && MessageRules.isBatch(message)) {
         partition
             .splitDelivery(message)
-            .forEach(part -> returnedSequences.add(part.getMessage().getSequence()));
+            .forEach(part -> returnedMessages.add(new TakenMessage(part, null)));
       } else if (message != null) {
-        selection.addMessage(new TakenMessage(message, null));
+        selection.addMessage(new TakenMessage(message, returned.body()));
       }
     }
+    return fillFromLanes(selection);
+  }
+
+  /** As {@link #takeMessages}, but leaves the returned messages where they are. */
+  List<TakenMessage> takeFromLanes(int maxCount) {
+    return fillFromLanes(new Selection(maxCount));
+  }
+
+  private List<TakenMessage> fillFromLanes(Selection selection) {
     List<LaneCursor> cursors = lanes.listCursors();
     for (int missCount = 0; selection.hasSpace() && missCount <= cursors.size(); ) {
       turn = (turn + 1) % (cursors.size() + 1);
@@ -179,7 +196,7 @@ final class Backlog {
     String commonKey = first.getRun().getCommonKey();
     if (!commonKey.isEmpty() && blocked.isBusy(commonKey)) {
       lanes.removeFirst(cursor, first);
-      setAside(commonKey, first);
+      blockEntry(commonKey, first);
       return true;
     }
     List<TakenMessage> messages =
@@ -187,7 +204,7 @@ final class Backlog {
     for (TakenMessage message : messages) {
       String key = message.getKey();
       if (!key.isEmpty() && (blocked.isBusy(key) || tryLookAhead())) {
-        setAside(key, message.entry());
+        blockEntry(key, message.entry());
         continue;
       }
       if (!key.isEmpty()) {
@@ -207,7 +224,7 @@ final class Backlog {
     return true;
   }
 
-  private void setAside(String key, Entry entry) {
+  private void blockEntry(String key, Entry entry) {
     blocked.addEntry(key, entry);
     partition.root.requestCommit();
     if (!isAwaitingFlush && !entry.hasRun() && partition.table.getInlineBytes() > MAX_MOVED_BYTES) {

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What becomes of a message once its key has answered, as pure functions. */
 final class ClaimRules {
+  /** The delay of {@link RetryLater}. */
+  static final long RETRY_MILLIS = 1000;
+
   private ClaimRules() {}
 
   /** The outcome for one message of a dequeue. Any lease is abandoned unless it is a claim. */

@@ -2,6 +2,9 @@ package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.queue.ClaimRules.Block;
@@ -23,10 +26,11 @@ import java.util.List;
  *
  * <p>While a key is being acquired, its task can be purged or completed, the call can time out or
  * be answered through a retry, and the root can be closed. So the row and the request record are
- * read again afterwards, and a lease that leads to no claim is abandoned.
+ * read again afterwards, and a lease that leads to no claim is abandoned or retained.
  */
 final class Claimer {
-  private static final long RETRY_MILLIS = 1000;
+  /** Bounds the time for which the acquisitions of a {@code next} delay its call's reply. */
+  private static final long NEXT_TIMEOUT_MILLIS = 300;
 
   private final Partition partition;
   private final Root root;
@@ -34,14 +38,24 @@ final class Claimer {
   private final KeyAcquirer acquirer;
   private final Backlog backlog;
   private final Listener listener;
+  private final PrefetchDepth prefetchDepth = new PrefetchDepth();
+
+  /** Has the visibility of the newest {@code next}, and no owner. */
+  private Command.Dequeue expectedDequeue = Command.Dequeue.getDefaultInstance();
+
+  private int openPrefetchCount;
+  private int delayedRetryCount;
 
   /** Is told how an attempt has ended. */
-  interface Listener {
+  interface Listener extends Lane.Listener {
     void onClaimed(Call call);
 
     void onNothingClaimed(Call call);
 
     void onClaimFailure(Call call, Failure failure);
+
+    /** The attempt goes on, but the {@code next} in {@code call} must be answered now. */
+    void onNextTimeout(Call call);
   }
 
   private record Candidate(TakenMessage message, KeyReply grant) {}
@@ -62,11 +76,40 @@ final class Claimer {
 
   /** Returns whether further deliveries must wait for the acquisitions in progress. */
   boolean isThrottled() {
-    return acquirer.isThrottled();
+    return acquirer.isThrottled() && backlog.getReturnedCount() == 0;
   }
 
   boolean isIdle() {
-    return acquirer.isIdle();
+    return acquirer.isIdle() && openPrefetchCount == 0;
+  }
+
+  /**
+   * Returns the number of tasks that no call has taken, and that will soon return to the backlog.
+   */
+  int countPending() {
+    return openPrefetchCount + delayedRetryCount;
+  }
+
+  void releaseRetainedLeases() {
+    acquirer.releaseRetainedLeases();
+  }
+
+  /**
+   * Takes the next tasks before consumers ask for them, and returns each to the head of the backlog
+   * once a dequeue can claim it without a store request.
+   */
+  void prefetchTasks() {
+    int depth = prefetchDepth.computeDepth(root.getLoop().getMonotonicMillis());
+    while (openPrefetchCount + backlog.getReturnedCount() < depth
+        && !acquirer.isThrottled()
+        && !root.getStorage().stateMemory().isUnderPressure()
+        && !root.getStorage().store().isPacingWrites()) {
+      List<TakenMessage> messages = backlog.takeFromLanes(1);
+      if (messages.isEmpty()) {
+        return;
+      }
+      prefetchTask(messages.getFirst());
+    }
   }
 
   void verifyClaim(Call call) {
@@ -80,12 +123,11 @@ final class Claimer {
    */
   Runnable startDelivery(Call call, List<TakenMessage> messages) {
     call.clearWaitListener();
-    long claimNumber = acquirer.openClaim();
     List<Candidate> candidates = new ArrayList<>(messages.size());
     Runnable finish =
         Join.afterTwoCalls(
             () -> {
-              acquirer.closeClaim(claimNumber);
+              candidates.forEach(each -> acquirer.closeClaim(each.message));
               if (partition.scope.isClosed()) {
                 candidates.forEach(each -> acquirer.abandonKey(each.message, each.grant));
               }
@@ -97,14 +139,64 @@ final class Claimer {
             acquirer.acquireKey(
                 call.getCommand().getDequeue(),
                 message,
-                claimNumber,
                 grant -> onCandidate.accept(new Candidate(message, grant))),
         results -> {
           candidates.addAll(results);
           finish.run();
         },
         _ -> {});
+    if (candidates.isEmpty() && call.getCommand().getDequeue().getIsNext()) {
+      partition.scope.scheduleTask(
+          NEXT_TIMEOUT_MILLIS,
+          () -> {
+            if (candidates.isEmpty()) {
+              listener.onNextTimeout(call);
+            }
+          });
+    }
     return finish;
+  }
+
+  private void prefetchTask(TakenMessage task) {
+    openPrefetchCount++;
+    Runnable returnTask =
+        () ->
+            partition.scope.runTask(
+                () -> {
+                  openPrefetchCount--;
+                  backlog.returnDelivery(task);
+                });
+    if (task.getKey().isEmpty()
+        || !root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+      returnTask.run();
+    } else if (!keys.tryLoadLocalKey(task.getKey(), returnTask)) {
+      Command.Dequeue dequeue = expectedDequeue;
+      root.getStorage().counters().incrementCounter(Counter.PREFETCHED_LEASES);
+      acquirer.acquireAhead(
+          dequeue,
+          task,
+          grant -> {
+            acquirer.closeClaim(task);
+            if (partition.scope.isClosed()) {
+              acquirer.abandonKey(task, grant);
+            }
+            partition.scope.runTask(() -> finishPrefetch(dequeue, new Candidate(task, grant)));
+          });
+    }
+  }
+
+  private void finishPrefetch(Command.Dequeue dequeue, Candidate candidate) {
+    openPrefetchCount--;
+    if (resolveCandidate(candidate) instanceof Claim) {
+      returnWithLease(dequeue, candidate);
+    } else {
+      listener.onMessagesReady();
+    }
+  }
+
+  private void returnWithLease(Command.Dequeue dequeue, Candidate candidate) {
+    acquirer.retainLease(dequeue, candidate.message, candidate.grant);
+    backlog.returnDelivery(candidate.message);
   }
 
   private void finishDelivery(Call call, List<Candidate> candidates) {
@@ -131,10 +223,7 @@ final class Claimer {
       listener.onClaimed(call);
       return;
     }
-    for (Candidate candidate : claimable) {
-      acquirer.abandonKey(candidate.message, candidate.grant);
-      backlog.returnDelivery(candidate.message.getSequence());
-    }
+    claimable.forEach(candidate -> returnWithLease(call.getCommand().getDequeue(), candidate));
     if (failure != null) {
       listener.onClaimFailure(call, failure);
     } else {
@@ -158,10 +247,16 @@ final class Claimer {
         partition.replaceDelivery(row, null);
         backlog.blocked.addRefused(row);
       }
-      case RetryNow _ -> backlog.returnDelivery(message.getSequence());
-      case RetryLater _ ->
-          partition.scope.scheduleTask(
-              RETRY_MILLIS, () -> backlog.returnDelivery(message.getSequence()));
+      case RetryNow _ -> backlog.returnDelivery(message);
+      case RetryLater _ -> {
+        delayedRetryCount++;
+        partition.scope.scheduleTask(
+            ClaimRules.RETRY_MILLIS,
+            () -> {
+              delayedRetryCount--;
+              backlog.returnDelivery(message);
+            });
+      }
       case Drop _ -> backlog.blocked.unlockKey(message.entry());
     }
     acquirer.abandonKey(message, candidate.grant);
@@ -183,6 +278,15 @@ final class Claimer {
       reply.addClaimed(claimed, message.body(), candidate.grant);
       claimedRows.add(claimed);
     }
+    recordDemand(call.getCommand().getDequeue(), claimedRows);
     return ClaimRules.encodeDeliveries(claimedRows);
+  }
+
+  private void recordDemand(Command.Dequeue dequeue, List<Entry> claimedRows) {
+    if (dequeue.getIsNext() && MessageRules.isTask(claimedRows.getFirst())) {
+      prefetchDepth.recordTasks(claimedRows.size(), root.getLoop().getMonotonicMillis());
+      expectedDequeue =
+          Command.Dequeue.newBuilder().setVisibilityMs(dequeue.getVisibilityMs()).build();
+    }
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * them when a commit is prepared, which delays no reply and fills each batch. Only tasks whose keys
  * are in other roots are matched at once, so that their acquisitions overlap that commit.
  */
-final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
+final class ConsumerQueue implements Claimer.Listener {
   /** A longer wait leaves the coordinator enough time to send the consumer to any message. */
   private static final long MAX_SEARCHING_WAIT_MILLIS = 1999;
 
@@ -75,7 +75,10 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
     if (call.getCommand().getGetCounts().getCoversQueue()) {
       search.findMessages(call::sendReply);
     } else if (root.isConfirmed()) {
-      long count = backlog.countDeliverable() + (backlog.blocked.hasUncheckedKeys() ? 1 : 0);
+      long count =
+          backlog.countDeliverable()
+              + claimer.countPending()
+              + (backlog.blocked.hasUncheckedKeys() ? 1 : 0);
       GetQueueResponse.Builder counts =
           GetQueueResponse.newBuilder().setReadyCount(Math.max(0, count - waiters.size()));
       call.sendReply(Reply.newBuilder().setCounts(counts).build());
@@ -97,7 +100,7 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
   int countIdle() {
     return backlog.isLoading() || !root.isConfirmed()
         ? 0
-        : Math.max(0, waiters.size() - nextCalls.size());
+        : Math.max(0, waiters.size() - nextCalls.size() - claimer.countPending());
   }
 
   void dequeueMessages(Call call) {
@@ -193,7 +196,17 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
 
   @Override
   public void onClaimFailure(Call call, Failure failure) {
-    failCall(call, failure);
+    // A consumer that waits here costs an overloaded cluster less than one that retries.
+    if (failure.getCode() == FailureCode.OVERLOADED && call.getRemainingWaitMillis() > 0) {
+      onNothingClaimed(call);
+    } else {
+      failCall(call, failure);
+    }
+  }
+
+  @Override
+  public void onNextTimeout(Call call) {
+    replyEmpty(call, Outcomes.ACCEPTED);
   }
 
   /** Returns false if {@code call} is itself the earlier attempt. */
@@ -251,7 +264,10 @@ final class ConsumerQueue implements Lane.Listener, Claimer.Listener {
       requestDispatch();
       return;
     }
-    boolean isLoading = backlog.isLoading();
+    if (waiters.isEmpty()) {
+      claimer.prefetchTasks();
+    }
+    boolean isLoading = backlog.isLoading() || claimer.countPending() > 0;
     if (!endedWaits.isEmpty()) {
       boolean mayDeliver = isLoading || backlog.blocked.hasUncheckedKeys() || backlog.hasReady();
       endedWaits.removeIf(call -> tryEndWait(call, mayDeliver));

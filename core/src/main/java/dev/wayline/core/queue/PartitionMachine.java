@@ -272,6 +272,7 @@ final class PartitionMachine {
   }
 
   private long purgeMessages() {
+    consumers.claimer.releaseRetainedLeases();
     long count = backlog.clearLanes();
     for (Entry message : partition.listDeliveries()) {
       // Only a task in flight can have been completed, and its follow-ups must not be lost.

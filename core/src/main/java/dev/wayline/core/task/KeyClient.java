@@ -79,10 +79,25 @@ public final class KeyClient {
 
   /** Starts to read a key of this root, so that its task can be claimed in the next commit. */
   public void prefetchKey(String name) {
+    var _ = tryLoadLocalKey(name, () -> {});
+  }
+
+  /**
+   * Reads the row and the state of a key into the caches, and then runs {@code onDone}, also after
+   * a failure. Returns false if the key is in another root.
+   */
+  public boolean tryLoadLocalKey(String name, Runnable onDone) {
     RowKey rowKey = findLocalKey(name);
-    if (rowKey != null) {
-      KeyRow.loadRow(root, rowKey, name, _ -> {}, _ -> {});
+    if (rowKey == null) {
+      return false;
     }
+    KeyRow.loadRow(
+        root,
+        rowKey,
+        name,
+        key -> root.readPayload(key.getEntry().getPayload(), _ -> onDone.run(), _ -> onDone.run()),
+        _ -> onDone.run());
+    return true;
   }
 
   /** Returns whether a lease of this root has ended since it was reported. */

@@ -87,6 +87,13 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
         }
         root.confirmReply(call, Reply.getDefaultInstance());
       }
+      case ASSIGN_TASK -> {
+        Command.AssignTask assign = command.getAssignTask();
+        if (KeyRules.isHolder(key.getState(), assign.getHolder(), true)) {
+          key.putEntry(TaskRules.assignOwner(key.getEntry(), assign.getOwner()));
+        }
+        call.sendReply(Reply.getDefaultInstance());
+      }
       case AWAIT_RELEASE -> {
         onKeyRequested(key);
         keys.awaitTurn(key, call);
@@ -139,7 +146,10 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
       }
       key.putEntry(
           KeyRules.grantLease(
-              key.getEntry(), request.getLease(), root.getClockMillis(), root.getNumberFloor()));
+              key.getEntry(),
+              request.getLease(),
+              root.getClockMillis() + request.getPrefetchMs(),
+              root.getNumberFloor()));
     }
     return answer;
   }

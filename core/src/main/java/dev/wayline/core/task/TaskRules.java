@@ -6,6 +6,7 @@ import dev.wayline.core.key.KeyRules;
 import dev.wayline.core.proto.ClaimId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.TaskResult;
@@ -42,6 +43,12 @@ public final class TaskRules {
       return KeyAnswer.LEASE;
     }
     return !key.hasLease() || isSuperseded(key, request) ? KeyAnswer.GRANT : KeyAnswer.NONE;
+  }
+
+  static Entry assignOwner(Entry key, String owner) {
+    Entry.Builder next = key.toBuilder();
+    next.getKeyBuilder().getLeaseBuilder().setOwner(owner);
+    return next.build();
   }
 
   static KeyAnswer answerCheck(KeyState key, TaskResult result, Holder holder) {

@@ -253,6 +253,10 @@ final class Cluster {
     return scenario;
   }
 
+  Format getFormat() {
+    return format;
+  }
+
   Network getNetwork() {
     return network;
   }

@@ -68,6 +68,7 @@ final class Workload {
     if (random.drawBoolean(0.85)) {
       startClients(random.nextInt(1, 3), () -> new QueueProducer(this).enqueueMessages());
       startClients(random.nextInt(1, 7), () -> new QueueConsumer(this).dequeueMessages());
+      startClients(random.drawBoolean(0.4) ? 1 : 0, () -> new BacklogWorker(this).enqueueTasks());
     }
   }
 

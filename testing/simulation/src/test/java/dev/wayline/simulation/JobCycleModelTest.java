@@ -34,6 +34,15 @@ final class JobCycleModelTest {
     assertThat(figures.get("lost_leases")).isZero();
   }
 
+  @Test
+  void workersOfABacklogWaitForOneCompletionAndOneClaim() {
+    JobCycleModel model =
+        startModel(Layout.OBJECTS, "--rate 80 --initial-tasks 3000 --rate-factor 0");
+    model.measureFigures(5);
+
+    assertThat(model.measureFigures(5).get("gap_p50")).isBetween(60.0, 180.0);
+  }
+
   private static Map<String, Double> measureCluster(int serverCount) {
     JobCycleModel model =
         startModel(
