@@ -11,7 +11,7 @@ ENV PATH=/opt/wayline/bin:$PATH \
     WAYLINE_CACHE_DIR=/opt/wayline/cache \
     WAYLINE_LOG_FORMAT=json
 # The first client command records the class cache that later ones start from.
-RUN wayline lease --help >/dev/null
+RUN wayline lease --help >/dev/null && wayline record-cache
 USER 10001:10001
 EXPOSE 7400
 ENTRYPOINT ["wayline"]

@@ -1,4 +1,5 @@
 package dev.wayline.cluster;
+import org.jspecify.annotations.Nullable;
 
 import static com.google.common.base.Preconditions.checkState;
 import static dev.wayline.cluster.ChildProcess.appendEnvironmentFlags;
@@ -31,6 +32,9 @@ import javax.net.ssl.HttpsURLConnection;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final int PROBE_TIMEOUT_MILLIS = 5_000;
+
+  /** Set by {@code wayline record-cache}: the file that server 0 writes when it exits. */
+  private static final @Nullable String RECORDED_CACHE = System.getenv("RECORDED_SERVER_CACHE");
 
   private final ClusterOptions options;
   private final Path logDirectory;
@@ -324,9 +328,12 @@ public final class LocalCluster implements AutoCloseable {
     isolatedServers.forEach(server -> storeControl.setCallerConnected(server.getName(), false));
   }
 
-  /** Kills every process. That loses nothing durable, so there is no graceful variant. */
+  /** Kills every process, which loses nothing durable. */
   @Override
   public void close() {
+    if (RECORDED_CACHE != null && isServerRunning(0)) {
+      stopServer(0);
+    }
     killServers();
     simulators.killProcesses();
     storeControl.close();
@@ -335,6 +342,11 @@ public final class LocalCluster implements AutoCloseable {
   private synchronized int createServer() {
     int index = servers.size();
     List<String> jvmFlags = getServerJvmFlags();
+    if (RECORDED_CACHE != null && index == 0) {
+      jvmFlags.add("-XX:AOTCacheOutput=" + RECORDED_CACHE);
+      // The cache has profiles only of methods that were compiled during the short run.
+      jvmFlags.add("-XX:CompileThresholdScaling=0.3");
+    }
     if (options.instrumentsSockets) {
       Path file = logDirectory.resolve("server-" + index + "-" + UUID.randomUUID() + ".sockets");
       instrumentation.add(new InstrumentationFile(file));

@@ -1,4 +1,5 @@
 package dev.wayline.cluster;
+import java.util.ArrayList;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,11 +26,13 @@ public record ServerDistribution(String classPath, List<String> jvmFlags) {
 
   /** Returns the build that this JVM runs. */
   static ServerDistribution loadCurrent() {
-    return new ServerDistribution(
-        System.getProperty("java.class.path"),
-        readFlags(
-            Resources.asCharSource(
-                Resources.getResource(LocalCluster.class, OPTIONS_FILE), UTF_8)));
+    List<String> flags = new ArrayList<>(readFlags(Resources.asCharSource(Resources.getResource(LocalCluster.class, OPTIONS_FILE), UTF_8)));
+    // The launcher names the ahead-of-time cache that it gives to `wayline server`.
+    String cache = System.getProperty("wayline.serverCache");
+    if (cache != null) {
+      flags.add("-XX:AOTCache=" + cache);
+    }
+    return new ServerDistribution(System.getProperty("java.class.path"), flags);
   }
 
   /**
