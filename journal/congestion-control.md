@@ -35,6 +35,20 @@ The queue code was rewritten between the rows, so they do not isolate these chan
 | The controller alone | 390 to 550 in the samples after the peak | not recorded | hundreds a second while draining | not recorded |
 | With batching and the window | 1,038 over 50 s, of which the first 5 offered 800 | 6.4% | 0 | 0 |
 
+## One throttled prefix
+
+A bucket that has scaled limits each prefix by itself, but a loop had one controller for all sixteen. In `ThrottledPrefixTest`, another user exceeds one
+prefix's limit while keys are acquired at 500/s, on the virtual clock:
+
+| Keys of the other fifteen prefixes | p50, ms | p99, ms |
+|---|--:|--:|
+| One controller | 2,720 and 4,180 | 14,355 and 14,594 |
+| The throttled prefix gets a scheduler of its own | 93 | 181 and 189 |
+
+Sixteen controllers from the start were not built. In a new bucket each would see 18 writes/s, too few to tell 4% of throttling from none, and a renewal could not
+overtake new work in another prefix. So a prefix is isolated only while at most half of those in use are throttled. It counts as throttled after two
+such results among its last 17, because at the peak, random 503s would otherwise mark every prefix within seconds.
+
 ## Open
 
 In the second run the write rate oscillated between 1,300 and 10,000/s, with a period of 8 s. The likely cause: completions starve acquisitions, the window

@@ -35,6 +35,8 @@ final class RequestScheduler {
 
   private final Loop loop;
   private final CongestionController controller;
+  private final PrefixMonitor monitor;
+  private final boolean isShared;
 
   /** A queue of small and one of large requests for each priority, the highest first. */
   private final List<SequencedSet<Request>> queues =
@@ -54,6 +56,8 @@ final class RequestScheduler {
 
   /** A request whose attempts wait for their turn. */
   abstract static class Request {
+    abstract String getName();
+
     abstract Priority getPriority();
 
     abstract int getByteCount();
@@ -61,7 +65,9 @@ final class RequestScheduler {
     abstract void sendAttempt();
   }
 
-  RequestScheduler(Loop loop) {
+  RequestScheduler(Loop loop, PrefixMonitor monitor, boolean isShared) {
+    this.monitor = monitor;
+    this.isShared = isShared;
     this.loop = loop;
     this.refillMillis = loop.getMonotonicMillis();
     this.pacedUntilMillis = refillMillis;
@@ -92,7 +98,12 @@ final class RequestScheduler {
     if (failure == null) {
       hedgeTokens += HEDGES_PER_REQUEST;
     }
-    controller.recordResult(failure, sentMillis, loop.getMonotonicMillis());
+    int prefixIndex = PrefixMonitor.getPrefixIndex(request.getName());
+    monitor.recordResult(prefixIndex, failure != null && failure.cause() == Failed.Cause.THROTTLED);
+    // A request from before its prefix's isolation stays here, but must not lower the shared rate.
+    if (!isShared || !monitor.isIsolated(prefixIndex)) {
+      controller.recordResult(failure, sentMillis, loop.getMonotonicMillis());
+    }
     drainQueues();
   }
 

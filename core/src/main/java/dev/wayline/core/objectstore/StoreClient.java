@@ -46,8 +46,8 @@ public final class StoreClient {
   private final ObjectStore store;
   private final StoreGuard guard;
   private final RequestContext context;
-  private final RequestScheduler reads;
-  private final RequestScheduler writes;
+  private final PrefixSchedulers reads;
+  private final PrefixSchedulers writes;
   private final LatencyEstimator readLatency = new LatencyEstimator();
   private final LatencyEstimator writeLatency = new LatencyEstimator();
 
@@ -63,8 +63,8 @@ public final class StoreClient {
     this.loop = loop;
     this.store = store;
     this.counters = counters;
-    this.reads = new RequestScheduler(loop);
-    this.writes = new RequestScheduler(loop);
+    this.reads = new PrefixSchedulers(loop);
+    this.writes = new PrefixSchedulers(loop);
   }
 
   public Loop getLoop() {
@@ -75,21 +75,23 @@ public final class StoreClient {
     return guard;
   }
 
-  /** Returns whether so many requests are queued that new work should be refused. */
-  public boolean isCongested() {
-    return reads.isCongested() || writes.isCongested();
+  /**
+   * Returns whether so many requests are queued that new work on {@code name} should be refused.
+   */
+  public boolean isCongested(String name) {
+    return reads.selectScheduler(name).isCongested() || writes.selectScheduler(name).isCongested();
   }
 
   /**
    * Returns whether the store takes fewer writes than calls need, so that each should carry more.
    */
   public boolean isPacingWrites() {
-    return writes.isPacing();
+    return writes.getShared().isPacing();
   }
 
   /** Returns how long a write that serves many calls should wait for more of them. */
   public long getBatchDelayMillis() {
-    return writes.isPacing() ? PACED_BATCH_DELAY_MILLIS : 0;
+    return writes.getShared().isPacing() ? PACED_BATCH_DELAY_MILLIS : 0;
   }
 
   /** Reads an {@link Envelope}. The handler sees a damaged one only if it is stored that way. */
@@ -119,7 +121,10 @@ public final class StoreClient {
           counters.incrementCounter(Counter.STORE_LISTS);
           store.list(prefix, pageToken, callback);
         };
-    startRequest(new Operation<>(prefix, reads, sender, null, 0, false), Priority.NORMAL, handler);
+    startRequest(
+        new Operation<>(prefix, reads.selectScheduler(prefix), sender, null, 0, false),
+        Priority.NORMAL,
+        handler);
   }
 
   /** Makes one attempt. */
@@ -134,7 +139,9 @@ public final class StoreClient {
           onResult.accept(result);
           return true;
         };
-    var operation = new Operation<>(names.getFirst(), writes, sender, null, 0, false);
+    var operation =
+        new Operation<>(
+            names.getFirst(), writes.selectScheduler(names.getFirst()), sender, null, 0, false);
     // After a rollback, roots reference these objects again. The request must not queue after the
     // check.
     guard.awaitAllEndpoints(
@@ -152,7 +159,8 @@ public final class StoreClient {
   /** Writes an immutable object. Its name is unique, so the write needs no precondition. */
   public void putData(
       String name, ByteString body, Runnable onWritten, Consumer<Failure> onFailure) {
-    if (writes.isFull() || writes.getQueuedBytes() > MAX_QUEUED_WRITE_BYTES) {
+    RequestScheduler scheduler = writes.selectScheduler(name);
+    if (scheduler.isFull() || scheduler.getQueuedBytes() > MAX_QUEUED_WRITE_BYTES) {
       reportOverload(onFailure);
       return;
     }
@@ -189,7 +197,7 @@ public final class StoreClient {
       Decoder<T> decoder,
       Consumer<T> onData,
       Consumer<Failure> onFailure) {
-    if (reads.isFull()) {
+    if (reads.selectScheduler(name).isFull()) {
       return reportOverload(onFailure);
     }
     DamagedReads damagedReads = new DamagedReads();
@@ -261,7 +269,8 @@ public final class StoreClient {
                 callback.accept(result);
               });
         };
-    return new Operation<>(name, writes, sender, writeLatency, body.size(), isCommit);
+    return new Operation<>(
+        name, writes.selectScheduler(name), sender, writeLatency, body.size(), isCommit);
   }
 
   private Operation<GetResult> createRead(String name, @Nullable Range range, int expectedBytes) {
@@ -278,7 +287,8 @@ public final class StoreClient {
                 callback.accept(result);
               });
         };
-    return new Operation<>(name, reads, sender, readLatency, expectedBytes, false);
+    return new Operation<>(
+        name, reads.selectScheduler(name), sender, readLatency, expectedBytes, false);
   }
 
   private <R> StoreRequest<R> startRequest(

@@ -96,6 +96,11 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   }
 
   @Override
+  String getName() {
+    return operation.name;
+  }
+
+  @Override
   Priority getPriority() {
     return priority;
   }

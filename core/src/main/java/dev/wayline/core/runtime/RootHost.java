@@ -8,6 +8,7 @@ import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
@@ -168,7 +169,8 @@ public final class RootHost {
     }
     return committer != null
         ? dataBytes > 0 && committer.isFull(MAX_ROOT_BYTES * headroomFactor)
-        : call.getPriority() == Priority.NORMAL && storage.store().isCongested();
+        : call.getPriority() == Priority.NORMAL
+            && storage.store().isCongested(ObjectNames.getRootName(call.getRootId()));
   }
 
   /** A dequeue needs only a record here; its partition admits the deliveries when it has some. */

@@ -10,6 +10,7 @@ import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ final class CongestionControlTest {
   private final ScriptedStore store = new ScriptedStore();
   private final List<StoreClient> clients =
       Stream.generate(() -> store.createClient(new Counters())).limit(12).toList();
+  private final SplittableRandom prefixRandom = new SplittableRandom(2);
   private double storeRate = 1e6;
   private double burstSeconds = 1;
   private double refillMillis;
@@ -109,6 +111,7 @@ final class CongestionControlTest {
       long startMillis = store.getMonotonicMillis();
       startWrite(
           client,
+          drawName(),
           Priority.URGENT,
           () -> latencies.accept(store.getMonotonicMillis() - startMillis));
     }
@@ -126,8 +129,9 @@ final class CongestionControlTest {
     for (int tick = 0; tick < 200 * seconds; tick++) {
       for (int index = 0; index < rate / 200; index++) {
         StoreClient client = clients.get(store.getRandom().nextInt(clients.size()));
-        if (!client.isCongested()) {
-          startWrite(client, Priority.NORMAL, () -> {});
+        String name = drawName();
+        if (!client.isCongested(name)) {
+          startWrite(client, name, Priority.NORMAL, () -> {});
         }
       }
       store.runForMillis(5);
@@ -135,9 +139,15 @@ final class CongestionControlTest {
     return new Rates(store.requests.size() / (double) seconds, acceptedCount / (double) seconds);
   }
 
-  private static void startWrite(StoreClient client, Priority priority, Runnable onWritten) {
+  /** Spreads the writes over all prefixes, which share the store's limit. */
+  private String drawName() {
+    return ObjectNames.getDataPrefix(prefixRandom.nextLong());
+  }
+
+  private static void startWrite(
+      StoreClient client, String name, Priority priority, Runnable onWritten) {
     client.putObject(
-        "name",
+        name,
         ByteString.EMPTY,
         new Unconditional(),
         priority,

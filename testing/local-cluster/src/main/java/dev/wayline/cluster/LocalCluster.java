@@ -1,5 +1,4 @@
 package dev.wayline.cluster;
-import org.jspecify.annotations.Nullable;
 
 import static com.google.common.base.Preconditions.checkState;
 import static dev.wayline.cluster.ChildProcess.appendEnvironmentFlags;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store and servers, each in its own JVM on the loopback interface. No process outlives this JVM.

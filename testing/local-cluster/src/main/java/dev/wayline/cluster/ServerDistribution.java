@@ -1,5 +1,4 @@
 package dev.wayline.cluster;
-import java.util.ArrayList;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,6 +12,7 @@ import java.net.URI;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,7 +26,11 @@ public record ServerDistribution(String classPath, List<String> jvmFlags) {
 
   /** Returns the build that this JVM runs. */
   static ServerDistribution loadCurrent() {
-    List<String> flags = new ArrayList<>(readFlags(Resources.asCharSource(Resources.getResource(LocalCluster.class, OPTIONS_FILE), UTF_8)));
+    List<String> flags =
+        new ArrayList<>(
+            readFlags(
+                Resources.asCharSource(
+                    Resources.getResource(LocalCluster.class, OPTIONS_FILE), UTF_8)));
     // The launcher names the ahead-of-time cache that it gives to `wayline server`.
     String cache = System.getProperty("wayline.serverCache");
     if (cache != null) {
