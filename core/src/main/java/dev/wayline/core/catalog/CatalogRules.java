@@ -29,7 +29,12 @@ final class CatalogRules {
                       .setDeleted(true)
                       .setSettings(QueueSettings.newBuilder().setPartitions(1))
                       .setPartitionCount(1));
-      case OPEN_PARTITION -> openPartition(queue, command.getOpenPartition(), isSenderCurrent);
+      case OPEN_PARTITION ->
+          extendSpan(
+              queue.toBuilder().setDeleted(false).build(),
+              command.getOpenPartition(),
+              isSenderCurrent || queue.getDeleted());
+      case EXTEND_SPAN -> extendSpan(queue, command.getExtendSpan(), isSenderCurrent);
       case SET_PARTITION_COUNT ->
           isSenderCurrent && !queue.getDeleted()
               ? buildNext(withCount(queue.toBuilder(), command.getSetPartitionCount()))
@@ -59,11 +64,10 @@ final class CatalogRules {
   }
 
   /** A sender that knows this version is closed at it, and needs a higher one. */
-  private static QueueEntry openPartition(QueueEntry queue, int index, boolean isSenderCurrent) {
-    return queue.getDeleted() || index >= queue.getSpan() || isSenderCurrent
+  private static QueueEntry extendSpan(QueueEntry queue, int index, boolean needsNewVersion) {
+    return needsNewVersion || index >= queue.getSpan()
         ? buildNext(
             queue.toBuilder()
-                .setDeleted(false)
                 .setSpan(Ints.max(queue.getSpan(), queue.getPartitionCount(), index + 1)))
         : queue;
   }

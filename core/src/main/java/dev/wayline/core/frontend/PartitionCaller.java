@@ -88,18 +88,19 @@ final class PartitionCaller {
         : reply.getDeliveries();
   }
 
-  private static RequestKey sendStep(
+  /** As {@link #sendCommand}, with a record of its own for each {@code stepIndex}. */
+  static RequestKey sendStep(
       Attempt attempt,
       QueueRoutes queue,
       PartitionRef partition,
       Command.Builder command,
-      int redirectCount,
+      int stepIndex,
       Consumer<Reply> onReply) {
     RootId root = RootId.forPartition(queue.format(), partition);
     long salt =
         (root.kind() == RootRef.Kind.SHARD ? SHARD_SALT : 0)
             + (command.getDequeue().getIsNext() ? NEXT_SALT : 0)
-            + redirectCount;
+            + stepIndex;
     return attempt.sendCommand(root, command.setQueue(queue.entry()), salt, onReply);
   }
 }

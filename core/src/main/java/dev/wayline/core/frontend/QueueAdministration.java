@@ -6,7 +6,6 @@ import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
-import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.MessageCountResponse;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The public operations on whole queues: first on the catalog, and then on every partition. */
 final class QueueAdministration {
@@ -57,10 +57,10 @@ final class QueueAdministration {
           // After a retry, the entry can have a later request's settings.
           QueueSettings.Builder applied = settings.toBuilder();
           if (settings.getPartitions() == 0) {
-            applied.setPartitions(queue.getSettings().getPartitions());
+            applied.setPartitions(queue.entry().getSettings().getPartitions());
           }
           return Response.newBuilder()
-              .setConfigureQueue(describeQueue(queue).toBuilder().setSettings(applied));
+              .setConfigureQueue(describeQueue(queue.entry()).toBuilder().setSettings(applied));
         });
   }
 
@@ -69,17 +69,8 @@ final class QueueAdministration {
         attempt,
         QueueDirectory.newCommand(Validation.checkQueue(request.getQueue())).setFindQueue(EMPTY),
         Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
-        (queue, replies) -> {
-          GetQueueResponse empty =
-              GetQueueResponse.newBuilder()
-                  .setQueue(queue.getName())
-                  .setSettings(queue.getSettings())
-                  .setPartitionCount(queue.getPartitionCount())
-                  .build();
-          return Response.newBuilder()
-              .setGetQueue(
-                  replies.stream().map(Reply::getCounts).reduce(empty, QueueCounts::mergeCounts));
-        });
+        (queue, replies) ->
+            Response.newBuilder().setGetQueue(QueueCounts.sumReplies(queue, replies)));
   }
 
   void listQueues(Attempt attempt, ListQueuesRequest request) {
@@ -132,7 +123,7 @@ final class QueueAdministration {
       Attempt attempt,
       Command.Builder catalogCommand,
       Command.Builder partitionCommand,
-      BiFunction<QueueEntry, List<Reply>, Response.Builder> createResponse) {
+      BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
     attempt.sendCommand(
         RootId.CATALOG,
         catalogCommand,
@@ -141,13 +132,50 @@ final class QueueAdministration {
               QueueEntry entry = reply.getQueues(0);
               int span =
                   reply.getOutcome().hasSpan() ? reply.getOutcome().getSpan() : entry.getSpan();
+              QueueRoutes queue = directory.updateQueue(entry);
               sendToPartitions(
                   attempt,
-                  directory.updateQueue(entry),
+                  queue,
                   span,
                   partitionCommand,
-                  replies -> attempt.sendResponse(createResponse.apply(entry, replies)));
+                  0,
+                  replies ->
+                      followMoves(
+                          attempt,
+                          queue,
+                          partitionCommand,
+                          replies,
+                          all ->
+                              attempt.sendResponse(
+                                  createResponse.apply(queue.withEntry(entry), all))));
             }));
+  }
+
+  /**
+   * Sends a second round where moves require one. A message can leave a partition before its purge,
+   * and reach another after that one's; it never moves again, so the second round finds it. Counts
+   * are read again if the span has grown since the catalog answered.
+   */
+  private static void followMoves(
+      Attempt attempt,
+      QueueRoutes queue,
+      Command.Builder command,
+      List<Reply> replies,
+      Consumer<List<Reply>> next) {
+    int span = replies.stream().mapToInt(reply -> reply.getOutcome().getSpan()).max().orElse(0);
+    if (command.hasPurge()) {
+      sendToPartitions(
+          attempt,
+          queue,
+          span,
+          command,
+          1,
+          later -> next.accept(Stream.concat(replies.stream(), later.stream()).toList()));
+    } else if (span > replies.size()) {
+      sendToPartitions(attempt, queue, span, command, 1, next);
+    } else {
+      next.accept(replies);
+    }
   }
 
   private static void sendToPartitions(
@@ -155,15 +183,17 @@ final class QueueAdministration {
       QueueRoutes queue,
       int span,
       Command.Builder command,
+      int round,
       Consumer<List<Reply>> next) {
     Join.<PartitionRef, Reply>runAll(
         IntStream.range(0, span).mapToObj(queue::getPartition).toList(),
         (partition, onReply, onFailure) ->
-            PartitionCaller.sendCommand(
+            PartitionCaller.sendStep(
                 attempt,
                 queue,
                 partition,
                 command.clone(),
+                round,
                 reply -> {
                   if (reply.hasFailure()) {
                     onFailure.accept(reply.getFailure());

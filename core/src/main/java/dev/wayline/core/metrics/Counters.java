@@ -49,6 +49,10 @@ public final class Counters {
     PARTITION_REOPENS,
     ENQUEUE_REDIRECTS,
     DEQUEUE_REDIRECTS,
+    /** Messages that were sent to another partition of their queue. */
+    MOVED_MESSAGES,
+    /** Stored runs that were split or moved after their queue had grown. */
+    SPREAD_RUNS,
     /** Ended deliveries of tasks whose key and partition are in the same root. */
     SAME_ROOT_TASKS,
     /** Keys that were acquired before a consumer asked for their task. */

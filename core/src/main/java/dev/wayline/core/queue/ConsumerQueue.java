@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class ConsumerQueue implements Claimer.Listener {
   private final MessageSearch search;
   private final Partition partition;
   private final Root root;
+  private final BooleanSupplier isMovingMessages;
   private final Runnable onLoadChange;
 
   /** By request hash, so that a retry takes the position of its earlier attempt. */
@@ -56,7 +58,12 @@ final class ConsumerQueue implements Claimer.Listener {
 
   private boolean isPaused;
 
-  ConsumerQueue(Partition partition, KeyClient keys, Runnable onLoadChange) {
+  ConsumerQueue(
+      Partition partition,
+      KeyClient keys,
+      BooleanSupplier isMovingMessages,
+      Runnable onLoadChange) {
+    this.isMovingMessages = isMovingMessages;
     this.partition = partition;
     this.root = partition.root;
     this.onLoadChange = onLoadChange;
@@ -78,7 +85,7 @@ final class ConsumerQueue implements Claimer.Listener {
       long count =
           backlog.countDeliverable()
               + claimer.countPending()
-              + (backlog.blocked.hasUncheckedKeys() ? 1 : 0);
+              + (backlog.blocked.hasUncheckedKeys() || isMovingMessages.getAsBoolean() ? 1 : 0);
       GetQueueResponse.Builder counts =
           GetQueueResponse.newBuilder().setReadyCount(Math.max(0, count - waiters.size()));
       call.sendReply(Reply.newBuilder().setCounts(counts).build());
@@ -291,7 +298,8 @@ final class ConsumerQueue implements Claimer.Listener {
     }
     Command command = call.getCommand();
     boolean mayContinue = !command.getDequeue().getIsNext() && !isNearDeadline(call);
-    if (mayContinue && mayDeliver) {
+    // A search would find moving messages in no other partition yet.
+    if (mayContinue && (mayDeliver || isMovingMessages.getAsBoolean())) {
       pauseDispatch();
       return false;
     }

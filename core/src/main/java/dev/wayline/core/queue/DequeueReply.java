@@ -107,7 +107,7 @@ final class DequeueReply {
             .build();
     Delivery.Builder delivery =
         Delivery.newBuilder()
-            .setMessageId(Receipts.formatMessageId(partition.getIndex(), sequence))
+            .setMessageId(MessageIds.formatId(partition.getIndex(), message, sequence))
             .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt))
             .setAttempt(message.getAttempt() - message.getUnsentAttempts());
     if (!message.getLastError().isEmpty()) {

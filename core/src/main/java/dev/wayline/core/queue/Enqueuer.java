@@ -1,5 +1,6 @@
 package dev.wayline.core.queue;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
@@ -29,6 +30,7 @@ final class Enqueuer {
   private final ConsumerQueue consumers;
   private final LoadReporter load;
   private final ItemStager stager;
+  private final MessageMover mover;
   private final Consumer<QueueEntry> onQueueEntry;
   private int openingCount;
 
@@ -37,14 +39,16 @@ final class Enqueuer {
       KeyClient keys,
       ConsumerQueue consumers,
       LoadReporter load,
+      MessageMover mover,
       Consumer<QueueEntry> onQueueEntry) {
+    this.mover = mover;
     this.partition = partition;
     this.root = partition.root;
     this.keys = keys;
     this.consumers = consumers;
     this.load = load;
     this.onQueueEntry = onQueueEntry;
-    appender = new RunAppender(partition, consumers.backlog);
+    appender = new RunAppender(partition, consumers.backlog, mover);
     stager = new ItemStager(partition);
   }
 
@@ -71,7 +75,7 @@ final class Enqueuer {
     } else if (!root.getDeduplicator().isNew(call)) {
       applyOnce(call, () -> Outcomes.ACCEPTED);
     } else if (!partition.isOpen()) {
-      openPartition(partition.getQueue().getName(), call, () -> enqueueMessages(call));
+      openPartition(partition.getQueue().getName(), true, call, () -> enqueueMessages(call));
     } else if (!tryClaimWhileStaging(call)) {
       locateRuns(
           call,
@@ -90,17 +94,22 @@ final class Enqueuer {
     }
   }
 
-  /** Gets a catalog entry under which the partition is open, or fails {@code call}. */
-  void openPartition(String queue, Call call, Runnable onOpened) {
+  /**
+   * Gets a catalog entry whose span covers the partition, or fails {@code call}. Only new messages
+   * create a deleted queue again; moved ones do not.
+   */
+  void openPartition(String queue, boolean hasNewMessages, Call call, Runnable onOpened) {
     if (partition.state.getClosedVersion() > 0) {
       root.getStorage().counters().incrementCounter(Counter.PARTITION_REOPENS);
     }
     openingCount++;
+    Command.Builder command =
+        Command.newBuilder().setQueue(partition.getQueue().toBuilder().setName(queue));
     partition.sender.sendCommand(
         RootId.CATALOG,
-        Command.newBuilder()
-            .setQueue(partition.getQueue().toBuilder().setName(queue))
-            .setOpenPartition(partition.getIndex()),
+        hasNewMessages
+            ? command.setOpenPartition(partition.getIndex())
+            : command.setExtendSpan(partition.getIndex()),
         partition.scope.guardCallback(
             reply -> {
               openingCount--;
@@ -115,17 +124,26 @@ final class Enqueuer {
 
   /** Stages runs if the layout has items. Null means that the caller must start again. */
   void locateRuns(Call call, List<NewRun> runs, Consumer<@Nullable List<LocatedRun>> callback) {
-    if (partition.getRoutes().isPacked()) {
+    // The parts of a split run become items in their own partitions.
+    if (partition.getRoutes().isPacked() || Iterables.all(runs, mover::isSplitOnArrival)) {
       callback.accept(LocatedRun.listInline(runs));
     } else {
-      stager.stageRuns(call, runs, located -> callback.accept(partition.isOpen() ? located : null));
+      stager.stageRuns(
+          call, runs, located -> callback.accept(partition.mayStore(runs) ? located : null));
     }
   }
 
   /** Returns the sequence number of the first message. */
   long appendRuns(List<LocatedRun> runs) {
     long firstSequence = appender.appendRuns(runs);
-    runs.forEach(located -> load.recordRun(located.run()));
+    for (LocatedRun located : runs) {
+      NewRun run = located.run();
+      int share = Math.ceilDiv(run.getMessageCount(), partition.getQueue().getPartitionCount());
+      load.recordRun(
+          share < run.getMessageCount() && mover.isSplitOnArrival(run)
+              ? run.toBuilder().setMessageCount(share).build()
+              : run);
+    }
     if (consumers.claimer.hasRemoteKeys() && consumers.countIdle() > 0) {
       appender.closeRun();
     }

@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
@@ -21,7 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Accepts another root's follow-ups exactly once, by a high-water mark that never expires. */
+/**
+ * Accepts another root's follow-ups and moved messages exactly once, by a high-water mark that
+ * never expires.
+ */
 final class Inbox {
   private final Root root;
   private final Join.Step<String, PartitionMachine> partitionLoader;
@@ -64,17 +68,18 @@ final class Inbox {
   /** Reports an arrival without runs if the relay must start again. */
   private static void prepareArrival(
       Call call, PartitionMachine machine, List<Part> parts, Consumer<Arrival> callback) {
-    if (!machine.isOpen()) {
-      machine.enqueuer.openPartition(
-          parts.getFirst().getQueue(),
-          call,
-          () -> callback.accept(new Arrival(machine, parts.getFirst(), List.of())));
-      return;
-    }
     List<NewRun> runs = new ArrayList<>();
     parts.forEach(
         part ->
             runs.addAll(Envelope.parseVerified(part.getRuns(), NewRuns.parser()).getRunsList()));
+    if (!machine.mayStore(runs)) {
+      machine.enqueuer.openPartition(
+          parts.getFirst().getQueue(),
+          !Iterables.all(runs, NewRun::hasMove),
+          call,
+          () -> callback.accept(new Arrival(machine, parts.getFirst(), List.of())));
+      return;
+    }
     machine.enqueuer.locateRuns(
         call,
         runs,
@@ -106,7 +111,7 @@ final class Inbox {
   private boolean isPublishable(Arrival arrival) {
     // A commit while the mark was read has deleted the items, since nothing referenced them.
     return !arrival.runs.isEmpty()
-        && arrival.machine.isOpen()
+        && arrival.machine.mayStore(Lists.transform(arrival.runs, LocatedRun::run))
         && Iterables.all(
             arrival.runs, run -> run.object() == null || root.getStager().isAdopted(run.object()));
   }

@@ -123,14 +123,19 @@ final class Lane {
 
   /** Replaces the entry from {@link #peekEntry} with what remains of it. */
   void replaceFirst(Entry first, @Nullable Entry remainder) {
-    table.replacePaged(head.first(), first, remainder);
-    messageCount -= MessageRules.countMessages(first);
+    replaceRow(head.first(), first, remainder);
+  }
+
+  /** Replaces {@code previous}, which must be the row's present entry. */
+  void replaceRow(RowKey key, Entry previous, @Nullable Entry remainder) {
+    table.replacePaged(key, previous, remainder);
+    messageCount -= MessageRules.countMessages(previous);
     partition.markChanged();
     if (remainder != null) {
       messageCount += MessageRules.countMessages(remainder);
       return;
     }
-    head.removeFirst();
+    head.remove(key);
     updateStart();
     if (head.size() <= maxHeadCount / 2) {
       fillHead();

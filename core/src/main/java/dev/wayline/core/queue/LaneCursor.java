@@ -23,7 +23,7 @@ final class LaneCursor {
 
   // Reads leave part of the reply pool to the replies that they are for.
   private static final double READ_FRACTION = 0.5;
-  private static final double READ_AHEAD_FRACTION = 0.25;
+  static final double READ_AHEAD_FRACTION = 0.25;
 
   /** A larger inline run keeps its payload while it is consumed, so that a flush can move that. */
   private static final int MAX_TRIMMED_BYTES = 16 << 10;
@@ -38,6 +38,9 @@ final class LaneCursor {
 
   private long openSequence;
   private boolean isReading;
+
+  /** Half of the runs that the last read-ahead covered, so that a busy consumer never waits. */
+  private int runsUntilReadAhead;
 
   /** Creates a cursor that has {@code onUnreadable} remove a first run that cannot be read. */
   LaneCursor(
@@ -69,6 +72,10 @@ final class LaneCursor {
     long sequence = MessageRules.getLastSequence(run);
     if (!run.getPayload().hasObject()) {
       return run.getPayload().getData();
+    }
+    // A move replaces a run with a shorter one that has the same last sequence number.
+    if (openSequence == sequence && openData.size() != run.getPayload().getLength()) {
+      releaseData();
     }
     if (openSequence != sequence && !isReading) {
       readRun(run.getPayload(), sequence);
@@ -117,7 +124,7 @@ final class LaneCursor {
                 isReading = false;
                 listener.onMessagesReady();
               });
-    } else if (isReading) {
+    } else if (isReading || --runsUntilReadAhead <= 0) {
       readAhead();
     }
   }
@@ -141,12 +148,15 @@ final class LaneCursor {
 
   private void readAhead() {
     int byteCount = 0;
-    for (Entry entry : lane.listHead()) {
+    int runCount = 0;
+    for (Entry entry : Iterables.skip(lane.listHead(), 1)) {
       byteCount += entry.getPayload().getLength();
       if (byteCount < MAX_READ_AHEAD_BYTES) {
+        runCount++;
         tryReadPayload(entry.getPayload(), READ_AHEAD_FRACTION, _ -> {}, _ -> {});
       }
     }
+    runsUntilReadAhead = runCount / 2;
   }
 
   private boolean isFirst(long sequence) {
@@ -181,6 +191,17 @@ final class LaneCursor {
     return new TakenMessage(Entry.newBuilder().setPayload(payload).setMessage(batch).build(), data);
   }
 
+  private static TakenMessage addOrigin(TakenMessage message, Run run) {
+    int count = MessageRules.countMessages(message.entry());
+    long followingCount =
+        run.getNextSequence() + run.getRemainingCount() - message.getSequence() - count;
+    Entry.Builder entry = message.entry().toBuilder();
+    entry
+        .getMessageBuilder()
+        .setOrigin(MessageIds.sliceOrigin(run.getOrigin(), count, (int) followingCount));
+    return new TakenMessage(entry.build(), message.body());
+  }
+
   private List<TakenMessage> splitRun(Entry entry, ByteString data, int count) {
     Run run = entry.getRun();
     Payload payload = entry.getPayload();
@@ -204,6 +225,10 @@ final class LaneCursor {
                     MessageRules.getReadyWallMillis(entry)));
       }
     }
+    if (run.hasOrigin()) {
+      messages.replaceAll(message -> addOrigin(message, run));
+    }
+
     if (count == run.getRemainingCount()) {
       releaseData();
       lane.replaceFirst(entry, null);

@@ -50,25 +50,36 @@ final class Lanes {
     return List.of(retried, delayed, redriven, fresh);
   }
 
-  /** Stores a run, or a message that is not in flight. */
-  void addEntry(Entry entry) {
-    addEntry(entry, MessageRules.selectLane(entry));
+  /** Stores a run, or a message that is not in flight, and returns the key of its row. */
+  RowKey addEntry(Entry entry) {
+    return addEntry(entry, MessageRules.selectLane(entry));
   }
 
-  private void addEntry(Entry entry, LaneKind kind) {
+  private RowKey addEntry(Entry entry, LaneKind kind) {
     long sequence = MessageRules.getLastSequence(entry);
-    switch (kind) {
-      case DEAD -> dead.addRow(getDeadPrefix().withLong(sequence), entry);
-      case DELAYED -> {
-        RowKey key =
-            getPrefix(kind).withLong(MessageRules.getDueWallMillis(entry)).withLong(sequence);
-        delayed.lane.addRow(key, entry);
-        dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
-      }
-      case RETRIED ->
-          retried.lane.addRow(getPrefix(kind).withLong(partition.allocateRetryNumber()), entry);
-      default -> fresh.lane.addRow(getPrefix(kind).withLong(sequence), entry);
+    RowKey key =
+        switch (kind) {
+          case DEAD -> getDeadPrefix().withLong(sequence);
+          case DELAYED ->
+              getPrefix(kind).withLong(MessageRules.getDueWallMillis(entry)).withLong(sequence);
+          case RETRIED -> getPrefix(kind).withLong(partition.allocateRetryNumber());
+          default -> getPrefix(kind).withLong(sequence);
+        };
+    (kind == LaneKind.DEAD ? dead : getCursor(key).lane).addRow(key, entry);
+    if (kind == LaneKind.DELAYED) {
+      dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
     }
+    listener.onMessagesReady();
+    return key;
+  }
+
+  /** Replaces a run at any position of its lane with the part that stays, or with nothing. */
+  void replaceRun(RowKey key, Entry run, @Nullable Entry remainder) {
+    LaneCursor cursor = getCursor(key);
+    long previousCount = cursor.lane.getMessageCount();
+    cursor.lane.replaceRow(key, run, remainder);
+    long movedCount = previousCount - cursor.lane.getMessageCount();
+    countRemoval(cursor, key, movedCount);
     listener.onMessagesReady();
   }
 
@@ -216,6 +227,13 @@ final class Lanes {
     if (cursor.equals(delayed)) {
       dueCounter.onRowChanged(key, -count);
     }
+  }
+
+  private LaneCursor getCursor(RowKey key) {
+    if (key.isBefore(getPrefix(LaneKind.RETRIED))) {
+      return fresh;
+    }
+    return key.isBefore(getPrefix(LaneKind.DELAYED)) ? retried : delayed;
   }
 
   private LaneCursor openCursor(LaneState stored, RowKey end) {

@@ -96,16 +96,18 @@ final class MessageRules {
                   length == 0
                       ? ByteString.EMPTY
                       : payload.getData().substring(offset, offset + length));
-      messages.add(
-          batch.toBuilder()
-              .setPayload(body)
-              .setMessage(
-                  QueuedMessage.newBuilder()
-                      .setStatus(shared.getStatus())
-                      .setAttempt(shared.getAttempt())
-                      .setReadyWallMs(shared.getReadyWallMs())
-                      .setSequence(shared.getSequence() + index))
-              .build());
+      QueuedMessage.Builder message =
+          QueuedMessage.newBuilder()
+              .setStatus(shared.getStatus())
+              .setAttempt(shared.getAttempt())
+              .setReadyWallMs(shared.getReadyWallMs())
+              .setSequence(shared.getSequence() + index);
+      if (shared.hasOrigin()) {
+        message.setOrigin(
+            MessageIds.sliceOrigin(
+                shared.getOrigin(), 1, shared.getBodyLengthsCount() - 1 - index));
+      }
+      messages.add(batch.toBuilder().setPayload(body).setMessage(message).build());
       offset += length;
     }
     return messages;

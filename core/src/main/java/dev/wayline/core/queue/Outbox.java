@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
@@ -14,9 +15,12 @@ import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.FollowUps;
+import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.proto.NewRuns;
 import dev.wayline.core.proto.Outgoing;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
@@ -34,12 +38,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * The follow-ups of a root's completed tasks. Those for a partition in the same root are added to
  * it in the same commit. The others are numbered and committed here, relayed in order to each
- * destination root, and removed once that has committed them.
+ * destination root, and removed once that has committed them. Messages that move to another
+ * partition of their queue take the same path.
  */
 final class Outbox {
   static final RowKey COUNTER_KEY = RowKind.OUTGOING_COUNTER.toKey();
@@ -60,11 +66,24 @@ final class Outbox {
   /** The committed rows for each destination. A relay is in progress or paused for each element. */
   private final Map<RootId, Queue<RowKey>> pendingRows = new HashMap<>();
 
+  /** The timers of the destinations that wait for the end of {@link #RELAY_INTERVAL_MILLIS}. */
+  private final Map<RootId, Cancellable> pauses = new HashMap<>();
+
+  private final PendingMoves moves = new PendingMoves();
   private final Map<Long, Long> messageCountsBySource = new HashMap<>();
   private List<RowKey> uncommittedRows = new ArrayList<>();
   private long lastNumber;
 
-  private record Address(long sourceQueue, String queue, int partition, boolean isInShard) {}
+  private record Address(long sourceQueue, String queue, int partition, boolean isInShard) {
+    Outgoing.Builder newOutgoing(int messageCount) {
+      return Outgoing.newBuilder()
+          .setQueue(queue)
+          .setPartition(partition)
+          .setInShard(isInShard)
+          .setMessageCount(messageCount)
+          .setSourceQueue(sourceQueue);
+    }
+  }
 
   private static final class UnnumberedRuns {
     final List<ByteString> parts = new ArrayList<>();
@@ -94,7 +113,7 @@ final class Outbox {
 
   void resendAll() {
     List<Row> rows = table.listResident(RowKind.OUTGOING.toKey());
-    rows.forEach(row -> countMessages(row.getEntry().getOutgoing(), 1));
+    rows.forEach(row -> countRow(row.getKey(), row.getEntry()));
     relayCommitted(Lists.transform(rows, Row::getKey));
   }
 
@@ -127,6 +146,34 @@ final class Outbox {
     }
   }
 
+  void addMove(QueueRoutes routes, int partitionIndex, NewRun run) {
+    Address address =
+        new Address(
+            routes.digest().high(),
+            routes.entry().getName(),
+            partitionIndex,
+            routes.isInShard(partitionIndex));
+    putRow(
+        address.newOutgoing(run.getMessageCount()).setIsMove(true),
+        NewRuns.newBuilder().addRuns(run).build().toByteString());
+  }
+
+  long getMoveBytes() {
+    return moves.getByteCount();
+  }
+
+  /** Counts the moved messages of a queue that their new partitions have not confirmed. */
+  long countMoving(long queue) {
+    return moves.countMessages(queue);
+  }
+
+  /** Runs {@code action} once the queue's present moves have arrived, if it is still live. */
+  void awaitMoves(long queue, BooleanSupplier isLive, Runnable action) {
+    if (!moves.tryAddWaiter(queue, isLive, action)) {
+      action.run();
+    }
+  }
+
   void prepareCommit() {
     closeRows();
     if (!uncommittedRows.isEmpty()) {
@@ -154,23 +201,24 @@ final class Outbox {
   }
 
   private void putRow(Address address, UnnumberedRuns runs) {
-    Outgoing outgoing =
-        Outgoing.newBuilder()
-            .setQueue(address.queue)
-            .setPartition(address.partition)
-            .setInShard(address.isInShard)
-            .setMessageCount(runs.messageCount)
-            .setSourceQueue(address.sourceQueue)
-            .build();
+    putRow(address.newOutgoing(runs.messageCount), Payloads.concatenateParts(runs.parts));
+  }
+
+  private void putRow(Outgoing.Builder outgoing, ByteString runs) {
     RowKey key = toRowKey(++lastNumber);
-    table.putResident(
-        key,
-        Entry.newBuilder()
-            .setPayload(Payloads.createInline(Payloads.concatenateParts(runs.parts)))
-            .setOutgoing(outgoing)
-            .build());
+    Entry entry =
+        Entry.newBuilder().setPayload(Payloads.createInline(runs)).setOutgoing(outgoing).build();
+    table.putResident(key, entry);
     uncommittedRows.add(key);
-    countMessages(outgoing, 1);
+    countRow(key, entry);
+  }
+
+  private void countRow(RowKey key, Entry entry) {
+    if (entry.getOutgoing().getIsMove()) {
+      moves.addRow(key.getLastLong(), entry);
+    } else {
+      countMessages(entry.getOutgoing(), 1);
+    }
   }
 
   private void relayCommitted(List<RowKey> rows) {
@@ -182,7 +230,12 @@ final class Outbox {
               .getRoutes(outgoing.getQueue())
               .getPartition(outgoing.getPartition(), outgoing.getInShard());
       RootId destination = RootId.forPartition(root.getFormat(), partition);
-      if (!pendingRows.containsKey(destination)) {
+      // Consumers may be waiting for a move, and it is a batch already.
+      Cancellable pause = outgoing.getIsMove() ? pauses.remove(destination) : null;
+      if (pause != null) {
+        pause.cancel();
+      }
+      if (pause != null || !pendingRows.containsKey(destination)) {
         idleDestinations.add(destination);
       }
       pendingRows.computeIfAbsent(destination, _ -> new ArrayDeque<>()).add(key);
@@ -214,9 +267,10 @@ final class Outbox {
           }
           reply.getQueuesList().forEach(directory::updateQueue);
           selected.forEach(_ -> removeRow(rows.remove()));
-          scope.scheduleTask(
-              isBehind ? 0 : Math.max(0, nextRelayMillis - root.getClockMillis()),
-              () -> relayRows(destination, 0));
+          boolean isUrgent =
+              isBehind || Iterables.any(rows, key -> getEntry(key).getOutgoing().getIsMove());
+          pauseRelays(
+              destination, isUrgent ? 0 : Math.max(0, nextRelayMillis - root.getClockMillis()));
         };
     Join.<RowKey, Command.Relay.Part>runAll(
         selected,
@@ -231,6 +285,18 @@ final class Outbox {
                             .addAllParts(parts)),
                 scope.guardCallback(onReply)),
         _ -> retry.run());
+  }
+
+  private void pauseRelays(RootId destination, long delayMillis) {
+    pauses.put(
+        destination,
+        root.getScope()
+            .scheduleTask(
+                delayMillis,
+                () -> {
+                  pauses.remove(destination);
+                  relayRows(destination, 0);
+                }));
   }
 
   private List<RowKey> selectOldest(Queue<RowKey> rows) {
@@ -261,8 +327,13 @@ final class Outbox {
   }
 
   private void removeRow(RowKey key) {
-    countMessages(getEntry(key).getOutgoing(), -1);
+    Entry entry = getEntry(key);
     table.removeResident(key);
+    if (entry.getOutgoing().getIsMove()) {
+      moves.removeRow(key.getLastLong(), entry).forEach(root.getScope()::executeTask);
+    } else {
+      countMessages(entry.getOutgoing(), -1);
+    }
   }
 
   private void countMessages(Outgoing outgoing, long sign) {

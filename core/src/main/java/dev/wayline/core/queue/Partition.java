@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -10,6 +11,7 @@ import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
@@ -106,12 +108,20 @@ final class Partition {
     return true;
   }
 
-  /** Returns whether the partition may store a message: the queue's span covers it, and will. */
+  /** Returns whether the partition may store a new message. */
   boolean isOpen() {
+    return !getQueue().getDeleted() && isInSpan();
+  }
+
+  /** Returns whether {@code runs} may be stored. A deleted queue still takes its moved messages. */
+  boolean mayStore(List<NewRun> runs) {
+    return isOpen() || (isInSpan() && Iterables.all(runs, NewRun::hasMove));
+  }
+
+  /** Returns whether the queue's span covers the partition, and will while that has a message. */
+  private boolean isInSpan() {
     QueueEntry queue = getQueue();
-    return !queue.getDeleted()
-        && getIndex() < queue.getSpan()
-        && queue.getVersion() > state.getClosedVersion();
+    return getIndex() < queue.getSpan() && queue.getVersion() > state.getClosedVersion();
   }
 
   /** Returns whether the partition is only being drained. */

@@ -10,6 +10,7 @@ import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
@@ -19,6 +20,7 @@ import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -38,6 +40,7 @@ final class PartitionMachine {
   private final Backlog backlog;
   private final LoadReporter load;
   private final PurgeCleaner cleaner;
+  private final MessageMover mover;
   private final QueueSizer sizer;
   private final Coordinator coordinator;
   private boolean isEvicted;
@@ -53,12 +56,13 @@ final class PartitionMachine {
     this.root = root;
     this.outbox = outbox;
     partition = new Partition(root, sender, digest, stored, () -> onChange.accept(this));
-    consumers = new ConsumerQueue(partition, keys, this::onLoadChange);
+    consumers = new ConsumerQueue(partition, keys, this::isMovingMessages, this::onLoadChange);
     backlog = consumers.backlog;
     sizer = new QueueSizer(partition, () -> backlog.countStored() > 0, this::updateQueue);
     coordinator = new Coordinator(partition, sizer, this::updateQueue);
     load = new LoadReporter(partition, consumers, sizer);
-    enqueuer = new Enqueuer(partition, keys, consumers, load, this::updateQueue);
+    mover = new MessageMover(partition, backlog::getLanes, outbox);
+    enqueuer = new Enqueuer(partition, keys, consumers, load, mover, this::updateQueue);
     settlement = new Settlement(partition, keys, backlog, outbox);
     cleaner = new PurgeCleaner(partition);
   }
@@ -98,6 +102,10 @@ final class PartitionMachine {
     return !isEvicted && partition.isOpen();
   }
 
+  boolean mayStore(List<NewRun> runs) {
+    return !isEvicted && partition.mayStore(runs);
+  }
+
   void applyCall(Call call) {
     Command command = call.getCommand();
     updateQueue(command.getQueue());
@@ -116,7 +124,7 @@ final class PartitionMachine {
       }
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
       case GET_COUNTS -> backlog.getLanes().dueCounter.updateCount(() -> sendCounts(call));
-      case PURGE -> applyCounted(call, this::purgeMessages);
+      case PURGE -> applyPurge(call);
       case REDRIVE -> applyCounted(call, () -> backlog.getLanes().redriveDeadLetters());
       case AWAIT_LOAD -> load.awaitLoad(call);
       case WAKE_COORDINATOR -> {
@@ -165,10 +173,11 @@ final class PartitionMachine {
       backlog.blocked.releaseData();
     }
     backlog.getLanes().dueCounter.startScan();
+    mover.startIfNeeded();
   }
 
   boolean hasBackgroundWork() {
-    return cleaner.isRunning() || coordinator.isRunning();
+    return cleaner.isRunning() || coordinator.isRunning() || mover.isSpreading();
   }
 
   /** Returns whether the partition has no call, no timer and no resident row besides its own. */
@@ -193,11 +202,20 @@ final class PartitionMachine {
     enqueuer.appender.closeRun();
     return partition.getDeliveryCount()
             + backlog.countStored()
+            + outbox.countMoving(getDigest().high())
             + outbox.countOutgoing(getDigest().high())
         == 0;
   }
 
-  GetQueueResponse countMessages() {
+  /** Counts a moving message as ready here, until its new partition has confirmed it. */
+  GetQueueResponse countForStatus() {
+    GetQueueResponse counts = countMessages();
+    return counts.toBuilder()
+        .setReadyCount(counts.getReadyCount() + outbox.countMoving(getDigest().high()))
+        .build();
+  }
+
+  private GetQueueResponse countMessages() {
     enqueuer.appender.closeRun();
     Lanes lanes = backlog.getLanes();
     long readyWallMillis =
@@ -231,6 +249,8 @@ final class PartitionMachine {
   private void updateQueue(QueueEntry queue) {
     if (!isEvicted && partition.updateQueue(queue)) {
       notifyCoordinator();
+      enqueuer.appender.closeRun();
+      mover.startIfNeeded();
       consumers.onMessagesReady();
     }
   }
@@ -245,7 +265,18 @@ final class PartitionMachine {
     if (call.getCommand().getGetCounts().getIsEstimate()) {
       consumers.reportAvailableCount(call);
     } else {
-      root.confirmReply(call, Reply.newBuilder().setCounts(countMessages()).build());
+      GetQueueResponse counts = countMessages();
+      root.confirmReply(
+          call,
+          Reply.newBuilder()
+              .setCounts(counts)
+              .setReadyMoves(partition.state.getReadyMoves())
+              .setDelayedMoves(partition.state.getDelayedMoves())
+              .setOutcome(
+                  Outcome.newBuilder()
+                      .setSpan(
+                          Math.max(getQueue().getSpan(), isMovingMessages() ? getMoveSpan() : 0)))
+              .build());
     }
   }
 
@@ -259,6 +290,41 @@ final class PartitionMachine {
         Math.max(partition.state.getClosedVersion(), call.getCommand().getQueue().getVersion()));
     partition.markChanged();
     root.confirmReply(call, Reply.getDefaultInstance());
+  }
+
+  private boolean isMovingMessages() {
+    return outbox.countMoving(getDigest().high()) > 0;
+  }
+
+  /** Returns a number above the index of every partition to which messages have moved from here. */
+  private int getMoveSpan() {
+    return Math.max(
+        partition.state.getReadyMoves().getSentCount(),
+        partition.state.getDelayedMoves().getSentCount());
+  }
+
+  /**
+   * Messages that have left for another partition escape this purge. So it answers only when they
+   * have arrived, and its {@code span} makes the caller purge their partitions once more.
+   */
+  private void applyPurge(Call call) {
+    enqueuer.appender.closeRun();
+    Outcome outcome =
+        root.getDeduplicator()
+            .applyOnce(
+                call,
+                () ->
+                    Outcome.newBuilder()
+                        .setMessageCount(purgeMessages())
+                        .setSpan(getMoveSpan())
+                        .build());
+    if (outcome != null) {
+      root.requestCommit();
+      outbox.awaitMoves(
+          getDigest().high(),
+          call::isLive,
+          () -> root.confirmReply(call, Outcomes.createReply(outcome)));
+    }
   }
 
   private void applyCounted(Call call, LongSupplier rule) {

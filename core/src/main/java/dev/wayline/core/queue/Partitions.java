@@ -146,7 +146,7 @@ public final class Partitions implements StateMachine {
   public void addStatus(ServerStatus.Builder status) {
     machines.values().stream()
         .filter(machine -> !machine.isEmpty())
-        .forEach(machine -> status.addQueues(machine.countMessages()));
+        .forEach(machine -> status.addQueues(machine.countForStatus()));
   }
 
   static RowKey toRowKey(Digest queue) {

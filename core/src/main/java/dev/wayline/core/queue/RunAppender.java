@@ -2,11 +2,13 @@ package dev.wayline.core.queue;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Move;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Run;
@@ -22,6 +24,7 @@ final class RunAppender {
 
   private final Partition partition;
   private final Backlog backlog;
+  private final MessageMover mover;
   private final List<LocatedRun> openRuns = new ArrayList<>();
   private long firstOpenSequence;
   private int openBytes;
@@ -41,7 +44,8 @@ final class RunAppender {
     }
   }
 
-  RunAppender(Partition partition, Backlog backlog) {
+  RunAppender(Partition partition, Backlog backlog, MessageMover mover) {
+    this.mover = mover;
     this.partition = partition;
     this.backlog = backlog;
   }
@@ -49,7 +53,9 @@ final class RunAppender {
   /** Returns the sequence number of the first message. */
   long appendRuns(List<LocatedRun> runs) {
     checkState(
-        partition.isOpen(), "messages were added to the closed partition %s", partition.getIndex());
+        partition.mayStore(Lists.transform(runs, LocatedRun::run)),
+        "messages were added to the closed partition %s",
+        partition.getIndex());
     long firstSequence = partition.allocateSequences(0);
     for (LocatedRun located : runs) {
       if (!openRuns.isEmpty() && !canJoin(openRuns.getFirst(), located)) {
@@ -57,6 +63,9 @@ final class RunAppender {
       }
       firstOpenSequence = partition.allocateSequences(located.run.getMessageCount()) - openCount;
       openRuns.add(located);
+      if (located.run.hasMove()) {
+        mover.recordArrival(located.run);
+      }
       openBytes += located.run.getData().size();
       openCount += located.run.getMessageCount();
     }
@@ -79,9 +88,18 @@ final class RunAppender {
             .setEnqueuedWallMs(wallMillis)
             .setDueWallMs(MessageRules.computeDueWallMillis(wallMillis, first.run.getDelayMs()))
             .setCommonKey(first.run.getCommonKey());
-    backlog
-        .getLanes()
-        .addEntry(Entry.newBuilder().setPayload(first.toPayload(data)).setRun(run).build());
+    if (first.run.hasMove()) {
+      Move move = first.run.getMove();
+      run.setOrigin(move.getOrigin())
+          .setEnqueuedWallMs(move.getEnqueuedWallMs())
+          .setDueWallMs(move.getDueWallMs());
+    }
+    Entry entry = Entry.newBuilder().setPayload(first.toPayload(data)).setRun(run).build();
+    if (Iterables.any(openRuns, located -> mover.isSplitOnArrival(located.run))) {
+      mover.splitNewRun(entry, data);
+    } else {
+      backlog.getLanes().addEntry(entry);
+    }
     backlog.getLanes().setHasTasks(first.run.getHasTasks() && first.run.getCommonKey().isEmpty());
     openRuns.clear();
     openBytes = 0;
@@ -90,6 +108,8 @@ final class RunAppender {
 
   private boolean canJoin(LocatedRun first, LocatedRun next) {
     return openBytes < Runs.MAX_RUN_BYTES
+        && !first.run.hasMove()
+        && !next.run.hasMove()
         && first.run.getDelayMs() == next.run.getDelayMs()
         && first.run.getCommonKey().equals(next.run.getCommonKey())
         && Objects.equals(first.object, next.object)

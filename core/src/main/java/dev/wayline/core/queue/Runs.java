@@ -103,11 +103,16 @@ public final class Runs {
       for (int index = 0; index < count; index++) {
         reader.readMessage();
       }
-      runs.add(
+      NewRun.Builder part =
           run.toBuilder()
               .setMessageCount(count)
-              .setData(run.getData().substring(start, reader.getOffset()))
-              .build());
+              .setData(run.getData().substring(start, reader.getOffset()));
+      if (run.hasMove()) {
+        part.getMoveBuilder()
+            .setOrigin(
+                MessageIds.sliceOrigin(run.getMove().getOrigin(), count, remainingCount - count));
+      }
+      runs.add(part.build());
     }
     return runs;
   }

@@ -127,7 +127,11 @@ public final class Root {
 
   /** Returns a number above all tokens, versions and sequences from before the last recovery. */
   public long getNumberFloor() {
-    return (long) getFormat().getGeneration() << GENERATION_SHIFT;
+    return getNumberFloor(getFormat());
+  }
+
+  public static long getNumberFloor(Format format) {
+    return (long) format.getGeneration() << GENERATION_SHIFT;
   }
 
   /** Returns whether a CAS has succeeded since the load. */

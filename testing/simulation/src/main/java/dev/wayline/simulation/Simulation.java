@@ -121,6 +121,7 @@ final class Simulation {
     }
     audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
     audit.awaitLongLeases(workload.getLongLeaseKeys());
+    new MoveAudit(scheduler, clients).verifyCountsAndPurge();
     finishAudit(workload.getKeys(), workload.getQueues());
   }
 

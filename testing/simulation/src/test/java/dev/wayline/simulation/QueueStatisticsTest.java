@@ -11,6 +11,7 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.node.BucketFormat;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.Entry;
@@ -161,9 +162,8 @@ final class QueueStatisticsTest {
         BucketFormat.buildFormat(
             0, script.cluster.getScenario().layout(), NodeConfig.DEFAULT_SHARD_COUNT);
     String destination =
-        QueueRoutes.of(format, QueueEntry.newBuilder().setName("sink").build())
-            .getRoot(0)
-            .toString();
+        ObjectNames.getRootName(
+            QueueRoutes.of(format, QueueEntry.newBuilder().setName("sink").build()).getRoot(0));
     script.cluster.setStoreRequestFilter((_, request) -> !request.names().contains(destination));
     script.createComplete(task, "sink", script.clients.createPayload(100)).awaitSuccess();
     assertThat(describeCountsAfter(1_000)).isEqualTo("outgoing_count: 1");

@@ -26,6 +26,8 @@ final class SimulationTest {
           Counter.PARTITION_REOPENS,
           Counter.ENQUEUE_REDIRECTS,
           Counter.DEQUEUE_REDIRECTS,
+          Counter.MOVED_MESSAGES,
+          Counter.SPREAD_RUNS,
           Counter.SAME_ROOT_TASKS);
 
   @Test

@@ -1,0 +1,256 @@
+package dev.wayline.core.queue;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.async.Join;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.port.MemoryPool;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Move;
+import dev.wayline.core.proto.MoveTotals;
+import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.TreeReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves messages to the queue's other partitions, through the {@link Outbox}, so that every loop
+ * delivers its share and a task meets its key. A new batch of tasks is split in the commit that
+ * accepts it. Stored runs are read and spread after the queue has grown.
+ *
+ * <p>A consumer or a purge can take a run while its payload is being read. So the rows are scanned
+ * again, and only those that are still there move.
+ */
+final class MessageMover {
+  /** Bounds the concurrent reads of one step to several hundred. */
+  private static final int BLOCKS_PER_STEP = 2;
+
+  private final Partition partition;
+  private final Root root;
+  private final Supplier<Lanes> lanes;
+  private final Outbox outbox;
+  private int nextPlainIndex;
+  private boolean isSpreading;
+
+  MessageMover(Partition partition, Supplier<Lanes> lanes, Outbox outbox) {
+    this.partition = partition;
+    this.root = partition.root;
+    this.lanes = lanes;
+    this.outbox = outbox;
+  }
+
+  boolean isSpreading() {
+    return isSpreading;
+  }
+
+  boolean isSplitOnArrival(NewRun run) {
+    return isEnabled()
+        && MoveRules.isSplitOnArrival(
+            partition.getRoutes(), run, SizingRules.getLargeBatchCount(partition.getLimits()));
+  }
+
+  /** Stores the part of a new run that belongs here, and sends the rest away. */
+  void splitNewRun(Entry run, ByteString data) {
+    if (!hasOutboxSpace()) {
+      spreadFrom(lanes.get().addEntry(run));
+    } else if (MoveRules.splitRun(
+            partition.getRoutes(), partition.getIndex(), partition.getIndex(), run, data)
+        instanceof MoveRules.Split split) {
+      sendRuns(split.runsByPartition());
+      if (split.remainder() != null) {
+        lanes.get().addEntry(split.remainder());
+      }
+    } else {
+      lanes.get().addEntry(run);
+    }
+  }
+
+  void recordArrival(NewRun run) {
+    MoveTotals.Builder totals = getTotals(run.getMove());
+    List<Long> received =
+        MoveRules.addToTotal(
+            totals.getReceivedList(),
+            run.getMove().getOrigin().getPartition(),
+            run.getMessageCount(),
+            root.getNumberFloor());
+    totals.clearReceived().addAllReceived(received);
+  }
+
+  /** Starts or resumes the spreading of stored runs, if the partition count calls for it. */
+  void startIfNeeded() {
+    if (!isEnabled()) {
+      return;
+    }
+    int count = partition.getQueue().getPartitionCount();
+    boolean hasGrown =
+        MoveRules.needsSpreading(partition.getRoutes(), partition.state.getSpreadCount());
+    if (hasGrown || count < partition.state.getSpreadCount()) {
+      partition.state.setSpreadCount(count);
+      partition.markChanged();
+    }
+    if (hasGrown
+        && lanes.get().countWaiting() >= SizingRules.getLargeBatchCount(partition.getLimits())) {
+      spreadFrom(getPrefix(LaneKind.FRESH));
+    }
+    if (!isSpreading && !partition.state.getSpreadFrom().isEmpty()) {
+      isSpreading = true;
+      root.afterCommit(this::readNextRuns);
+    }
+  }
+
+  private boolean isEnabled() {
+    return root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3);
+  }
+
+  private boolean hasOutboxSpace() {
+    return outbox.getMoveBytes()
+        <= (root.getStorage().stateMemory().isUnderPressure()
+            ? 0
+            : partition.getLimits().segmentBytes());
+  }
+
+  private void spreadFrom(RowKey key) {
+    if (partition.state.getSpreadFrom().isEmpty() || key.isBefore(getSpreadStart())) {
+      partition.state.setSpreadFrom(key.getSuffixAfter(partition.getLanePrefix()));
+    }
+  }
+
+  private RowKey getSpreadStart() {
+    return partition.getLanePrefix().withBytes(partition.state.getSpreadFrom());
+  }
+
+  private RowKey getPrefix(LaneKind kind) {
+    return partition.getLanePrefix().withByte(kind.code);
+  }
+
+  /** After a failure, or while the outbox is full, the next maintenance resumes. */
+  private void scanRows(Consumer<TreeReader.RowPage> onPage) {
+    partition.table.readPaged(
+        reader ->
+            reader.scanRows(
+                getSpreadStart(),
+                getPrefix(LaneKind.DELAYED).getPrefixEnd(),
+                BLOCKS_PER_STEP * partition.getLimits().blockBytes()),
+        page -> {
+          isSpreading = hasOutboxSpace();
+          if (isSpreading) {
+            onPage.accept(page);
+          }
+        },
+        _ -> isSpreading = false);
+  }
+
+  private void readNextRuns() {
+    scanRows(
+        page -> {
+          MemoryPool.Reservation reservation =
+              root.getStorage().stateMemory().getReplyPool().openReservation();
+          List<Row> rows = new ArrayList<>();
+          long byteCount = 0;
+          for (Row row : listMovable(page)) {
+            byteCount += Payloads.getSize(row.getEntry().getPayload());
+            if ((!rows.isEmpty() && byteCount > partition.getLimits().segmentBytes())
+                || !reservation.tryGrowTo(byteCount, LaneCursor.READ_AHEAD_FRACTION)) {
+              break;
+            }
+            rows.add(row);
+          }
+
+          Map<RowKey, ByteString> payloads = new HashMap<>();
+          Join.<Row, Row>runAll(
+              rows,
+              (row, onRead, _) -> {
+                Consumer<ByteString> onData =
+                    data -> {
+                      payloads.put(row.getKey(), data);
+                      onRead.accept(row);
+                    };
+                root.readPayload(
+                    row.getEntry().getPayload(), onData, _ -> onData.accept(ByteString.EMPTY));
+              },
+              _ -> {
+                reservation.releaseAll();
+                partition.scope.runTask(() -> scanRows(present -> moveRuns(present, payloads)));
+              },
+              _ -> {});
+        });
+  }
+
+  private List<Row> listMovable(TreeReader.RowPage page) {
+    return page.rows().stream()
+        .filter(row -> MoveRules.isMovable(row.getEntry(), partition.getIndex()))
+        .toList();
+  }
+
+  private void moveRuns(TreeReader.RowPage page, Map<RowKey, ByteString> payloads) {
+    for (Row row : listMovable(page)) {
+      ByteString data = payloads.get(row.getKey());
+      if (data == null) {
+        finishStep(row.getKey());
+        return;
+      }
+      // A consumer may have shortened an inline payload, and an unreadable one is empty. Both stay.
+      if (data.size() != Payloads.getSize(row.getEntry().getPayload())) {
+        continue;
+      }
+      switch (MoveRules.splitRun(
+          partition.getRoutes(), partition.getIndex(), nextPlainIndex++, row.getEntry(), data)) {
+        case MoveRules.Stay() -> {}
+        case MoveRules.AwaitGrowth() -> {
+          lanes.get().setHasTasks(row.getEntry().getRun().getCommonKey().isEmpty());
+          finishStep(null);
+          return;
+        }
+        case MoveRules.Split split -> {
+          lanes.get().replaceRun(row.getKey(), row.getEntry(), split.remainder());
+          sendRuns(split.runsByPartition());
+          root.getStorage().counters().incrementCounter(Counter.SPREAD_RUNS);
+        }
+      }
+    }
+    finishStep(page.next());
+  }
+
+  private void finishStep(@Nullable RowKey next) {
+    partition.state.setSpreadFrom(
+        next == null ? ByteString.EMPTY : next.getSuffixAfter(partition.getLanePrefix()));
+    partition.markChanged();
+    root.requestCommit();
+    isSpreading = next != null;
+    if (isSpreading) {
+      root.afterCommit(
+          () ->
+              outbox.awaitMoves(
+                  partition.getReference().getHigh(), () -> true, this::readNextRuns));
+    }
+  }
+
+  private void sendRuns(Map<Integer, NewRun> runsByPartition) {
+    runsByPartition.forEach(
+        (index, run) -> {
+          outbox.addMove(partition.getRoutes(), index, run);
+          MoveTotals.Builder totals = getTotals(run.getMove());
+          List<Long> sent =
+              MoveRules.addToTotal(
+                  totals.getSentList(), index, run.getMessageCount(), root.getNumberFloor());
+          totals.clearSent().addAllSent(sent);
+          root.getStorage().counters().addToCounter(Counter.MOVED_MESSAGES, run.getMessageCount());
+        });
+    partition.markChanged();
+  }
+
+  private MoveTotals.Builder getTotals(Move move) {
+    return move.getDueWallMs() == 0
+        ? partition.state.getReadyMovesBuilder()
+        : partition.state.getDelayedMovesBuilder();
+  }
+}
