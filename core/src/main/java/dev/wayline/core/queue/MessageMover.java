@@ -55,7 +55,7 @@ final class MessageMover {
   boolean isSplitOnArrival(NewRun run) {
     return isEnabled()
         && MoveRules.isSplitOnArrival(
-            partition.getRoutes(), run, SizingRules.getLargeBatchCount(partition.getLimits()));
+            partition.getRoutes(), run, partition.getLimits().partitionWorkPerSecond());
   }
 
   /** Stores the part of a new run that belongs here, and sends the rest away. */

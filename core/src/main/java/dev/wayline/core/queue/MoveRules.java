@@ -44,14 +44,17 @@ final class MoveRules {
   record Split(@Nullable Entry remainder, Map<Integer, NewRun> runsByPartition)
       implements Decision {}
 
-  /** Returns whether a new run is split before it is stored. */
-  static boolean isSplitOnArrival(QueueRoutes routes, NewRun run, int largeBatchCount) {
+  /**
+   * Returns whether a new run is split before it is stored. In {@code objects} that adds two writes
+   * to its latency and saves none, so it must exceed a second of its partition's capacity.
+   */
+  static boolean isSplitOnArrival(QueueRoutes routes, NewRun run, int workPerPartition) {
     return run.getHasTasks()
         && !run.hasMove()
         && routes.entry().getPartitionCount() > 1
         && (routes.isPacked()
             ? routes.isInEveryShard()
-            : SizingRules.countTasks(run) >= largeBatchCount);
+            : SizingRules.countWork(run) > workPerPartition);
   }
 
   /**

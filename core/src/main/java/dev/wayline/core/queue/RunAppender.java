@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Numbers new messages, and joins adjacent runs so that the backlog has few rows. */
 final class RunAppender {
   /** Delayed runs are not read in the order of their item, so a small one is kept in its row. */
-  private static final int MAX_COPIED_BYTES = 128;
+  private static final int MAX_COPIED_BYTES = 2048;
 
   private final Partition partition;
   private final Backlog backlog;
