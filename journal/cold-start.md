@@ -1,0 +1,55 @@
+# The cold start
+
+## Problem
+
+Three servers of 2 cores that start under 4,000 cycles/s in `objects`, under half of what they carry warm, fell 15 s behind. Samples of the threads showed the compilers
+taking 0.5 to 0.8 cores for 35 s, about 23 s of CPU time, while the loops ran unoptimized code on the rest. Collections took under 0.1 cores.
+
+## Options
+
+Separate machines, small payloads, the first 35 s, one run each:
+
+| Server | Wait p99 in `objects`, s | In `packed` |
+|---|--:|--:|
+| As before | About 16 | 3.5 |
+| `Tier3DelayOn=1`, which delays profiling while C2 is busy | 15.7 | |
+| An ahead-of-time cache, recorded under this very load | 4.3 | |
+| The cache of `wayline record-cache` (chosen) | 7.1 | 3.0 |
+
+JDK 25's cache holds classes and method profiles, but no compiled code, so the compilers still run. They start sooner, and less code runs with profiling.
+
+Then two servers of 2 cores at 2,400 cycles/s in `objects` were both killed. The figures are the cycles/s of the following 26 s, on machines of different speeds:
+
+| Server | Fast machine | Medium | Slow |
+|---|--:|--:|--:|
+| No cache | 1,414 | 827 | not run |
+| The chosen cache | 2,398 | 1,206 | 814 |
+| Recorded for longer, at four times the load | 1,934 | 1,369 | 770 |
+| With `PerMethodTrapLimit=0` | 2,038 | 1,864 | 532 |
+| With `AOTCompileEagerly` | 1,995 | 1,117 | not run |
+| With `Tier3DelayOn=1` and `MaxInlineLevel=6` | 2,308 | not run | not run |
+
+No flag gained consistently, so none was added.
+
+## When to record
+
+| Time | Verdict |
+|---|---|
+| In the build | The cache belongs to one JDK, which an archive does not know |
+| At a server's first start | It takes 70 to 100 s, and a container would repeat it at every start |
+| Beside a running server | It takes gigabytes of the server's memory limit |
+| At a server's exit | A crash, which needs it most, records nothing |
+| At installation (chosen) | The Dockerfile does it. An archive's user must run one command, and otherwise starts as before |
+
+The training run is the bench on a private cluster, so it cannot drift from the real code paths. It uses `objects`, gRPC and TLS.
+
+## What remains
+
+On one machine, with three servers of 4 cores at the peak in `objects`, one total crash cost 5 lapsed leases, no job and no call. But the servers took 22 s to pass the offered rate,
+and the wait p99 was still 2 s after 37 s. They were ready after 5 s, served after 9 s, and used all 12 cores from then on, at 1 to 3 ms a cycle against about 0.6 when warm. The
+30,000 workers can finish at most 12,700 cycles/s, so even a server that was warm at once would need 15 s to make up those 9 s.
+
+## 30,000 TLS connections
+
+On separate machines, the generators spent all their cores on handshakes for 18 s, and then they and the servers ran out of their 20,000 descriptors. A client whose handshake was overdue connected to every other endpoint too, which can triple
+the connections; clients now space those attempts. A saturated server also had about 4,700 descriptors besides its clients', more than the eighth of 20,000 that `ConnectionLimit` reserves.
