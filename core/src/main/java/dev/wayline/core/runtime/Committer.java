@@ -348,6 +348,9 @@ final class Committer implements Root.Writer {
       // Partitions would otherwise take the writes that a throttling store leaves for keys.
       lingerMillis = storage.store().getBatchDelayMillis();
     }
+    if (!id.isSingleKey() && expectedReleaseKey == null) {
+      lingerMillis = Math.max(lingerMillis, context.pacer().computeIntervalMillis() - writeMillis);
+    }
     if (lingerMillis > 0) {
       phase = Phase.LINGERING;
       activity = loop.schedule(lingerMillis, this::becomeReady);

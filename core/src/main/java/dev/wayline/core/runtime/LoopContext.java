@@ -1,5 +1,6 @@
 package dev.wayline.core.runtime;
 
+import dev.wayline.core.async.BatchPacer;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.table.BlockCache;
@@ -11,4 +12,5 @@ record LoopContext(
     StateMachine.Factory machines,
     KnownVersions knownVersions,
     BlockCache blockCache,
-    CleanupRateLimiter cleanupLimiter) {}
+    CleanupRateLimiter cleanupLimiter,
+    BatchPacer pacer) {}
