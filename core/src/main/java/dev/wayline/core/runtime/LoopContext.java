@@ -1,6 +1,5 @@
 package dev.wayline.core.runtime;
 
-import dev.wayline.core.async.BatchPacer;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.table.BlockCache;
@@ -13,4 +12,4 @@ record LoopContext(
     KnownVersions knownVersions,
     BlockCache blockCache,
     CleanupRateLimiter cleanupLimiter,
-    BatchPacer pacer) {}
+    CommitPacer pacer) {}

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
-import dev.wayline.core.async.BatchPacer;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters.Counter;
@@ -62,7 +61,7 @@ public final class RootHost {
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
             new BlockCache(cacheBytes / 2),
             new CleanupRateLimiter(storage.loop()),
-            new BatchPacer(storage.loop()));
+            new CommitPacer(storage.loop()));
   }
 
   public void submitCall(Call call) {

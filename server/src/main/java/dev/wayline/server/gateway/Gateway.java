@@ -13,7 +13,6 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestOrBuilder;
 import dev.wayline.api.v1.Response;
-import dev.wayline.core.async.BatchPacer;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Service;
@@ -48,7 +47,6 @@ public final class Gateway {
   private static final double LARGE_RESPONSE_FRACTION = 0.8;
 
   private final Loop loop;
-  private final BatchPacer pacer;
   private final Service service;
   private final DoubleSupplier shedFraction;
   private final Metrics metrics;
@@ -69,7 +67,6 @@ public final class Gateway {
       TransferMemory memory,
       long stallTimeoutMillis) {
     this.loop = loop;
-    this.pacer = new BatchPacer(loop);
     this.service = service;
     this.shedFraction = shedFraction;
     this.metrics = metrics;
@@ -85,10 +82,6 @@ public final class Gateway {
 
   public static long getMaxTimeoutMillis(RequestOrBuilder request) {
     return Math.min(getWaitMillis(request), Limits.MAX_WAIT_MILLIS) + Limits.ATTEMPT_TIMEOUT_MILLIS;
-  }
-
-  public BatchPacer getPacer() {
-    return pacer;
   }
 
   public Loop getLoop() {

@@ -29,9 +29,6 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
   /** A batch exceeds this size only when one response does. */
   private static final int BATCH_BYTES = 1 << 20;
 
-  /** A message costs far less than a commit, so it waits for a part of the pacer's interval. */
-  private static final int FLUSHES_PER_INTERVAL = 3;
-
   private final GrpcStream stream;
   private final Gateway gateway;
   private final Caller caller;
@@ -174,16 +171,9 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
   }
 
   private void scheduleFlush() {
-    if (isFlushScheduled) {
-      return;
-    }
-    isFlushScheduled = true;
-    long delayMillis =
-        openCallCount == 0 ? 0 : gateway.getPacer().computeIntervalMillis() / FLUSHES_PER_INTERVAL;
-    if (delayMillis == 0) {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
       gateway.getLoop().execute(this::flushResponses);
-    } else {
-      gateway.getLoop().schedule(delayMillis, this::flushResponses);
     }
   }
 
