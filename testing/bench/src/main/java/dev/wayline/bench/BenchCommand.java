@@ -136,7 +136,6 @@ public final class BenchCommand implements Callable<Integer> {
       if (target instanceof LocalTarget local) {
         local.vacateServerCores();
       }
-      limitCarrierThreads();
       List<HostAndPort> addresses =
           generatorAddresses.stream().map(HostAndPort::fromString).toList();
       int processCount =
@@ -155,6 +154,7 @@ public final class BenchCommand implements Callable<Integer> {
                 supervisor);
       }
       try (GeneratorGroup group = GeneratorGroup.joinGroup(addresses, generatorIndex)) {
+        limitCarrierThreads(group);
         BenchRun run =
             new BenchRun(
                 runOptions, workload, target, group, supervisor, spec.commandLine().getOut());
@@ -164,11 +164,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   /** Logical clients run for microseconds at a time, so more carriers only add wake-ups. */
-  private static void limitCarrierThreads() {
+  private static void limitCarrierThreads(GeneratorGroup group) {
     ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
-        .setParallelism(
-            Math.clamp(
-                Runtime.getRuntime().availableProcessors() / 2, 2, MAX_CARRIER_THREAD_COUNT));
+        .setParallelism(group.computeThreadCount(MAX_CARRIER_THREAD_COUNT));
   }
 
   private void validateFlags() {

@@ -36,6 +36,9 @@ final class LocalGenerators implements AutoCloseable {
               "-XX:+UseCompactObjectHeaders",
               "-XX:MaxNewSize=2g",
               "-XX:MaxTenuringThreshold=1",
+              // Less inlining shortens the compiler's work, which every generator repeats.
+              "-XX:FreqInlineSize=100",
+              "-XX:InlineSmallCode=1000",
               "-XX:+ExitOnOutOfMemoryError",
               "-Dio.netty.leakDetection.level=disabled",
               BenchCommand.class.getName(),

@@ -31,6 +31,7 @@ public final class GeneratorGroup implements AutoCloseable {
 
   private final int index;
   private final int size;
+  private final int localSize;
   private final Map<Integer, DataOutputStream> outputs = new ConcurrentHashMap<>();
 
   /** An empty element means that the sender's connection has ended. */
@@ -38,7 +39,8 @@ public final class GeneratorGroup implements AutoCloseable {
 
   private record Source(int senderIndex, Topic topic) {}
 
-  private GeneratorGroup(int index, int size) {
+  private GeneratorGroup(int index, int size, int localSize) {
+    this.localSize = localSize;
     this.index = index;
     this.size = size;
   }
@@ -46,7 +48,12 @@ public final class GeneratorGroup implements AutoCloseable {
   /** Listens on {@code addresses[index]} and waits for the others. No address means no others. */
   public static GeneratorGroup joinGroup(List<HostAndPort> addresses, int index)
       throws IOException {
-    GeneratorGroup group = new GeneratorGroup(index, Math.max(1, addresses.size()));
+    long localSize =
+        addresses.stream()
+            .filter(other -> other.getHost().equals(addresses.get(index).getHost()))
+            .count();
+    GeneratorGroup group =
+        new GeneratorGroup(index, Math.max(1, addresses.size()), (int) Math.max(1, localSize));
     if (group.size > 1) {
       try (ServerSocket listener = new ServerSocket()) {
         listener.bind(resolveAddress(addresses.get(index)), group.size);
@@ -70,6 +77,14 @@ public final class GeneratorGroup implements AutoCloseable {
 
   public int getSize() {
     return size;
+  }
+
+  /**
+   * Returns the size of a thread pool. Generators that each sized theirs for the whole machine
+   * would mostly wake threads.
+   */
+  public int computeThreadCount(int maxCount) {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / (localSize + 1), 2, maxCount);
   }
 
   public boolean isCoordinator() {

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 /** What all logical clients of one process share, from the preload to the audit. */
 public final class Generator implements AutoCloseable {
   private static final int MIN_BACKOFF_MILLIS = 100;
+  private static final int MAX_EVENT_LOOP_COUNT = 10;
 
   final Workload workload;
   final Api api;
@@ -53,9 +54,7 @@ public final class Generator implements AutoCloseable {
       new HashedWheelTimer(
           Thread.ofPlatform().daemon().name("renewal-timer").factory(), 10, TimeUnit.MILLISECONDS);
 
-  final EventLoops eventLoops =
-      new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 10));
-
+  final EventLoops eventLoops;
   final Credentials credentials;
   final PrintWriter log;
   private final Set<String> loggedFailures = ConcurrentHashMap.newKeySet();
@@ -81,6 +80,7 @@ public final class Generator implements AutoCloseable {
     taskBatchSize = calls.taskBatchSize;
     this.topology = topology;
     group = environment.group;
+    eventLoops = new EventLoops(group.computeThreadCount(MAX_EVENT_LOOP_COUNT));
     clock = environment.clock;
     supervisor = environment.supervisor;
     history = environment.history;
