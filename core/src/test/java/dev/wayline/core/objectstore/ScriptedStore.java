@@ -45,6 +45,7 @@ public final class ScriptedStore implements ObjectStore, Loop {
   private final TreeMap<Long, Runnable> tasks = new TreeMap<>();
 
   private final RandomGenerator random = new SplittableRandom(1);
+  private long cpuMillis;
   private long nowMillis;
   private int taskCount;
 
@@ -108,6 +109,12 @@ public final class ScriptedStore implements ObjectStore, Loop {
   /** Advances the clock as a task that computes does, so that no other task runs. */
   public void spendMillis(long durationMillis) {
     nowMillis += durationMillis;
+    cpuMillis += durationMillis;
+  }
+
+  @Override
+  public long getCpuMillisPerCore() {
+    return cpuMillis;
   }
 
   @Override
