@@ -147,13 +147,21 @@ def test_renewal_that_is_fenced_by_its_own_release_is_not_a_loss(fake, fake_clie
         wait_until(lambda: fake.requests["renew"])
         return Reply({"version": "1"}, delay=0.2)
 
-    fake.set_replies("acquire", create_grant(500_000))
+    fake.set_replies("acquire", create_grant(400_000))
     fake.set_replies("renew", reply_to_renewal)
     fake.set_replies("state", reply_to_write)
     with fake_client.lease("key", ttl=900) as lease:
         lease.write_state_and_release(b"done")
     assert not lease.wait_for_loss()
     assert not fake.requests["release"]
+
+
+def test_renewal_waits_while_a_release_has_half_of_the_ttl(fake, fake_client):
+    fake.set_replies("acquire", create_grant(613_300))  # Its renewal is due after 1 s.
+    fake.set_replies("state", Reply({"version": "1"}, delay=1.5))
+    with fake_client.lease("key", ttl=900) as lease:
+        lease.write_state_and_release(b"done")
+    assert not fake.requests["renew"]
 
 
 def test_lease_is_invalid_while_a_write_that_releases_it_is_in_flight(fake, fake_client):

@@ -288,6 +288,10 @@ class Renewer:
     def _repeat_renewals(self) -> None:
         renew_at = self.expires_at - self._ttl * 2 / 3
         while not self._wait_until_stopped(renew_at):
+            # A renewal beside the ending call takes a second connection to a slow server.
+            if self._unknown_ending and renew_at < self.expires_at - self._ttl / 2:
+                renew_at = self.expires_at - self._ttl / 2
+                continue
             try:
                 min_deadline = read_clock() + min(self._ttl, MAX_ATTEMPT_TIMEOUT)
                 expires_at = self._send_renewal(max(self.expires_at, min_deadline))

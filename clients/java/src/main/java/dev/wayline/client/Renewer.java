@@ -121,6 +121,8 @@ final class Renewer {
   synchronized void beginEnding() {
     if (phase == Phase.HELD) {
       phase = Phase.ENDING;
+      // A renewal beside the final operation is usually wasted, so it waits until half of the TTL.
+      renewAtNanos += Math.max(0, validUntilNanos - periodNanos * 3 / 2 - renewAtNanos);
     }
   }
 

@@ -55,6 +55,19 @@ final class LeaseTest extends ClientTestBase {
   }
 
   @Test
+  void renewalWaitsWhileAReleaseHasHalfOfTheTtl() throws Exception {
+    server.setHandler(RENEW, request -> createRenewal(2_000));
+    Lease lease = acquireLease(TTL);
+    long expiryNanos =
+        System.nanoTime() + lease.renewer.peekRemainingTime().orElseThrow().toNanos();
+    lease.renewer.beginEnding();
+
+    waitUntil(() -> !server.getRequests(RENEW).isEmpty());
+    assertThat(Duration.ofNanos(expiryNanos - System.nanoTime()))
+        .isLessThanOrEqualTo(TTL.dividedBy(2));
+  }
+
+  @Test
   void lossIsSignalledWithoutServerAndLateRenewalDoesNotUndoIt() throws Exception {
     Lease lease = acquireLease(TTL);
     OpenCall renewal = server.takeCall();

@@ -24,7 +24,10 @@ final class Renewer {
 
   private enum Phase {
     HELD,
-    /** The call that ends the lease is open. Renewal continues, but a lapse no longer counts. */
+    /**
+     * The call that ends the lease is open. Renewal waits until half of the period, and a lapse no
+     * longer counts.
+     */
     ENDING,
     STOPPED,
     LOST
@@ -148,7 +151,10 @@ final class Renewer {
 
   /** A slow renewal is not waited for: it stops retrying, and its reply still counts. */
   private synchronized void startRenewal() {
-    if (isRenewing()) {
+    long halfValidityNanos = validUntilNanos - getIntervalNanos() * 3 / 2;
+    if (phase == Phase.ENDING && halfValidityNanos - renewAtNanos > 0) {
+      scheduleRenewal(halfValidityNanos);
+    } else if (isRenewing()) {
       newestCall.cancel();
       openCallCount++;
       newestCall = renewal.apply(this::handleReply);
