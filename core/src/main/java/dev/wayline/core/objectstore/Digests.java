@@ -15,10 +15,6 @@ import java.util.zip.CRC32C;
 
 /** Checksums and hashes that read a {@link ByteString} without copying it. */
 public final class Digests {
-  /** A new instance costs more than the hash of a short text. */
-  private static final ThreadLocal<MessageDigest> SHA256 =
-      ThreadLocal.withInitial(Digests::createSha256);
-
   private Digests() {}
 
   /** The first 128 bits of a SHA-256. */
@@ -34,7 +30,7 @@ public final class Digests {
   }
 
   public static Digest hashText(String text) {
-    ByteBuffer hash = ByteBuffer.wrap(SHA256.get().digest(text.getBytes(StandardCharsets.UTF_8)));
+    ByteBuffer hash = ByteBuffer.wrap(createSha256().digest(text.getBytes(StandardCharsets.UTF_8)));
     return new Digest(hash.getLong(), hash.getLong());
   }
 
