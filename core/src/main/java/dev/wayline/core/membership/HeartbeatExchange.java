@@ -40,6 +40,9 @@ final class HeartbeatExchange {
     /** Returns this server's state; {@code request} is the heartbeat that it answers, if any. */
     Heartbeat.Builder describeServer(@Nullable Heartbeat request);
 
+    /** Receives a peer's newest heartbeat, once. */
+    void onHeartbeat(Heartbeat heartbeat);
+
     /** Runs when a peer's heartbeat or reachability has been set. */
     void onPeerUpdate(Peer peer, Heartbeat previous);
   }
@@ -213,6 +216,7 @@ final class HeartbeatExchange {
     if (heartbeat.getProcessId() != previous.getProcessId()
         || heartbeat.getSequence() > previous.getSequence()) {
       peer.heartbeat = heartbeat;
+      listener.onHeartbeat(heartbeat);
     }
     listener.onPeerUpdate(peer, previous);
   }

@@ -11,6 +11,7 @@ import dev.wayline.core.proto.Heartbeat.StoreStatus;
 import dev.wayline.core.proto.Members.Member;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
+import dev.wayline.core.runtime.Outage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -31,6 +32,9 @@ public final class Membership {
   private static final int MAX_REGISTRATION_TICK_COUNT = 15;
   private static final int MAX_STARTUP_TICK_COUNT = 50;
 
+  /** Outlasts the differences between the times at which servers see a shared outage end. */
+  private static final int PEER_RESPONDING_TICK_COUNT = 5;
+
   private final Loop loop;
   private final String address;
   private final int loopCount;
@@ -41,13 +45,16 @@ public final class Membership {
   private final ClockRecorder clockRecorder;
   private final StoreMonitor storeMonitor;
   private final LatencyMonitor latencyMonitor;
+  private final OutageTracker outages;
   private final PlacementPlanner planner;
   private final ShareController shares = new ShareController();
   private View view = View.EMPTY;
+  private @Nullable Outage outage;
   private Phase phase = Phase.REGISTERING;
   private long viewNumber;
   private long ownersDigest;
   private long tickCount;
+  private long peerRespondingTickCount;
 
   private enum Phase {
     REGISTERING,
@@ -64,6 +71,9 @@ public final class Membership {
     void onViewChange(View view);
 
     void onPeerViewChange();
+
+    /** Precedes the view change that the start or the end of {@code outage} causes. */
+    void onOutageChange(Outage outage);
 
     /** Runs once a tick. {@code shedFraction} of the clients should use another server. */
     void onHealthSample(long storeLatencyMicros, float shedFraction);
@@ -105,6 +115,7 @@ public final class Membership {
     this.clockRecorder = new ClockRecorder(storage);
     this.storeMonitor = new StoreMonitor(storage);
     this.latencyMonitor = new LatencyMonitor(loop, loops, storage.counters());
+    this.outages = new OutageTracker(loop);
     this.planner = new PlacementPlanner(address, format);
     this.loopCount = loops.size();
   }
@@ -143,9 +154,13 @@ public final class Membership {
     loop.schedule(TICK_MILLIS, this::runTick);
     tickCount++;
     int previousShare = shares.getShare();
+    peerRespondingTickCount = hasPeerWith(StoreStatus.RESPONDING) ? peerRespondingTickCount + 1 : 0;
     storeMonitor.updateStatus(hasPeerWith(StoreStatus.SILENT));
     heartbeats.countTick(shares.isOverloaded(latencyMonitor.getHealth()));
     advancePhase();
+    if (phase != Phase.REGISTERING && phase != Phase.DISCOVERING) {
+      outages.recordStoreSilence(storeMonitor.getSilentMillis());
+    }
     updateShare();
     updateView();
     planner.countTick(loop.getRandom());
@@ -193,8 +208,8 @@ public final class Membership {
   private boolean canOwn() {
     return storeMonitor.getStatus() != StoreStatus.SILENT
         || peers.isEmpty()
-        || (!hasPeerWith(StoreStatus.RESPONDING)
-            && (hasPeerWith(StoreStatus.SILENT) || hasPeerWith(StoreStatus.IDLE)));
+        || (peerRespondingTickCount < PEER_RESPONDING_TICK_COUNT
+            && peers.stream().anyMatch(Peer::isReachable));
   }
 
   private boolean hasPeerWith(StoreStatus status) {
@@ -202,7 +217,16 @@ public final class Membership {
         .anyMatch(peer -> peer.isReachable() && peer.heartbeat.getStoreStatus() == status);
   }
 
+  private void publishOutage() {
+    Outage newOutage = outages.getOutage();
+    if (!newOutage.equals(outage)) {
+      outage = newOutage;
+      listener.onOutageChange(newOutage);
+    }
+  }
+
   private void updateView() {
+    publishOutage();
     List<View.Owner> owners = new ArrayList<>();
     Map<String, Long> processIds = new LinkedHashMap<>();
     if ((phase == Phase.SERVING || phase == Phase.LEAVING) && canOwn()) {
@@ -243,6 +267,7 @@ public final class Membership {
               .setHasRecentGrant(clockRecorder.hasRecentGrant())
               .setHasRecentCommit(storeMonitor.hasRecentCommit())
               .setHealth(latencyMonitor.getHealth())
+              .setOutage(outages.createReport())
               .setStoreStatus(storeMonitor.getStatus());
       if (request != null && request.getOwnersDigest() != ownersDigest) {
         heartbeat.addAllOwners(view.listDirectOwners());
@@ -251,6 +276,11 @@ public final class Membership {
         heartbeat.setTable(planner.getTable());
       }
       return heartbeat;
+    }
+
+    @Override
+    public void onHeartbeat(Heartbeat heartbeat) {
+      outages.acceptReport(heartbeat.getOutage());
     }
 
     @Override

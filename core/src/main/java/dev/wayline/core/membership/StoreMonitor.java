@@ -21,11 +21,13 @@ final class StoreMonitor {
       Envelope.encodeObject(Envelope.Kind.WITNESS, WitnessVersion.getDefaultInstance());
 
   private final Storage storage;
-  private long successCount;
-  private long requestCount;
+  private final Progress requests = new Progress();
+
+  /** A store that answers only reads lets nothing commit either. */
+  private final Progress writes = new Progress();
+
   private long commitCount;
   private int ticksWithoutCommit = SILENT_TICK_COUNT;
-  private int ticksWithoutSuccess;
   private int unansweredTickCount;
 
   StoreMonitor(Storage storage) {
@@ -37,6 +39,13 @@ final class StoreMonitor {
     return unansweredTickCount >= DOWN_TICK_COUNT;
   }
 
+  /** Returns for how long the store has not answered, or 0 unless it counts as silent. */
+  long getSilentMillis() {
+    return getStatus() == StoreStatus.SILENT
+        ? (unansweredTickCount + 1) * Membership.TICK_MILLIS
+        : 0;
+  }
+
   boolean hasRecentCommit() {
     return ticksWithoutCommit < SILENT_TICK_COUNT;
   }
@@ -45,7 +54,9 @@ final class StoreMonitor {
     if (unansweredTickCount >= SILENT_TICK_COUNT) {
       return StoreStatus.SILENT;
     }
-    return ticksWithoutSuccess < SILENT_TICK_COUNT / 2 ? StoreStatus.RESPONDING : StoreStatus.IDLE;
+    return writes.ticksWithoutSuccess < SILENT_TICK_COUNT / 2
+        ? StoreStatus.RESPONDING
+        : StoreStatus.IDLE;
   }
 
   /** Updates the status. With {@code mustProbe}, an idle server also finds out what it is. */
@@ -55,24 +66,38 @@ final class StoreMonitor {
     ticksWithoutCommit =
         newCommitCount == commitCount ? Math.min(ticksWithoutCommit + 1, SILENT_TICK_COUNT) : 0;
     commitCount = newCommitCount;
-    long newSuccessCount = counters.getTotal(Counter.STORE_SUCCESSES);
-    long newRequestCount =
-        counters.getTotal(Counter.STORE_READS) + counters.getTotal(Counter.STORE_WRITES);
-    if (newSuccessCount != successCount) {
-      ticksWithoutSuccess = 0;
-      unansweredTickCount = 0;
-      requestCount = newRequestCount;
-      successCount = newSuccessCount;
-    } else {
-      ticksWithoutSuccess = Math.min(ticksWithoutSuccess + 1, SILENT_TICK_COUNT);
-      unansweredTickCount += newRequestCount == requestCount ? 0 : 1;
-    }
-    if (unansweredTickCount > 1 || (mustProbe && ticksWithoutSuccess > 0)) {
+    long writeCount = counters.getTotal(Counter.STORE_WRITES);
+    writes.countTick(writeCount, counters.getTotal(Counter.STORE_WRITE_SUCCESSES));
+    requests.countTick(
+        writeCount + counters.getTotal(Counter.STORE_READS),
+        counters.getTotal(Counter.STORE_SUCCESSES));
+    unansweredTickCount = Math.max(writes.unansweredTickCount, requests.unansweredTickCount);
+    if (unansweredTickCount > 1 || (mustProbe && writes.ticksWithoutSuccess > 0)) {
       // A write, because owners need writes, and can do without reads.
       storage
           .store()
           .putObject(ObjectNames.PING, PING_BODY, new IfAbsent(), Priority.CONTROL, (_, _) -> true)
           .setTimeout(Membership.TICK_MILLIS, () -> {});
+    }
+  }
+
+  /** Follows the totals of one kind of request. */
+  private static final class Progress {
+    int ticksWithoutSuccess;
+    int unansweredTickCount;
+    private long successCount;
+    private long requestCountAtSuccess;
+
+    void countTick(long requestCount, long newSuccessCount) {
+      if (newSuccessCount != successCount) {
+        ticksWithoutSuccess = 0;
+        unansweredTickCount = 0;
+        requestCountAtSuccess = requestCount;
+        successCount = newSuccessCount;
+      } else {
+        ticksWithoutSuccess = Math.min(ticksWithoutSuccess + 1, SILENT_TICK_COUNT);
+        unansweredTickCount += requestCount == requestCountAtSuccess ? 0 : 1;
+      }
     }
   }
 }

@@ -19,6 +19,8 @@ public final class Counters {
     STORE_LISTS,
     STORE_DELETES,
     STORE_SUCCESSES,
+    /** The successes that were writes, failed preconditions included. */
+    STORE_WRITE_SUCCESSES,
     STORE_FAILURES,
     STORE_THROTTLED_REQUESTS,
     /** The total latency of the successes. */

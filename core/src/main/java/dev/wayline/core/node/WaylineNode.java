@@ -24,6 +24,7 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.rollback.RollbackDetector;
 import dev.wayline.core.routing.Router;
+import dev.wayline.core.runtime.Outage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -228,6 +229,12 @@ public final class WaylineNode implements Node {
               @Override
               public void onPeerViewChange() {
                 routers.getFirst().getLoop().execute(() -> scheduleConfirmation(scanner));
+              }
+
+              @Override
+              public void onOutageChange(Outage outage) {
+                routers.forEach(
+                    router -> router.getLoop().execute(() -> router.getHost().setOutage(outage)));
               }
 
               @Override

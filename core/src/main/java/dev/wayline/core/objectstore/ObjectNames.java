@@ -66,7 +66,7 @@ public final class ObjectNames {
   }
 
   /** Classifies a name that this class has built, faster than {@link #parseRootName}. */
-  static boolean isRootName(String name) {
+  public static boolean isRootName(String name) {
     return name.startsWith("/", 1)
         && !name.startsWith("data/", 2)
         && !name.startsWith("witness/", 2);

@@ -6,6 +6,7 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.StoreGuard.Barrier;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +155,9 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
       }
       context.counters.addToCounter(Counter.STORE_LATENCY_MILLISECONDS, latencyMillis);
       context.counters.incrementCounter(Counter.STORE_SUCCESSES);
+      if (result instanceof PutResult) {
+        context.counters.incrementCounter(Counter.STORE_WRITE_SUCCESSES);
+      }
     }
     if (operation.isCommit && barrier != null) {
       barrier.finishCommit();

@@ -11,4 +11,6 @@ final class Batch {
 
   /** A key whose release is likely to follow the replies at once. */
   @Nullable String expectedReleaseKey;
+
+  boolean hasExpiry;
 }

@@ -21,7 +21,6 @@ import dev.wayline.core.runtime.RootWriter.Committed;
 import dev.wayline.core.runtime.RootWriter.Lost;
 import dev.wayline.core.runtime.RootWriter.Predicted;
 import dev.wayline.core.runtime.RootWriter.Refused;
-import dev.wayline.core.table.RequestRecords;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -39,14 +38,8 @@ import org.slf4j.LoggerFactory;
  * the root again and applies the unanswered calls again: request records turn those that had been
  * committed into replays.
  */
-final class Committer implements Root.Writer {
+final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private static final Logger logger = LoggerFactory.getLogger(Committer.class);
-  private static final long IDLE_CHECK_MILLIS = 4000;
-
-  /** Long enough to outlast the usual read lag. */
-  private static final long KEY_EVICTION_MILLIS = 6000;
-
-  private static final long SHARED_EVICTION_MILLIS = 2 * RequestRecords.RETENTION_MILLIS;
   private static final long RETIRE_TIMEOUT_MILLIS = 500;
   private static final int MAX_CONFLICT_COUNT = 6;
 
@@ -58,6 +51,8 @@ final class Committer implements Root.Writer {
   private final BiConsumer<Committer, List<Call>> onClosed;
   private final Storage storage;
   private final Loop loop;
+  private final EvictionTimer eviction;
+  private final CommitStalls stalls = new CommitStalls();
 
   /** The calls without a confirmed reply, in order of arrival. */
   private final Set<Call> openCalls = new LinkedHashSet<>(4);
@@ -70,14 +65,13 @@ final class Committer implements Root.Writer {
   private Precondition precondition = new IfAbsent();
   private Phase phase = Phase.LOADING;
   private Cancellable activity = Cancellable.NONE;
-  private Cancellable idleTimer = Cancellable.NONE;
+  private Cancellable retirementTimer = Cancellable.NONE;
   private @Nullable HandOffTimer handOffs;
   private boolean isCommitRequested;
   private boolean isRetiring;
   private long knownSequence;
   private long minSequence;
   private int failureCount;
-  private long lastReplyMillis;
   private long uncommittedBytes;
   private int rootBytes;
 
@@ -99,12 +93,12 @@ final class Committer implements Root.Writer {
     this.storage = context.storage();
     this.loop = storage.loop();
     this.knownSequence = context.knownVersions().getSequence(id);
-    this.lastReplyMillis = loop.getMonotonicMillis();
+    this.eviction = new EvictionTimer(id, loop, this);
   }
 
   void start(Priority priority) {
     loadRoot(priority);
-    idleTimer = loop.schedule(IDLE_CHECK_MILLIS, this::checkIdle);
+    eviction.start();
   }
 
   void submitCall(Call call, int byteCount) {
@@ -164,20 +158,30 @@ final class Committer implements Root.Writer {
     Root current = requireNonNull(root);
     current.afterCommit(
         () -> {
-          if (isIdle()) {
+          if (eviction.isIdle()) {
             current.getCompactor().onIdle();
           }
         });
   }
 
   void evictIfUnused() {
-    if (id.isSingleKey() || isIdle()) {
-      tryEvict();
+    eviction.evictEarly();
+  }
+
+  @Override
+  public void reclaimSpace() {
+    if (root != null && phase == Phase.READY) {
+      root.getScope().runTask(root::reclaimSpace);
     }
   }
 
-  /** Closes a root that has nothing to do, and returns whether it did. */
-  private boolean tryEvict() {
+  @Override
+  public boolean isUnused() {
+    return root != null && root.isUnused();
+  }
+
+  @Override
+  public boolean tryEvict() {
     Root newestRoot = root != null ? root : discardedRoot;
     boolean isEvictable =
         (phase == Phase.READY || phase == Phase.LOADING)
@@ -189,16 +193,26 @@ final class Committer implements Root.Writer {
     return isEvictable;
   }
 
-  private boolean isIdle() {
-    return loop.getMonotonicMillis() - lastReplyMillis >= IDLE_CHECK_MILLIS;
+  /**
+   * Loads the root again if rows have expired since its last commit. An outage is noticed a second
+   * after its start, and the holders of the leases that ended meanwhile could not renew them.
+   */
+  void discardUnconfirmedExpiries() {
+    if (root != null
+        && (root.hasUncommittedExpiry()
+            || unconfirmedBatches.stream().anyMatch(batch -> batch.hasExpiry))) {
+      activity.cancel();
+      discardRoot();
+      reloadAfterBackoff();
+    }
   }
 
   /** Gives the root up. A write in flight may finish first, so that its calls get true replies. */
   void retireRoot() {
     isRetiring = true;
-    idleTimer.cancel();
+    eviction.cancel();
     if (phase == Phase.WRITING) {
-      idleTimer = loop.schedule(RETIRE_TIMEOUT_MILLIS, this::close);
+      retirementTimer = loop.schedule(RETIRE_TIMEOUT_MILLIS, this::close);
     } else {
       close();
     }
@@ -209,15 +223,17 @@ final class Committer implements Root.Writer {
         new RootLoader(
             id,
             storage,
-            version -> new Root(id, context, this, version),
+            version -> new Root(id, context, this, stalls, version),
             this::onLoaded,
             this::onLoadFailure);
     activity = loader;
+    stalls.recordStart(loop.getMonotonicMillis());
     loader.start(knownSequence, minSequence, priority);
   }
 
   private void onLoaded(Root loaded, Precondition loadedPrecondition) {
     root = loaded;
+    stalls.recordSuccess(loop.getMonotonicMillis());
     precondition = loadedPrecondition;
     recordSequence(loaded.getTerm() - 1);
     loaded.start(discardedRoot);
@@ -291,6 +307,7 @@ final class Committer implements Root.Writer {
     unconfirmedBatches.add(commit.batch());
 
     long startMillis = loop.getMonotonicMillis();
+    stalls.recordStart(startMillis);
     RootWriter writer =
         new RootWriter(
             id,
@@ -300,7 +317,9 @@ final class Committer implements Root.Writer {
               switch (result) {
                 case Committed(String tag) -> {
                   recordSequence(commit.sequence());
-                  onCommitted(tag, loop.getMonotonicMillis() - startMillis);
+                  long endMillis = loop.getMonotonicMillis();
+                  stalls.recordSuccess(endMillis);
+                  onCommitted(tag, endMillis - startMillis);
                 }
                 case Predicted(String tag) -> onPredicted(tag);
                 case Lost() -> onLost();
@@ -328,7 +347,7 @@ final class Committer implements Root.Writer {
     unconfirmedBatches.clear();
     for (Batch batch : batches) {
       if (!batch.calls.isEmpty()) {
-        lastReplyMillis = loop.getMonotonicMillis();
+        eviction.recordReply();
       }
       if (batch.expectedReleaseKey != null) {
         expectedReleaseKey = batch.expectedReleaseKey;
@@ -400,21 +419,11 @@ final class Committer implements Root.Writer {
     openCalls.forEach(call -> call.markReturned(true));
   }
 
-  private void checkIdle() {
-    if (root != null && phase == Phase.READY && isIdle()) {
-      root.getScope().runTask(root::reclaimSpace);
-    }
-    long idleMillis = loop.getMonotonicMillis() - lastReplyMillis;
-    boolean isShared = !id.isSingleKey() && (root == null || !root.isUnused());
-    if (idleMillis < (isShared ? SHARED_EVICTION_MILLIS : KEY_EVICTION_MILLIS) || !tryEvict()) {
-      idleTimer = loop.schedule(IDLE_CHECK_MILLIS, this::checkIdle);
-    }
-  }
-
   private void close() {
     phase = Phase.CLOSED;
     activity.cancel();
-    idleTimer.cancel();
+    eviction.cancel();
+    retirementTimer.cancel();
     discardRoot();
     onClosed.accept(this, List.copyOf(openCalls));
   }

@@ -9,6 +9,7 @@ record LoopContext(
     Storage storage,
     Format format,
     StateMachine.Factory machines,
+    ServiceClock serviceClock,
     KnownVersions knownVersions,
     BlockCache blockCache,
     CleanupRateLimiter cleanupLimiter,

@@ -10,7 +10,6 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
@@ -18,7 +17,6 @@ import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.Compactor;
-import dev.wayline.core.table.ExpiryIndex;
 import dev.wayline.core.table.MemoryAccount;
 import dev.wayline.core.table.ObjectStager;
 import dev.wayline.core.table.RootContent;
@@ -48,11 +46,10 @@ public final class Root {
   private final RootClock clock;
   private final Deduplicator deduplicator;
   private final Compactor compactor;
+  private final ExpiryTimer expiryTimer;
   private final long term;
   private StateMachine machine = _ -> {};
   private Batch batch = new Batch();
-  private Cancellable expiryTimer = Cancellable.NONE;
-  private long expiryTimerMillis = Long.MAX_VALUE;
   private long committedChangeCount;
   private boolean isStarted;
   private boolean isConfirmed;
@@ -69,13 +66,16 @@ public final class Root {
   /** A version that is ready to be written. */
   record Commit(long sequence, ByteString body, Batch batch) {}
 
-  Root(RootId id, LoopContext context, Writer writer, RootVersion version) {
+  Root(RootId id, LoopContext context, Writer writer, CommitStalls stalls, RootVersion version) {
     Storage storage = context.storage();
     this.context = context;
     this.writer = writer;
     scope = new TaskScope(storage.loop(), writer::recoverFromException);
     content = new RootContent(id, storage, scope, context.blockCache(), version, getNumberFloor());
-    clock = new RootClock(storage, version);
+    clock = new RootClock(storage, context.serviceClock(), version);
+    expiryTimer =
+        new ExpiryTimer(
+            context, scope, clock, stalls, content.getTable().getExpiries(), this::expireRow);
     deduplicator = new Deduplicator(storage, content.getRecords(), clock, this::confirmReply);
     compactor = new Compactor(content, storage, scope, this::onCompacted);
     term = version.getSequence() + 1;
@@ -222,11 +222,10 @@ public final class Root {
 
   void start(@Nullable Root previous) {
     isStarted = true;
-    ExpiryIndex expiries = getTable().getExpiries();
     if (previous != null) {
       getTable().inheritExpiries(previous.getTable(), clock.getLeadMillis(previous.clock));
     }
-    expiries.setListener(this::scheduleExpiry);
+    expiryTimer.start();
     committedChangeCount = getTable().getChangeCount();
     machine = context.machines().createMachine(this);
   }
@@ -247,7 +246,7 @@ public final class Root {
     if (call.isLive()) {
       scope.runTask(
           () -> {
-            expireRows();
+            expiryTimer.expireDueRows();
             machine.applyCall(call);
           });
     }
@@ -264,6 +263,10 @@ public final class Root {
     Commit commit = new Commit(content.getSequence(), body, batch);
     batch = new Batch();
     return commit;
+  }
+
+  boolean hasUncommittedExpiry() {
+    return batch.hasExpiry;
   }
 
   void markConfirmed() {
@@ -299,27 +302,8 @@ public final class Root {
     expiryTimer.cancel();
   }
 
-  private void expireRows() {
-    ExpiryIndex expiries = getTable().getExpiries();
-    long clockMillis = getClockMillis();
-    while (expiries.getNextMillis() <= clockMillis) {
-      RowKey key = expiries.pollNext();
-      machine.expireRow(key, requireNonNull(getTable().getResident(key)));
-    }
-  }
-
-  private void scheduleExpiry(long expiryMillis) {
-    if (expiryMillis < expiryTimerMillis) {
-      expiryTimer.cancel();
-      expiryTimerMillis = expiryMillis;
-      expiryTimer =
-          scope.scheduleTask(
-              Math.max(0, expiryMillis - getClockMillis()),
-              () -> {
-                expiryTimerMillis = Long.MAX_VALUE;
-                expireRows();
-                scheduleExpiry(getTable().getExpiries().getNextMillis());
-              });
-    }
+  private void expireRow(RowKey key) {
+    batch.hasExpiry = true;
+    machine.expireRow(key, requireNonNull(getTable().getResident(key)));
   }
 }

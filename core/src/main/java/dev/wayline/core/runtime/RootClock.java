@@ -6,33 +6,42 @@ import dev.wayline.core.proto.RootVersion;
 
 /**
  * A root's logical clock. It continues from the loaded version by a lower bound of the time since
- * that was built, so it never runs faster than real time.
+ * that was built, and omits outages, so it never runs faster than real time.
  */
 final class RootClock {
   private final Storage storage;
+  private final ServiceClock serviceClock;
 
-  /** The logical clock minus monotonic time. */
+  /** The logical clock minus the service clock. */
   private final long offsetMillis;
 
-  RootClock(Storage storage, RootVersion version) {
+  RootClock(Storage storage, ServiceClock serviceClock, RootVersion version) {
     this.storage = storage;
+    this.serviceClock = serviceClock;
     Loop loop = storage.loop();
-    long elapsedMillis =
+    long ageMillis =
         storage
             .processClocks()
             .getMinElapsedMillis(loop, version.getProcessId(), version.getProcessClockMs());
-    offsetMillis = version.getClockMs() + elapsedMillis - loop.getMonotonicMillis();
+    long nowMillis = loop.getMonotonicMillis();
+    long outageMillis = serviceClock.getOutage().getOverlapMillis(nowMillis - ageMillis, nowMillis);
+    long clockMillis = version.getClockMs() + ageMillis - outageMillis;
+    offsetMillis = clockMillis - (nowMillis - serviceClock.getPausedMillis(nowMillis));
     storage.clusterClock().advanceTo(loop, version.getClusterTimeMs());
   }
 
   long getMillis() {
-    return storage.loop().getMonotonicMillis() + offsetMillis;
+    long nowMillis = storage.loop().getMonotonicMillis();
+    return nowMillis - serviceClock.getPausedMillis(nowMillis) + offsetMillis;
   }
 
+  /** Returns the earliest monotonic time at which this clock can show {@code clockMillis}. */
   long toMonotonicMillis(long clockMillis) {
-    return clockMillis - offsetMillis;
+    long pausedMillis = serviceClock.getPausedMillis(storage.loop().getMonotonicMillis());
+    return clockMillis - offsetMillis + pausedMillis;
   }
 
+  /** {@code other} must belong to the same loop. */
   long getLeadMillis(RootClock other) {
     return offsetMillis - other.offsetMillis;
   }

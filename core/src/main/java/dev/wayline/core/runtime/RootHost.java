@@ -58,6 +58,7 @@ public final class RootHost {
             storage,
             format,
             machines,
+            new ServiceClock(storage.loop()),
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
             new BlockCache(cacheBytes / 2),
             new CleanupRateLimiter(storage.loop()),
@@ -100,6 +101,15 @@ public final class RootHost {
   public void retireRoots(Predicate<RootId> isForeign) {
     List<RootId> ids = committers.keySet().stream().filter(isForeign).toList();
     ids.forEach(id -> requireNonNull(committers.remove(id)).retireRoot());
+  }
+
+  /** Stops the roots' clocks while {@code outage} lasts. */
+  public void setOutage(Outage outage) {
+    boolean hasStarted = outage.isOngoing() && !context.serviceClock().getOutage().isOngoing();
+    context.serviceClock().setOutage(outage);
+    if (hasStarted) {
+      committers.values().forEach(Committer::discardUnconfirmedExpiries);
+    }
   }
 
   public void onOwnersChanged(Predicate<RootId> hasMoved) {

@@ -26,6 +26,7 @@ final class LeaseChecks {
     @Nullable Event firstRelease;
     @Nullable Event firstRevoke;
     @Nullable Event confirmedEnd;
+    @Nullable Event firstFencing;
 
     void addEvent(Event event) {
       boolean isRevoke = event.getKind() == Kind.REVOKE;
@@ -36,6 +37,13 @@ final class LeaseChecks {
           && (longestValidity == null
               || getValidUntilMicros(event) > getValidUntilMicros(longestValidity))) {
         longestValidity = event;
+      }
+      if (event.getIsFenced()
+          && event.getKind() == Kind.RENEW
+          && firstFencing == null
+          && firstGrant != null
+          && getFirstSendMicros(event) >= getReceiveMicros(firstGrant)) {
+        firstFencing = event;
       }
       if (event.getEndsLease() && getFirstSendMicros(event) < getStartMicros(firstRelease)) {
         firstRelease = event;
@@ -81,6 +89,7 @@ final class LeaseChecks {
           && event.getKind() != Kind.READ
           && event.getKind() != Kind.ENQUEUE) {
         checkToken(event);
+        checkResumption(event);
       }
     }
   }
@@ -129,6 +138,20 @@ final class LeaseChecks {
     }
   }
 
+  /**
+   * A renewal after a lapse resumes its holder, so it must prove that the lease never ended. {@link
+   * #checkToken} covers the ends by another grant, a release and a revocation; this covers expiry.
+   */
+  private void checkResumption(Event event) {
+    Event fencing = getLease(event).firstFencing;
+    if (fencing != null
+        && event.getValidityMicros() > 0
+        && getReceiveMicros(fencing) < event.getSendMicros()) {
+      history.reportViolation(
+          Check.RESUMED_AFTER_FENCING, "valid again after a renewal was fenced", fencing, event);
+    }
+  }
+
   private void checkFencing(Event refusal, long purgeMicros) {
     Lease lease = getLease(refusal);
     Event validity = lease.longestValidity;
@@ -170,6 +193,7 @@ final class LeaseChecks {
       addIfPresent(lease.confirmedEnd, kept);
       addIfPresent(lease.firstRelease, kept);
       addIfPresent(lease.firstRevoke, kept);
+      addIfPresent(lease.firstFencing, kept);
       boolean isReleased =
           lease.confirmedEnd != null
               && lease.confirmedEnd.getEndsLease()

@@ -62,6 +62,44 @@ final class KeyChecksTest {
   }
 
   @Test
+  void acceptsResumptionAfterALapse() {
+    recordGrant(1);
+    calls.advanceMillis(200_000);
+    recordRenewal();
+    recordWrite(1, "a", 1);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsResumptionAfterAnotherHolder() {
+    recordGrant(1);
+    calls.advanceMillis(2000);
+    recordGrant(2);
+    calls.advanceMillis(200_000);
+    recordRenewal();
+    assertThat(calls.findViolations()).contains(Check.STALE_TOKEN);
+  }
+
+  @Test
+  void detectsResumptionAfterFencing() {
+    recordGrant(1);
+    calls.advanceMillis(2000);
+    calls.recordCall("renew { key: 'k' token: 1 }", FENCED);
+    calls.advanceMillis(200_000);
+    recordRenewal();
+    assertThat(calls.findViolations()).contains(Check.RESUMED_AFTER_FENCING);
+  }
+
+  @Test
+  void detectsGrantDuringResumedValidity() {
+    recordGrant(1);
+    calls.advanceMillis(200_000);
+    recordRenewal();
+    recordGrant(2);
+    assertThat(calls.findViolations()).containsExactly(Check.OVERLAPPING_LEASES);
+  }
+
+  @Test
   void detectsReusedToken() {
     recordGrant(1);
     calls.advanceMillis(2000);
@@ -201,6 +239,10 @@ final class KeyChecksTest {
     }
     assertThat(calls.findViolations()).isEmpty();
     assertThat(calls.checkers).allMatch(checker -> checker.getRetainedBytes() < 200);
+  }
+
+  private void recordRenewal() {
+    calls.recordCall("renew { key: 'k' token: 1 }", "renew { valid_for_ms: 1000 }");
   }
 
   private void recordGrant(long token) {

@@ -122,6 +122,15 @@ final class Simulation {
     audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
     audit.awaitLongLeases(workload.getLongLeaseKeys());
     new MoveAudit(scheduler, clients).verifyCountsAndPurge();
+    if (random.drawBoolean(0.25)) {
+      // Servers that have just been started must find each other first.
+      scheduler.runForMillis(5_000);
+      new OutageRun(this)
+          .runJobs(
+              random.drawElement(List.of(OutageRun.Outage.values())),
+              random.nextInt(3_000, 30_000),
+              random.nextInt(1_500, 10_000));
+    }
     finishAudit(workload.getKeys(), workload.getQueues());
   }
 

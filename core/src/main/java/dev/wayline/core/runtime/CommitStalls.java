@@ -1,0 +1,41 @@
+package dev.wayline.core.runtime;
+
+/**
+ * Delays one root's expiries while its load or commit is stuck, and for a grace period afterwards.
+ * No renewal is confirmed meanwhile, even if other roots commit, so that there is no {@link
+ * Outage}: one endpoint may be down, or one prefix throttled. Times are monotonic.
+ */
+final class CommitStalls {
+  private static final long STALL_MILLIS = 1000;
+  private static final long NONE = Long.MAX_VALUE;
+
+  private long pendingSinceMillis = NONE;
+  private long stallStartMillis;
+  private long graceEndMillis = Long.MIN_VALUE;
+
+  /** Starts a load or a write. After a failure, the time counts from the first of them. */
+  void recordStart(long nowMillis) {
+    pendingSinceMillis = Math.min(pendingSinceMillis, nowMillis);
+  }
+
+  void recordSuccess(long nowMillis) {
+    if (isStalled(nowMillis)) {
+      // Each stall replaces the previous one, so leases expire even if every write is this slow.
+      stallStartMillis = pendingSinceMillis;
+      graceEndMillis = nowMillis + Outage.GRACE_MILLIS;
+    }
+    pendingSinceMillis = NONE;
+  }
+
+  /** Returns how long ago a deadline must have passed for its row to expire now. */
+  long getExpiryDelayMillis(long nowMillis) {
+    if (nowMillis < graceEndMillis) {
+      return nowMillis - stallStartMillis;
+    }
+    return isStalled(nowMillis) ? nowMillis - pendingSinceMillis : 0;
+  }
+
+  private boolean isStalled(long nowMillis) {
+    return pendingSinceMillis != NONE && nowMillis - pendingSinceMillis >= STALL_MILLIS;
+  }
+}

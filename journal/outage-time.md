@@ -1,0 +1,37 @@
+# Time during an outage
+
+A store outage of 20 s killed 16 of 30 long jobs. The servers kept their roots in memory, expired the leases on time, and committed those
+expiries when the store came back. `OutageTest` runs a lease, a task and a plain message through each kind of outage; 31 of its first 38 cases
+failed. Two were wrong answers: after an outage longer than the records' retention, a retried dequeue took another message, and a
+retried completion was refused.
+
+| Option | Result |
+|---|---|
+| Let a renewal revive an expired lease whose token is still the newest | Not built. A task's expiry has already used an attempt, and a waiter takes the key in the same commit. It is now the planted bug `resume-after-expiry` |
+| A paused process clock in the heartbeats and in each root | Not built. A server of 0.2.0 would read it as monotonic time and expire leases early, so it would need a feature level |
+| Move the deadlines in the expiry index | Not built. The next owner would not know, and request records would still expire |
+| **Stop each loop's clock, and subtract the outage when a root is loaded** | Chosen. Nothing stored changes, and every error makes an expiry later |
+
+One shared clock that the control loop stops and restarts would be unsafe: a restart that is published late moves it forward under a loop that has
+just reported a validity. Each loop therefore has its own `ServiceClock`.
+
+## Whose outage
+
+A server that is cut off sees the same silence as one whose store is down. If it subtracted that time, every lease that it took back would last
+longer by the length of its isolation. A new process has the opposite problem: it has seen no outage, and would expire everything that its peers
+preserved. Heartbeats carry each server's latest period without commits, and the outage is their intersection. The time before a process joined is such a
+period, so a total crash needs no rule of its own. Adopting the later of two starts would shrink the period by the network delay in each exchange; only the end is merged.
+
+## What the tests found
+
+| Finding | Rule |
+|---|---|
+| An outage is noticed after 1.2 s, when a lease of 1.5 s may have expired in the tentative root | The root is discarded and loaded again |
+| A store that answers reads but no writes never counted as silent | The monitor follows writes separately |
+| Seeds 379 and 597: the store was back, but one root's write waited 3 s more for its timeout. The renewal behind it could not be confirmed within the grace period | A root whose load or commit takes over 1 s delays its own expiries (`CommitStalls`). That also covers one endpoint of several |
+| The same seeds: the first server to see the store again took every root for 0.2 s, because the others were "silent while a peer is answered" | A peer must have been answered for 1 s |
+
+A pause of every server gives the grace period, but does not stop the clocks. A paused server cannot tell whether its peers were paused too.
+
+The history checker needed little: a resumption after another grant was already a stale token. It missed a resumption after `FENCED` once the
+refusal had been checked and dropped, which is now `RESUMED_AFTER_FENCING`.

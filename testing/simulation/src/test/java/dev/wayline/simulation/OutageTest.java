@@ -1,0 +1,156 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.table.RequestRecords;
+import dev.wayline.simulation.OutageRun.Outage;
+import dev.wayline.simulator.model.StoreRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Time in which no server could commit does not count toward expiry, and other time does. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class OutageTest {
+  private static final int TTL_MILLIS = 60_000;
+  private static final int OUTAGE_MILLIS = 20_000;
+
+  /** Enough keys for every server to own some, at any share. */
+  private static final List<String> KEYS =
+      IntStream.range(0, 50).mapToObj(index -> "key" + index).toList();
+
+  private final ScriptedCluster script;
+  private final OutageRun run;
+
+  OutageTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+    run = new OutageRun(script.simulation);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void jobsResumeAfterThreeMinutes(Outage outage) {
+    assertThat(run.runJobs(outage, 180_000, 15_000)).allMatch(job -> job.getResumptionCount() == 1);
+    script.clients.checkFinalHistory();
+  }
+
+  /** These leases run out before the servers have noticed the outage. */
+  @ParameterizedTest
+  @EnumSource
+  void jobsWithAShortTtlResume(Outage outage) {
+    assertThat(run.runJobs(outage, OUTAGE_MILLIS, 1_500))
+        .allMatch(job -> job.getResumptionCount() > 0);
+    script.clients.checkFinalHistory();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"TOTAL_PAUSE", "ROOT_WRITES"},
+      mode = EnumSource.Mode.EXCLUDE)
+  void leasesKeepTheirRemainingTime(Outage outage) {
+    acquireKeys();
+    run.injectOutage(outage, OUTAGE_MILLIS);
+    script.scheduler.runForMillis(20_000);
+
+    assertThat(readRemainingMillis())
+        .allSatisfy(millis -> assertThat(millis).isBetween(36_000, 43_000));
+  }
+
+  @Test
+  void storeOutageMovesNoRoot() {
+    acquireKeys();
+    List<String> loadedRoots = new ArrayList<>();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> {
+          if (request instanceof StoreRequest.Get get && ObjectNames.isRootName(get.name())) {
+            loadedRoots.add(get.name());
+          }
+          return true;
+        });
+    script.scheduler.scheduleMillis(
+        100,
+        () ->
+            KEYS.forEach(
+                key ->
+                    script
+                        .clients
+                        .createCall(GetLeaseRequest.newBuilder().setKey(key))
+                        .start(_ -> {})));
+    run.injectOutage(Outage.STORE, OUTAGE_MILLIS);
+    script.scheduler.runForMillis(5_000);
+    readRemainingMillis();
+
+    assertThat(loadedRoots).isEmpty();
+  }
+
+  @Test
+  void isolationOfOneServerExtendsNoLease() {
+    acquireKeys();
+    String isolated = script.cluster.getProcesses().getFirst().getAddress();
+    script.cluster.getStore().setCallerConnected(isolated, false);
+    for (String peer : script.cluster.getScenario().getAddresses()) {
+      script.cluster.getNetwork().blockLink(new Network.Link(isolated, peer), OUTAGE_MILLIS);
+      script.cluster.getNetwork().blockLink(new Network.Link(peer, isolated), OUTAGE_MILLIS);
+    }
+    script.scheduler.runForMillis(OUTAGE_MILLIS);
+    script.cluster.getStore().setCallerConnected(isolated, true);
+    script.scheduler.runForMillis(20_000);
+
+    assertThat(readRemainingMillis())
+        .allSatisfy(millis -> assertThat(millis).isBetween(18_000, 21_000));
+  }
+
+  @Test
+  void retriesMeetTheirRecordsAfterAnOutageThatOutlastsTheRetention() {
+    script.enqueueMessages(List.of("first", "second"));
+    Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    ClientCall completion = script.createComplete(task, "sink", script.clients.createPayload(100));
+    ClientCall dequeue = script.clients.createCall(newDequeue(QUEUE).setVisibilityMs(30_000));
+    Response completed = completion.awaitSuccess();
+    String receipt = dequeue.awaitSuccess().getDequeue().getMessages(0).getReceipt();
+
+    run.injectOutage(Outage.STORE, (int) RequestRecords.RETENTION_MILLIS + 60_000);
+    script.scheduler.runForMillis(10_000);
+
+    assertThat(completion.awaitSuccess().getComplete()).isEqualTo(completed.getComplete());
+    assertThat(dequeue.awaitSuccess().getDequeue().getMessagesList())
+        .extracting(Delivery::getReceipt)
+        .containsExactly(receipt);
+  }
+
+  private void acquireKeys() {
+    List<Response> grants = new ArrayList<>();
+    for (String key : KEYS) {
+      script
+          .clients
+          .createCall(AcquireRequest.newBuilder().setKey(key).setTtlMs(TTL_MILLIS))
+          .start(grants::add);
+    }
+    script.measureMillisUntil(() -> grants.size() == KEYS.size());
+  }
+
+  private List<Integer> readRemainingMillis() {
+    List<Integer> remainingMillis = new ArrayList<>();
+    for (String key : KEYS) {
+      script
+          .clients
+          .createCall(GetLeaseRequest.newBuilder().setKey(key))
+          .start(response -> remainingMillis.add(response.getGetLease().getRemainingMs()));
+    }
+    script.measureMillisUntil(() -> remainingMillis.size() == KEYS.size());
+    return remainingMillis;
+  }
+}
