@@ -47,7 +47,9 @@ spec:
                 fieldRef: {fieldPath: status.podIP}
             - {name: WAYLINE_STORE, value: "s3://example-bucket/wayline"}
             - {name: WAYLINE_STORE_REGION, value: us-east-1}
-            - {name: WAYLINE_LISTEN, value: "$(POD_IP):7400"}
+            # Port forwarding connects to loopback. This address covers IPv6 too.
+            - {name: WAYLINE_LISTEN, value: "0.0.0.0:7400"}
+            - {name: WAYLINE_ADVERTISE, value: "[$(POD_IP)]:7400"}
             - {name: WAYLINE_TOKEN_FILE, value: /etc/wayline/tokens.json}
             - {name: WAYLINE_PEER_SECRET_FILE, value: /etc/wayline/peer-secret}
             - {name: WAYLINE_TLS_CERT, value: /etc/wayline/tls.crt}

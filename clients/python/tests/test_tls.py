@@ -111,3 +111,17 @@ def test_missing_client_certificate_is_refused(endpoint, directory):
         wayline.Client(endpoint, tls=tls, bearer_token=BEARER_TOKEN) as client,
     ):
         client.lease("etl/a")
+
+
+def test_changed_files_apply_to_an_open_client(endpoint, directory, tmp_path, monkeypatch):
+    (tmp_path / "token").write_text("wrong")
+    (tmp_path / "ca").write_bytes((directory / "client.pem").read_bytes())
+    monkeypatch.setenv("WAYLINE_BEARER_TOKEN_FILE", f"{tmp_path}/token")
+    monkeypatch.setenv("WAYLINE_TLS_CA", f"{tmp_path}/ca")
+    monkeypatch.setenv("WAYLINE_TLS_CERT", f"{directory}/client.pem")
+    monkeypatch.setenv("WAYLINE_TLS_KEY", f"{directory}/client.key")
+    with wayline.Client(endpoint) as client:
+        (tmp_path / "ca").write_bytes((directory / "ca.pem").read_bytes())
+        for text in (BEARER_TOKEN, "an invalid file keeps the previous token"):
+            (tmp_path / "token").write_text(text)
+            assert client.get_lease("etl/unused").token == 0

@@ -24,7 +24,7 @@ from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request
 from ._clock import read_clock
 from ._errors import WaylineError
 from ._protocol import Json, compute_expiry, get_single_result
-from ._settings import resolve_tls
+from ._settings import resolve_bearer_token, resolve_tls
 from ._transport import Endpoint
 
 _MAX_SLOT_COUNT = 4096
@@ -148,7 +148,7 @@ def run_backup() -> None:
     """The main function of the backup process, which ends with the worker's process."""
     settings = json.loads(os.environ["WAYLINE_BACKUP_SETTINGS"])
     memory = mmap.mmap(settings["descriptor"], 0)
-    tls, bearer_token = resolve_tls(settings["tls"]), settings["bearer_token"]
+    tls, bearer_token = resolve_tls(settings["tls"]), resolve_bearer_token(settings["bearer_token"])
     endpoints = [Endpoint(name, tls, bearer_token) for name in settings["addresses"]]
     caller = Caller(endpoints, timeout=math.inf, resume_timeout=0)
     threads: dict[str, threading.Thread] = {}

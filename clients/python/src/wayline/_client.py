@@ -66,13 +66,19 @@ class Client:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout}")
         encode_duration("resume_timeout", resume_timeout)
         addresses = resolve_addresses(endpoints)
-        context, bearer_token = resolve_tls(tls), resolve_bearer_token(bearer_token)
+        context, token = resolve_tls(tls), resolve_bearer_token(bearer_token)
         self._caller = Caller(
-            [Endpoint(address, context, bearer_token) for address in addresses],
+            [Endpoint(address, context, token) for address in addresses],
             timeout,
             resume_timeout,
         )
-        settings = {"addresses": addresses, "tls": bool(context), "bearer_token": bearer_token}
+        # Without a token, the backup process follows the same file.
+        is_file = any(path.is_file() for path in token.paths)
+        settings = {
+            "addresses": addresses,
+            "tls": bool(context),
+            "bearer_token": None if is_file else token.get_value(),
+        }
         self._backup = Backup(None if isinstance(tls, ssl.SSLContext) else settings)
         self._owner = owner
 

@@ -1,11 +1,15 @@
 """Connection settings. Their defaults come from the environment variables that the CLI reads."""
 
+import logging
 import os
 import re
 import ssl
-from collections.abc import Iterable
+import stat
+from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import Generic, TypeVar
 
+_T = TypeVar("_T")
 _DEV_CLUSTER_ENDPOINTS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 
 
@@ -19,30 +23,60 @@ def resolve_addresses(endpoints: str | Iterable[str] | None) -> list[str]:
     return addresses
 
 
-def resolve_bearer_token(bearer_token: str | None) -> str:
-    if bearer_token is None:
-        if path := os.environ.get("WAYLINE_BEARER_TOKEN_FILE"):
-            bearer_token = Path(path).read_text("utf-8")
-        else:
-            bearer_token = os.environ.get("WAYLINE_BEARER_TOKEN", "")
-    bearer_token = bearer_token.strip("\ufeff \t\r\n")
+class ReloadingValue(Generic[_T]):
+    """A credential that is loaded again when one of its files has changed."""
+
+    def __init__(self, load_value: Callable[[], _T], *paths: str | None) -> None:
+        self.paths = [Path(path) for path in paths if path]
+        self._load_value = load_value
+        self._versions = self._read_versions()
+        self._value = load_value()
+
+    def get_value(self) -> _T:
+        if self.paths and (versions := self._read_versions()) != self._versions:
+            self._versions = versions
+            try:
+                self._value = self._load_value()
+            except (OSError, ValueError) as error:
+                logging.getLogger("wayline").warning("keeping the previous credentials: %s", error)
+        return self._value
+
+    def _read_versions(self) -> list[tuple[int, ...]] | None:
+        try:
+            statuses = [path.stat() for path in self.paths]
+        except OSError:
+            return None
+        # A pipe can be read only once.
+        files = [status for status in statuses if stat.S_ISREG(status.st_mode)]
+        return [(status.st_ino, status.st_size, status.st_ctime_ns) for status in files]
+
+
+def resolve_bearer_token(bearer_token: str | None) -> ReloadingValue[str]:
+    if bearer_token is None and (path := os.environ.get("WAYLINE_BEARER_TOKEN_FILE")):
+        return ReloadingValue(lambda: _parse_bearer_token(Path(path).read_text("utf-8")), path)
+    text = os.environ.get("WAYLINE_BEARER_TOKEN", "") if bearer_token is None else bearer_token
+    return ReloadingValue(lambda: _parse_bearer_token(text))
+
+
+def _parse_bearer_token(text: str) -> str:
+    bearer_token = text.strip("\ufeff \t\r\n")
     # The error that http.client raises for an invalid header would contain the secret.
     if not re.fullmatch("[!-~]*", bearer_token):
         raise ValueError("bearer_token must be printable ASCII without spaces")
     return bearer_token
 
 
-def resolve_tls(tls: ssl.SSLContext | bool | None) -> ssl.SSLContext | None:
+def resolve_tls(tls: ssl.SSLContext | bool | None) -> ReloadingValue[ssl.SSLContext] | None:
     if isinstance(tls, ssl.SSLContext):
-        return tls
-    authority, certificate, key = (
-        os.environ.get(f"WAYLINE_TLS_{suffix}") or None for suffix in ("CA", "CERT", "KEY")
-    )
-    if tls is None:
-        is_requested = os.environ.get("WAYLINE_TLS", "").lower() not in ("", "false", "0")
-        tls = any((is_requested, authority, certificate, key))
-    if not tls:
+        return ReloadingValue(lambda: tls)
+    paths = [os.environ.get(f"WAYLINE_TLS_{suffix}") or None for suffix in ("CA", "CERT", "KEY")]
+    is_default = any(paths) or os.environ.get("WAYLINE_TLS", "").lower() not in ("", "false", "0")
+    if not (is_default if tls is None else tls):
         return None
+    return ReloadingValue(lambda: _load_tls(*paths), *paths)
+
+
+def _load_tls(authority: str | None, certificate: str | None, key: str | None) -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=authority)
     if certificate and key:
         context.load_cert_chain(certificate, key)

@@ -15,6 +15,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from ._clock import jitter, read_clock
 from ._errors import AccessDeniedError, WaylineError, create_error
 from ._protocol import Json
+from ._settings import ReloadingValue
 
 CHUNK_BYTES = 256 << 10
 
@@ -126,7 +127,12 @@ class Endpoint:
     way to leave a bad server. See journal/leaving-a-bad-server.md.
     """
 
-    def __init__(self, address: str, tls: ssl.SSLContext | None, bearer_token: str | None) -> None:
+    def __init__(
+        self,
+        address: str,
+        tls: ReloadingValue[ssl.SSLContext] | None,
+        bearer_token: ReloadingValue[str],
+    ) -> None:
         self._idle_connections: list[_Connection] = []
         url = urllib.parse.urlsplit(f"//{address}")
         if url.netloc != address or not url.hostname or not url.port:
@@ -139,7 +145,11 @@ class Endpoint:
         self._consecutive_failure_count = 0
         self._left_at = -math.inf
         self._left_ip_address = ""
-        self._headers = {"Authorization": f"Bearer {bearer_token}"} if bearer_token else {}
+        self._bearer_token = bearer_token
+
+    def _create_headers(self) -> dict[str, str]:
+        bearer_token = self._bearer_token.get_value()
+        return {"Authorization": f"Bearer {bearer_token}"} if bearer_token else {}
 
     @contextlib.contextmanager
     def send_request(
@@ -155,7 +165,7 @@ class Endpoint:
         try:
             connection.sock.settimeout(timeout)
             connection.putrequest(method, target, skip_accept_encoding=True)
-            for name, value in {**self._headers, **headers}.items():
+            for name, value in {**self._create_headers(), **headers}.items():
                 connection.putheader(name, value)
             self._send_message(connection, chunks)
             with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
@@ -254,7 +264,7 @@ class Endpoint:
         is_usable = False
         try:
             with _translate_network_errors(self.address, "UNAVAILABLE"):
-                connection.request("GET", "/v1/time", headers=self._headers)
+                connection.request("GET", "/v1/time", headers=self._create_headers())
                 with connection.getresponse() as response:
                     response.read()
                     is_usable = not (response.will_close or self._is_shed(response))
@@ -286,7 +296,9 @@ class Endpoint:
         connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self._tls:
             try:
-                connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=self._host)
+                connection.sock = self._tls.get_value().wrap_socket(
+                    connection.sock, server_hostname=self._host
+                )
             except OSError:
                 self._leave_server(connection)
                 raise

@@ -4,6 +4,7 @@ import static picocli.CommandLine.ScopeType.INHERIT;
 
 import dev.wayline.client.ClientOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -90,7 +91,9 @@ final class ConnectionOptions {
     if (owner != null) {
       builder.setOwner(owner);
     }
-    if (bearerTokenFile != null) {
+    if (bearerTokenFile != null && Files.isRegularFile(bearerTokenFile)) {
+      builder.setBearerTokenFile(bearerTokenFile);
+    } else if (bearerTokenFile != null) {
       builder.setBearerToken(Input.readText(bearerTokenFile));
     } else if (!System.getenv().getOrDefault("WAYLINE_BEARER_TOKEN", "").isEmpty()) {
       builder.setBearerToken(System.getenv("WAYLINE_BEARER_TOKEN"));

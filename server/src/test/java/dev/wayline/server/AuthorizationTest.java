@@ -95,7 +95,7 @@ class AuthorizationTest {
                     List.of("queue-")));
     TokenFile tokens = new TokenFile(new Gson().toJson(Map.of("tokens", entries)));
     return new SecurityConfig(
-        new Authenticator(tokens, false), SecurityConfig.derivePeerKey("secret"), null);
+        new Authenticator(() -> tokens, false), SecurityConfig.derivePeerKey("secret"), null);
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.wayline.server;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.JsonFormat;
 import com.sun.management.ThreadMXBean;
@@ -109,7 +110,7 @@ final class ClientCallBenchmark {
     String tokens =
         "{tokens: [{name: b, token: %s, rights: write, key_prefixes: [''], queue_prefixes: ['']}]}";
     return new SecurityConfig(
-        new Authenticator(new TokenFile(tokens.replace("%s", TOKEN)), false),
+        new Authenticator(Suppliers.ofInstance(new TokenFile(tokens.replace("%s", TOKEN))), false),
         SecurityConfig.derivePeerKey(TOKEN),
         new Tls(
             certificate.toTempCertChainPem(),

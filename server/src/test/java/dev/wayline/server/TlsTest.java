@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.WaylineGrpc;
+import dev.wayline.server.security.RefusedException;
 import dev.wayline.server.security.SecurityConfig;
 import dev.wayline.server.security.SecurityOptions;
+import dev.wayline.server.security.Tls;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -94,8 +98,62 @@ class TlsTest {
     }
   }
 
-  private SecurityConfig loadSecurity(X509Bundle certificate, String... extraFlags)
-      throws IOException {
+  @Test
+  void expiredCertificateIsRefused() throws Exception {
+    X509Bundle expired =
+        new CertificateBuilder()
+            .subject("CN=wayline")
+            .notBefore(Instant.EPOCH)
+            .notAfter(Instant.EPOCH.plusSeconds(60))
+            .buildIssuedBy(AUTHORITY);
+    assertThatThrownBy(() -> loadSecurity(expired)).hasMessageContaining("expired at 1970");
+  }
+
+  @Test
+  void keyOfAnotherCertificateIsRefused() throws Exception {
+    File certificate =
+        Files.writeString(directory.resolve("cert"), AUTHORITY.getCertificatePEM()).toFile();
+    File key =
+        Files.writeString(directory.resolve("key"), OTHER_AUTHORITY.getPrivateKeyPEM()).toFile();
+    assertThatThrownBy(() -> new Tls(certificate, key, null, false, null))
+        .hasMessageContaining("is not the key of");
+  }
+
+  @Test
+  void changedFilesApplyWithoutARestart() throws Exception {
+    String tokens = "{tokens: [{name: a, rights: read, token: 0123456789abcdef-old}]}";
+    Path tokenFile = Files.writeString(directory.resolve("tokens"), tokens);
+    SecurityConfig security =
+        loadSecurity(directory, issueCertificate(OTHER_AUTHORITY), "--token-file=" + tokenFile);
+    try (TestServer server = new TestServer(security)) {
+      assertThat(callGrpc(server, null)).isEqualTo(Status.Code.UNAVAILABLE);
+      assertThat(isAccepted(security, "old")).isTrue();
+
+      Files.writeString(tokenFile, tokens.replace("old", "newer"));
+      loadSecurity(directory, issueCertificate(AUTHORITY));
+
+      TestServer.waitUntil(() -> callGrpc(server, null) == Status.Code.UNAUTHENTICATED);
+      TestServer.waitUntil(() -> isAccepted(security, "newer"));
+      assertThat(isAccepted(security, "old")).isFalse();
+    }
+  }
+
+  private static boolean isAccepted(SecurityConfig security, String tokenSuffix) {
+    try {
+      return security
+              .authenticator()
+              .authenticateCaller("Bearer 0123456789abcdef-" + tokenSuffix, false)
+          != null;
+    } catch (RefusedException _) {
+      return false;
+    }
+  }
+
+  private SecurityConfig loadSecurity(X509Bundle certificate, String... extraFlags) throws IOException {
+    return loadSecurity(Files.createTempDirectory(directory, "tls"), certificate, extraFlags);
+  }
+
+  private static SecurityConfig loadSecurity(Path directory, X509Bundle certificate, String... extraFlags) throws IOException {
     List<String> flags = Lists.newArrayList(extraFlags);
     flags.add(
         "--tls-cert="

@@ -1,6 +1,7 @@
 package dev.wayline.client;
 
 import dev.wayline.api.Limits;
+import dev.wayline.api.ReloadingValue;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -10,13 +11,16 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +37,8 @@ public final class ClientOptions {
 
   final List<String> endpoints;
   final @Nullable String preferredEndpoint;
-  final @Nullable String bearerToken;
-  final ChannelCredentials credentials;
+  final @Nullable Supplier<String> bearerToken;
+  final Supplier<ChannelCredentials> credentials;
   final String owner;
   final Duration callTimeout;
   final Duration resumeTimeout;
@@ -91,9 +95,11 @@ public final class ClientOptions {
   /** Builds {@link ClientOptions}. It may be changed and used again after {@link #build}. */
   public static final class Builder {
     private final List<String> endpoints;
-    private @Nullable SslContextBuilder tls;
+    private boolean usesTls;
+    private List<Path> trustFiles = List.of();
+    private List<Path> identityFiles = List.of();
     private @Nullable String preferredEndpoint;
-    private @Nullable String bearerToken;
+    private @Nullable Supplier<String> bearerToken;
     private String owner = "java-" + ProcessHandle.current().pid();
     private Duration callTimeout = Duration.ofSeconds(30);
     private Duration resumeTimeout = DEFAULT_RESUME_TIMEOUT;
@@ -132,32 +138,46 @@ public final class ClientOptions {
 
     /** Sets the bearer token. A byte order mark and surrounding whitespace are ignored. */
     public Builder setBearerToken(String token) {
+      String parsed = parseBearerToken(token);
+      bearerToken = () -> parsed;
+      return this;
+    }
+
+    /** Reads the bearer token from a file. A changed file applies to later connections. */
+    public Builder setBearerTokenFile(Path file) throws IOException {
+      bearerToken =
+          new ReloadingValue<>(
+              List.of(file),
+              () -> parseBearerToken(Files.readString(file)),
+              Builder::logReloadFailure);
+      return this;
+    }
+
+    private static String parseBearerToken(String token) {
       String stripped = token.replace("\uFEFF", "").strip();
       if (!stripped.matches("\\p{Graph}+")) {
         throw new IllegalArgumentException(
             "bearer token must be non-empty printable ASCII without spaces");
       }
-      bearerToken = stripped;
-      return this;
+      return stripped;
     }
 
     /** Enables TLS, by default with the JVM's trusted certificates. */
     public Builder enableTls() {
-      getOrCreateTls();
+      usesTls = true;
       return this;
     }
 
     /** Enables TLS and trusts only the certificates in a PEM file. */
     public Builder setTrustedCertificates(Path certificates) throws IOException {
-      getOrCreateTls().trustManager(certificates.toRealPath().toFile());
-      return this;
+      trustFiles = checkExistence(certificates);
+      return enableTls();
     }
 
     /** Enables mutual TLS with a PEM certificate chain and an unencrypted PKCS #8 PEM key. */
     public Builder setClientCertificate(Path certificateChain, Path privateKey) throws IOException {
-      getOrCreateTls()
-          .keyManager(certificateChain.toRealPath().toFile(), privateKey.toRealPath().toFile());
-      return this;
+      identityFiles = checkExistence(certificateChain, privateKey);
+      return enableTls();
     }
 
     /** Sets the label shown as the owner of this client's leases. Default: {@code java-<pid>}. */
@@ -210,20 +230,44 @@ public final class ClientOptions {
       return new ClientOptions(this);
     }
 
-    private SslContextBuilder getOrCreateTls() {
-      if (tls == null) {
-        tls = GrpcSslContexts.forClient();
+    /** Keeps symbolic links, because Kubernetes replaces a secret by changing one. */
+    private static List<Path> checkExistence(Path... files) throws IOException {
+      for (Path file : files) {
+        file.getFileSystem().provider().checkAccess(file);
       }
-      return tls;
+      return List.of(files);
     }
 
-    /** Creates one TLS context, which every connection with these options shares. */
-    private ChannelCredentials createCredentials() {
+    private static void logReloadFailure(Exception failure) {
+      System.getLogger(ClientOptions.class.getName())
+          .log(System.Logger.Level.WARNING, "Keeping the previous credentials", failure);
+    }
+
+    private static ChannelCredentials loadTls(List<Path> trust, List<Path> identity)
+        throws SSLException {
+      SslContextBuilder tls = GrpcSslContexts.forClient();
+      if (!trust.isEmpty()) {
+        tls.trustManager(trust.get(0).toFile());
+      }
+      if (!identity.isEmpty()) {
+        tls.keyManager(identity.get(0).toFile(), identity.get(1).toFile());
+      }
+      return NettySslContextChannelCredentials.create(tls.build());
+    }
+
+    /** Every connection with these options shares one TLS context, until its files change. */
+    private Supplier<ChannelCredentials> createCredentials() {
+      if (!usesTls) {
+        return InsecureChannelCredentials::create;
+      }
+      List<Path> trust = trustFiles;
+      List<Path> identity = identityFiles;
       try {
-        return tls == null
-            ? InsecureChannelCredentials.create()
-            : NettySslContextChannelCredentials.create(tls.build());
-      } catch (SSLException e) {
+        return new ReloadingValue<>(
+            Stream.concat(trust.stream(), identity.stream()).toList(),
+            () -> loadTls(trust, identity),
+            Builder::logReloadFailure);
+      } catch (IOException e) {
         throw new IllegalArgumentException("the TLS settings are invalid: " + e.getMessage(), e);
       }
     }

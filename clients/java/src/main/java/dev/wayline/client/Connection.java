@@ -87,7 +87,7 @@ final class Connection {
     this.endpoint = endpoint;
     loop = dispatcher.loop;
     NettyChannelBuilder builder =
-        createChannelBuilder(endpoint.address, dispatcher.options.credentials)
+        createChannelBuilder(endpoint.address, dispatcher.options.credentials.get())
             .eventLoopGroup(loop)
             .channelType(NioSocketChannel.class)
             .directExecutor()
@@ -97,7 +97,7 @@ final class Connection {
             .maxInboundMessageSize(Limits.MAX_FRAME_BYTES);
     if (dispatcher.options.bearerToken != null) {
       Metadata headers = new Metadata();
-      headers.put(AUTHORIZATION, "Bearer " + dispatcher.options.bearerToken);
+      headers.put(AUTHORIZATION, "Bearer " + dispatcher.options.bearerToken.get());
       builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
     }
     var factory = dispatcher.options.channelFactory;

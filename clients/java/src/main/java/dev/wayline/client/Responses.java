@@ -9,6 +9,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads responses, and creates the failures that do not arrive in a {@code ResponseBatch}. */
@@ -55,8 +56,13 @@ final class Responses {
   }
 
   static String describeStatus(Status status) {
-    if (status.getCause() != null && status.getCause().getMessage() != null) {
-      return status.getCause().getMessage();
+    Throwable cause = status.getCause();
+    // OpenSSL reports every refused certificate as a "General OpenSslEngine problem".
+    while (cause instanceof SSLException && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    if (cause != null && cause.getMessage() != null) {
+      return cause.getMessage();
     }
     return status.getDescription() == null
         ? "the stream ended with status " + status.getCode()

@@ -1,6 +1,7 @@
 package dev.wayline.server.security;
 
 import dev.wayline.api.v1.FailureCode;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokens null when requests need no bearer token
  */
-public record Authenticator(@Nullable TokenFile tokens, boolean requiresCertificate) {
+public record Authenticator(@Nullable Supplier<TokenFile> tokens, boolean requiresCertificate) {
   public static final Authenticator DISABLED = new Authenticator(null, false);
 
   private static final String SCHEME = "Bearer ";
@@ -34,7 +35,8 @@ public record Authenticator(@Nullable TokenFile tokens, boolean requiresCertific
           FailureCode.UNAUTHENTICATED,
           "This server requires the header 'Authorization: Bearer TOKEN'.");
     }
-    Principal principal = tokens.findPrincipal(authorization.substring(SCHEME.length()).strip());
+    Principal principal =
+        tokens.get().findPrincipal(authorization.substring(SCHEME.length()).strip());
     if (principal == null) {
       throw new RefusedException(
           FailureCode.UNAUTHENTICATED, "The bearer token is not in this server's token file.");

@@ -3,12 +3,16 @@ package dev.wayline.server.security;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
+import dev.wayline.api.ReloadingValue;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
-import javax.net.ssl.SSLException;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The security flags of {@code wayline server}. Secrets come only from files. */
@@ -85,10 +89,24 @@ public final class SecurityOptions {
     return new SecurityConfig(authenticator, SecurityConfig.derivePeerKey(peerSecret), loadTls());
   }
 
-  private @Nullable TokenFile loadTokens() {
-    if (tokenFile == null) {
+  private @Nullable Supplier<TokenFile> loadTokens() {
+    File file = tokenFile;
+    if (file == null) {
       return null;
     }
+    try {
+      return new ReloadingValue<>(
+          List.of(file.toPath()),
+          () -> parseTokens(file),
+          failure ->
+              LoggerFactory.getLogger(TokenFile.class)
+                  .error("Keeping the previous tokens: {}", failure.getMessage()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static TokenFile parseTokens(File tokenFile) {
     String text = readFile("--token-file", tokenFile);
     try {
       return new TokenFile(text);
@@ -114,7 +132,7 @@ public final class SecurityOptions {
         "--tls-require-client-cert requires --tls-ca.");
     try {
       return new Tls(certificateFile, keyFile, authorityFile, requiresClientCertificate, peerName);
-    } catch (SSLException | IllegalArgumentException exception) {
+    } catch (IOException | IllegalArgumentException exception) {
       throw new IllegalArgumentException(
           "Cannot load the TLS files: "
               + exception.getMessage()

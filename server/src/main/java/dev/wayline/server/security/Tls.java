@@ -3,6 +3,7 @@ package dev.wayline.server.security;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import dev.wayline.api.ReloadingValue;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
@@ -11,18 +12,28 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** TLS for the listener and for connections to other servers, both with one certificate. */
 public final class Tls {
-  private final SslContext serverContext;
-  private final SslContext peerContext;
+  private static final Logger LOGGER = LoggerFactory.getLogger(Tls.class);
+
+  private final Supplier<Contexts> contexts;
   private final @Nullable String peerName;
 
+  private record Contexts(SslContext server, SslContext peer) {}
+
   /**
-   * Loads PEM files.
+   * Loads PEM files. Changes to them apply to later connections.
    *
    * @param authorityFile the issuers of peers' and clients' certificates; when null, peers are
    *     verified with the JDK's trust store
@@ -34,12 +45,29 @@ public final class Tls {
       @Nullable File authorityFile,
       boolean requestsClientCertificate,
       @Nullable String peerName)
-      throws SSLException {
+      throws IOException {
     checkArgument(
         authorityFile != null || !requestsClientCertificate,
         "requestsClientCertificate requires authorityFile");
     this.peerName = peerName;
-    this.serverContext =
+    List<Path> files =
+        Stream.concat(Stream.of(certificateFile, keyFile), Stream.ofNullable(authorityFile))
+            .map(File::toPath)
+            .toList();
+    this.contexts =
+        new ReloadingValue<>(
+            files,
+            () -> loadContexts(certificateFile, keyFile, authorityFile, requestsClientCertificate),
+            failure -> LOGGER.error("Keeping the previous TLS files: {}", failure.getMessage()));
+  }
+
+  private static Contexts loadContexts(
+      File certificateFile,
+      File keyFile,
+      @Nullable File authorityFile,
+      boolean requestsClientCertificate)
+      throws SSLException {
+    SslContext server =
         SslContextBuilder.forServer(certificateFile, keyFile)
             .trustManager(authorityFile)
             .clientAuth(requestsClientCertificate ? ClientAuth.OPTIONAL : ClientAuth.NONE)
@@ -53,21 +81,26 @@ public final class Tls {
                     ApplicationProtocolNames.HTTP_1_1,
                     ApplicationProtocolNames.HTTP_2))
             .build();
-    this.peerContext =
+    CertificateCheck.checkContext(server, certificateFile, keyFile);
+    SslContext peer =
         SslContextBuilder.forClient()
             .keyManager(certificateFile, keyFile)
             .trustManager(authorityFile)
             .endpointIdentificationAlgorithm("HTTPS")
             .build();
+    return new Contexts(server, peer);
   }
 
   public SslHandler createServerHandler(Channel channel) {
-    return serverContext.newHandler(channel.alloc());
+    return contexts.get().server.newHandler(channel.alloc());
   }
 
   public SslHandler createPeerHandler(Channel channel, HostAndPort address) {
-    return peerContext.newHandler(
-        channel.alloc(), peerName != null ? peerName : address.getHost(), address.getPort());
+    return contexts
+        .get()
+        .peer
+        .newHandler(
+            channel.alloc(), peerName != null ? peerName : address.getHost(), address.getPort());
   }
 
   /** Returns whether the remote side of {@code channel} has presented a trusted certificate. */

@@ -1,10 +1,11 @@
 package dev.wayline.integration;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 /** promtool tests the rules on made-up series, so it would miss a renamed metric. */
 class AlertRulesTest extends CliFixture {
@@ -14,11 +15,18 @@ class AlertRulesTest extends CliFixture {
     String urls = String.join(",", cluster.getEndpoints());
     String metrics = shell.runScript("curl --silent --fail 'http://{" + urls + "}/metrics'");
 
-    assertThat(findMetricNames(Files.readString(Shell.REPOSITORY.resolve("deploy/prometheus-alerts.yaml"))))
-        .isNotEmpty().isSubsetOf(findMetricNames(metrics));
+    assertThat(
+            findMetricNames(
+                Files.readString(Shell.REPOSITORY.resolve("deploy/prometheus-alerts.yaml"))))
+        .isNotEmpty()
+        .isSubsetOf(findMetricNames(metrics));
   }
 
   private static List<String> findMetricNames(String text) {
-    return Pattern.compile("wayline_\\w+").matcher(text).results().map(match -> match.group()).toList();
+    return Pattern.compile("wayline_\\w+")
+        .matcher(text)
+        .results()
+        .map(match -> match.group())
+        .toList();
   }
 }

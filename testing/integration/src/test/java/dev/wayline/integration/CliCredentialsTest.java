@@ -2,7 +2,11 @@ package dev.wayline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.client.ClientOptions;
+import dev.wayline.client.Outcome;
+import dev.wayline.client.WaylineClient;
 import dev.wayline.cluster.LocalCluster;
+import dev.wayline.integration.support.Waits;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +22,7 @@ class CliCredentialsTest {
           """
           openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem \\
             -subj /CN=test -addext subjectAltName=IP:127.0.0.1
+          openssl req -x509 -newkey rsa:2048 -nodes -keyout other-key.pem -out other.pem -subj /CN=other
           openssl rand -hex 16 >token
           openssl rand -hex 16 >secret
           jq -R '{tokens: [{name: "test", token: ., rights: "write", key_prefixes: [""]}]}' token >tokens.json
@@ -39,7 +44,28 @@ class CliCredentialsTest {
         assertThat(shell.runScript(run + " --bearer-token-file token -- wayline lease get a"))
             .contains("held: true");
         shell.assertFailure(run + " -- true", 84, "UNAUTHENTICATED");
+        assertThat(
+                shell
+                    .startScript("wayline lease get a --tls-ca other.pem --timeout 5s")
+                    .awaitResult()
+                    .errors())
+            .contains("certification path");
+        verifyRotation(shell, cluster);
       }
+    }
+  }
+
+  private void verifyRotation(Shell shell, LocalCluster cluster) throws Exception {
+    shell.runScript("ln -s other.pem rotated-ca; ln -s secret rotated-token");
+    ClientOptions options =
+        ClientOptions.newBuilder(cluster.getEndpoints())
+            .setTrustedCertificates(directory.resolve("rotated-ca"))
+            .setClientCertificate(directory.resolve("cert.pem"), directory.resolve("key.pem"))
+            .setBearerTokenFile(directory.resolve("rotated-token"))
+            .build();
+    shell.runScript("ln -sf cert.pem rotated-ca; ln -sf token rotated-token");
+    try (WaylineClient client = new WaylineClient(options)) {
+      Waits.pollUntil(() -> client.getLease("a"), outcome -> outcome instanceof Outcome.Applied);
     }
   }
 }
