@@ -26,7 +26,8 @@ The simulation never ran `recover`. `RecoveryRun` now does, on every 25th seed, 
 The earlier objection was that simultaneous starts conflict. They do not where tags are hashes of the content, because the tag stays the same. With opaque tags
 *and* lagging reads, one server opens the bucket for each read lag. A start costs two more writes in a row.
 
-A damaged `alarm` used to count as generation 1, which let a recovered bucket open. It now keeps servers from starting until `recover` replaces it, and running servers ignore it.
+A damaged `alarm` used to count as generation 1, which let a recovered bucket open. It now keeps servers from starting until `recover` replaces it, and running servers ignore it. At first three identical damaged
+reads were enough, as for other objects. Seed 111661 damaged the same one of its 14 bytes three times in transit, so it now takes six.
 
 ## Running servers
 

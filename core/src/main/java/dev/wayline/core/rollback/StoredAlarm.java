@@ -14,9 +14,11 @@ import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.GetResult;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
+import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.Alarm;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -24,6 +26,9 @@ import java.util.function.IntConsumer;
 public final class StoredAlarm {
   /** Reported for a damaged object, which may have had any minimum. */
   private static final int UNKNOWN_GENERATION = Integer.MAX_VALUE;
+
+  /** The object has about 14 bytes, so even damage in transit is sometimes the same three times. */
+  private static final int MAX_DAMAGED_READ_COUNT = 4;
 
   private final StoreClient store;
 
@@ -110,33 +115,32 @@ public final class StoredAlarm {
   }
 
   private StoreRequest<GetResult> readVersion(Consumer<Reading> onReading) {
+    AtomicInteger damagedReadCount = new AtomicInteger();
     return store.getObject(
         ObjectNames.ALARM,
         Priority.CONTROL,
         (result, _) -> {
-          if (result instanceof Failed) {
-            return false;
+          if (result instanceof Found found) {
+            try {
+              Alarm alarm =
+                  Envelope.decodeObject(found.body(), Envelope.Kind.ALARM, Alarm.parser());
+              onReading.accept(new Reading(alarm.getMinGeneration(), new IfMatch(found.tag())));
+            } catch (CorruptObjectException e) {
+              if (damagedReadCount.incrementAndGet() < MAX_DAMAGED_READ_COUNT) {
+                return false;
+              }
+              store.reportCorruption(ObjectNames.ALARM, e.getMessage());
+              onReading.accept(new Reading(UNKNOWN_GENERATION, new IfMatch(found.tag())));
+            }
+          } else if (result instanceof NotFound) {
+            onReading.accept(new Reading(0, new IfAbsent()));
           }
-          onReading.accept(
-              result instanceof Found found
-                  ? new Reading(decodeMinGeneration(found), new IfMatch(found.tag()))
-                  : new Reading(0, new IfAbsent()));
-          return true;
+          return !(result instanceof Failed);
         });
   }
 
   private static ByteString encodeAlarm(int minGeneration) {
     return Envelope.encodeObject(
         Envelope.Kind.ALARM, Alarm.newBuilder().setMinGeneration(minGeneration).build());
-  }
-
-  private int decodeMinGeneration(Found found) {
-    try {
-      return Envelope.decodeObject(found.body(), Envelope.Kind.ALARM, Alarm.parser())
-          .getMinGeneration();
-    } catch (CorruptObjectException e) {
-      store.reportCorruption(ObjectNames.ALARM, e.getMessage());
-      return UNKNOWN_GENERATION;
-    }
   }
 }
