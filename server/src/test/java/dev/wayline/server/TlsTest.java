@@ -149,11 +149,13 @@ class TlsTest {
     }
   }
 
-  private SecurityConfig loadSecurity(X509Bundle certificate, String... extraFlags) throws IOException {
+  private SecurityConfig loadSecurity(X509Bundle certificate, String... extraFlags)
+      throws IOException {
     return loadSecurity(Files.createTempDirectory(directory, "tls"), certificate, extraFlags);
   }
 
-  private static SecurityConfig loadSecurity(Path directory, X509Bundle certificate, String... extraFlags) throws IOException {
+  private static SecurityConfig loadSecurity(
+      Path directory, X509Bundle certificate, String... extraFlags) throws IOException {
     List<String> flags = Lists.newArrayList(extraFlags);
     flags.add(
         "--tls-cert="
