@@ -1,5 +1,8 @@
 package dev.wayline.core.table;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
@@ -12,40 +15,40 @@ import java.util.List;
  * <pre>row count (4) | offset of each row, and of the end (4 each) | rows</pre>
  */
 final class Block {
-  private final ByteBuffer buffer;
+  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  final byte[] bytes;
 
   Block(byte[] bytes) {
-    this.buffer = ByteBuffer.wrap(bytes);
+    this.bytes = bytes;
   }
 
-  static Block encodeRows(List<Row> rows) {
-    int offset = Integer.BYTES * (rows.size() + 2);
-    ByteBuffer buffer = ByteBuffer.allocate(offset + rows.stream().mapToInt(Row::getSize).sum());
-    buffer.putInt(rows.size()).putInt(offset);
-    for (Row row : rows) {
-      offset += row.getSize();
-      buffer.putInt(offset);
+  /** Encodes the first {@code rowCount} rows, which end at {@code rowEnds} of {@code rows}. */
+  static Block encodeRows(byte[] rows, int[] rowEnds, int rowCount) {
+    int headerBytes = Integer.BYTES * (rowCount + 2);
+    ByteBuffer buffer = ByteBuffer.allocate(headerBytes + rowEnds[rowCount - 1]);
+    buffer.putInt(rowCount).putInt(headerBytes);
+    for (int index = 0; index < rowCount; index++) {
+      buffer.putInt(headerBytes + rowEnds[index]);
     }
-    rows.forEach(row -> row.getEncoded().copyTo(buffer));
-    return new Block(buffer.array());
+    return new Block(buffer.put(rows, 0, buffer.remaining()).array());
   }
 
   ByteString toByteString() {
-    return UnsafeByteOperations.unsafeWrap(buffer.array());
+    return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
   int getSize() {
-    return buffer.capacity();
+    return bytes.length;
   }
 
   int getRowCount() {
-    return buffer.getInt(0);
+    return (int) INTS.get(bytes, 0);
   }
 
   Row getRow(int index) {
     int offset = getOffset(index);
-    return new Row(
-        UnsafeByteOperations.unsafeWrap(buffer.array(), offset, getOffset(index + 1) - offset));
+    return new Row(bytes, offset, getOffset(index + 1) - offset);
   }
 
   /** Returns the index of the first row at or above {@code key}, or else the row count. */
@@ -54,9 +57,9 @@ final class Block {
     int high = getRowCount();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int start = getOffset(middle) + Short.BYTES;
-      int end = start + buffer.getShort(start - Short.BYTES);
-      if (Arrays.compareUnsigned(buffer.array(), start, end, key.bytes, 0, key.bytes.length) < 0) {
+      int offset = getOffset(middle);
+      int keyEnd = Row.getKeyEnd(bytes, offset);
+      if (Arrays.compareUnsigned(bytes, offset + Row.KEY_OFFSET, keyEnd, key.bytes, 0, key.bytes.length) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -65,7 +68,7 @@ final class Block {
     return low;
   }
 
-  private int getOffset(int index) {
-    return buffer.getInt(Integer.BYTES * (index + 1));
+  int getOffset(int index) {
+    return (int) INTS.get(bytes, Integer.BYTES * (index + 1));
   }
 }

@@ -30,7 +30,7 @@ final class Flush {
   private static final class TreeFlush {
     final Tree tree;
     final StoredLayer.Builder layer = StoredLayer.newBuilder();
-    final List<Row> absorbedRows = new ArrayList<>();
+    List<List<Block>> absorbedBlocks = List.of();
     List<Layer> absorbedLayers = List.of();
     List<Row> originalRows = List.of();
     List<Row> storedRows = List.of();
@@ -57,32 +57,25 @@ final class Flush {
               flush.tree.selectMerge(
                   flush.tree.estimateFlushedBytes(getMaxKeptBytes()), limits.segmentBytes() / 8);
           flush.absorbedLayers.forEach(layer -> layer.isLocked = true);
-          readAbsorbed(flush, RowKey.MIN, () -> onRead.accept(flush));
+          readAbsorbed(flush, () -> onRead.accept(flush));
         },
         _ -> writeObject(onDone),
         _ -> {});
   }
 
-  private void readAbsorbed(TreeFlush flush, RowKey start, Runnable onRead) {
-    LayerMerge.readPage(
-        table,
-        flush.absorbedLayers,
-        start,
-        limits.segmentBytes() / 8,
-        page -> {
-          flush.absorbedRows.addAll(page.rows());
-          if (page.next() == null) {
-            onRead.run();
-          } else {
-            readAbsorbed(flush, page.next(), onRead);
-          }
-        },
-        failure -> {
-          LayerMerge.unlockAfterFailure(flush.absorbedLayers, failure);
-          flush.absorbedLayers = List.of();
-          flush.absorbedRows.clear();
-          onRead.run();
-        });
+  private void readAbsorbed(TreeFlush flush, Runnable onRead) {
+    new TreeReader(table.fetcher, flush.tree)
+        .runQuery(
+            reader -> flush.absorbedLayers.stream().map(reader::listBlocks).toList(),
+            blocks -> {
+              flush.absorbedBlocks = blocks;
+              onRead.run();
+            },
+            failure -> {
+              LayerMerge.unlockAfterFailure(flush.absorbedLayers, failure);
+              flush.absorbedLayers = List.of();
+              onRead.run();
+            });
   }
 
   private void writeObject(Runnable onDone) {
@@ -90,13 +83,18 @@ final class Flush {
     int size = suffixes.stream().mapToInt(suffix -> suffix.data().size()).sum();
     for (TreeFlush flush : trees) {
       flush.originalRows = flush.tree.beginFlush(MAX_INLINE_BYTES);
-      size += mergeRows(flush, flush.originalRows).stream().mapToInt(Row::getSize).sum();
+      size += mergeRows(flush, flush.originalRows, _ -> {});
     }
     ObjectBuilder builder = content.getStager().createBuilder(size);
     for (TreeFlush flush : trees) {
       flush.storedRows = flush.originalRows.stream().map(row -> movePayload(row, builder)).toList();
     }
-    trees.forEach(flush -> builder.appendSegment(flush.layer, mergeRows(flush, flush.storedRows)));
+    for (TreeFlush flush : trees) {
+      SegmentBuilder segment = new SegmentBuilder(limits.blockBytes());
+      if (mergeRows(flush, flush.storedRows, cursor -> cursor.copyRowTo(segment)) > 0) {
+        builder.appendSegment(flush.layer, segment);
+      }
+    }
     List<Payload> recordParts =
         suffixes.stream().map(suffix -> builder.appendBytes(suffix.data())).toList();
     Consumer<Boolean> finish =
@@ -125,24 +123,22 @@ final class Flush {
     }
   }
 
-  private static List<Row> mergeRows(TreeFlush flush, List<Row> newRows) {
-    List<Row> merged = new ArrayList<>(newRows.size() + flush.absorbedRows.size());
-    PeekingIterator<Row> absorbed = Iterators.peekingIterator(flush.absorbedRows.iterator());
-    for (Row row : newRows) {
-      while (absorbed.hasNext() && absorbed.peek().getKey().isBefore(row.getKey())) {
-        merged.add(absorbed.next());
-      }
-      if (absorbed.hasNext() && absorbed.peek().getKey().equals(row.getKey())) {
-        absorbed.next();
-      }
-      merged.add(row);
-    }
-    absorbed.forEachRemaining(merged::add);
+  /** Visits the rows of the new layer, and returns their size. */
+  private static int mergeRows(TreeFlush flush, List<Row> newRows, Consumer<RowCursor> visitor) {
+    List<RowCursor> cursors = new ArrayList<>();
+    flush.absorbedBlocks.forEach(blocks -> cursors.add(RowCursor.overBlocks(blocks.iterator(), RowKey.MIN)));
+    cursors.add(RowCursor.overRows(newRows.iterator()));
     // A tombstone has nothing to hide in the oldest layer.
-    if (flush.absorbedLayers.size() == flush.tree.layers.size()) {
-      merged.removeIf(Row::isTombstone);
+    boolean dropsTombstones = flush.absorbedLayers.size() == flush.tree.layers.size();
+    RowMerger merger = new RowMerger(cursors);
+    int byteCount = 0;
+    for (RowCursor cursor = merger.getCursor(); cursor != null; cursor = merger.advanceKey()) {
+      if (!dropsTombstones || !cursor.isTombstone) {
+        visitor.accept(cursor);
+        byteCount += cursor.rowBytes;
+      }
     }
-    return merged;
+    return byteCount;
   }
 
   private Row movePayload(Row row, ObjectBuilder builder) {

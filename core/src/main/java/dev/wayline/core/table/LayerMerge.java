@@ -42,20 +42,6 @@ final class LayerMerge {
     this.onDone = onDone;
   }
 
-  /** Reads the newest rows and tombstones of {@code layers}. */
-  static void readPage(
-      Table table,
-      List<Layer> layers,
-      RowKey start,
-      int maxBytes,
-      Consumer<RowPage> onPage,
-      Consumer<Failure> onFailure) {
-    Tree view = new Tree(StoredTree.getDefaultInstance(), true, table.memory);
-    view.layers.addAll(layers);
-    new TreeReader(table.fetcher, view)
-        .runQuery(reader -> reader.scanRows(start, RowKey.MAX, maxBytes, true), onPage, onFailure);
-  }
-
   /** Damaged layers stay locked, so that the newer ones are still merged. */
   static void unlockAfterFailure(List<Layer> layers, Failure failure) {
     layers.forEach(layer -> layer.isLocked = failure.getCode() == FailureCode.DATA_CORRUPTED);
@@ -72,29 +58,30 @@ final class LayerMerge {
       onDone.run();
     } else {
       // A timer, unlike a queued task, lets the loop read its sockets first.
-      scope.scheduleTask(
-          1,
-          () ->
-              readPage(
-                  table,
-                  inputs,
-                  start,
-                  // A page of several blocks reads them together, and each only once.
-                  Math.max(limits.segmentBytes() / 16, 8 * limits.blockBytes()),
-                  this::acceptPage,
-                  this::abortMerge));
+      scope.scheduleTask(1, () -> copyPage(start));
     }
   }
 
-  private void acceptPage(RowPage page) {
-    for (Row row : page.rows()) {
-      if (!dropsTombstones || !row.isTombstone()) {
-        segment.addRow(row);
-      }
+  private void copyPage(RowKey start) {
+    // A page of several blocks reads them together, and each only once.
+    int pageBytes = Math.max(limits.segmentBytes() / 16, 8 * limits.blockBytes());
+    Tree view = new Tree(StoredTree.getDefaultInstance(), true, table.memory);
+    view.layers.addAll(inputs);
+    new TreeReader(table.fetcher, view)
+        .runQuery(
+            reader -> reader.visitRows(start, RowKey.MAX, pageBytes, this::copyRow),
+            next -> finishPage(next.orElse(null)),
+            this::abortMerge);
+  }
+
+  private void copyRow(RowCursor cursor) {
+    if (!dropsTombstones || !cursor.isTombstone) {
+      cursor.copyRowTo(segment);
     }
-    RowKey next = page.next();
+  }
+
+  private void finishPage(@Nullable RowKey next) {
     if (segment.getByteCount() < (next == null ? 1 : limits.segmentBytes())) {
-      segment.detachOpenRows();
       continueAt(next);
       return;
     }

@@ -1,5 +1,11 @@
 package dev.wayline.core.table;
 
+import dev.wayline.core.proto.DataObject;
+import dev.wayline.core.proto.Payload;
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.CodedInputStream;
+import com.google.common.primitives.Chars;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -21,14 +27,20 @@ import org.jspecify.annotations.Nullable;
  * <pre>key length (2) | key | Entry</pre>
  */
 public final class Row {
+  static final int KEY_OFFSET = Short.BYTES;
+
   private static final Entry TOMBSTONE = Entry.newBuilder().setTombstone(true).build();
-  private static final ByteString ENCODED_TOMBSTONE = TOMBSTONE.toByteString();
+  private static final byte[] ENCODED_TOMBSTONE = TOMBSTONE.toByteArray();
 
   private final RowKey key;
   private final int size;
   private final boolean isTombstone;
   private @Nullable Entry entry;
-  private @Nullable ByteString encoded;
+
+  /** Has the encoded row at {@code offset}. It can be a whole block. */
+  private byte @Nullable [] array;
+
+  private int offset;
 
   public Row(RowKey key, Entry entry) {
     this.key = key;
@@ -38,12 +50,56 @@ public final class Row {
   }
 
   Row(ByteString encoded) {
-    int keyLength = Ints.fromBytes((byte) 0, (byte) 0, encoded.byteAt(0), encoded.byteAt(1));
-    this.key = RowKey.copyOf(encoded.substring(Short.BYTES, Short.BYTES + keyLength));
-    this.encoded = encoded;
-    size = encoded.size();
-    isTombstone =
-        size == getEntryOffset() + ENCODED_TOMBSTONE.size() && encoded.endsWith(ENCODED_TOMBSTONE);
+    this(encoded.toByteArray(), 0, encoded.size());
+  }
+
+  Row(byte[] array, int offset, int size) {
+    int keyEnd = getKeyEnd(array, offset);
+    this.key = new RowKey(Arrays.copyOfRange(array, offset + KEY_OFFSET, keyEnd));
+    this.array = array;
+    this.offset = offset;
+    this.size = size;
+    isTombstone = isTombstoneEntry(array, keyEnd, offset + size);
+  }
+
+  static int getKeyEnd(byte[] array, int rowStart) {
+    return rowStart + KEY_OFFSET + Chars.fromBytes(array[rowStart], array[rowStart + 1]);
+  }
+
+  static boolean isTombstoneEntry(byte[] array, int entryStart, int entryEnd) {
+    return Arrays.equals(array, entryStart, entryEnd, ENCODED_TOMBSTONE, 0, ENCODED_TOMBSTONE.length);
+  }
+
+  /** Returns {@code payload.object.nonce} of an encoded entry, without decoding the rest. */
+  static long readPayloadNonce(byte[] array, int entryStart, int entryEnd) {
+    CodedInputStream input = CodedInputStream.newInstance(array, entryStart, entryEnd - entryStart);
+    try {
+      return tryEnterMessage(input, Entry.PAYLOAD_FIELD_NUMBER)
+              && tryEnterMessage(input, Payload.OBJECT_FIELD_NUMBER)
+              && trySeekField(input, DataObject.NONCE_FIELD_NUMBER)
+          ? input.readFixed64()
+          : 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean tryEnterMessage(CodedInputStream input, int fieldNumber) throws IOException {
+    boolean isFound = trySeekField(input, fieldNumber);
+    if (isFound) {
+      var _ = input.pushLimit(input.readRawVarint32());
+    }
+    return isFound;
+  }
+
+  private static boolean trySeekField(CodedInputStream input, int fieldNumber) throws IOException {
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      if (WireFormat.getTagFieldNumber(tag) == fieldNumber) {
+        return true;
+      }
+      var _ = input.skipField(tag);
+    }
+    return false;
   }
 
   static Row createTombstone(RowKey key) {
@@ -60,16 +116,12 @@ public final class Row {
       try {
         entry =
             Envelope.parseKnownFields(
-                requireNonNull(encoded).substring(getEntryOffset()), Entry.parser());
+                UnsafeByteOperations.unsafeWrap(requireNonNull(array), offset + getEntryOffset(), size - getEntryOffset()), Entry.parser());
       } catch (CorruptObjectException e) {
         throw new IllegalStateException("The row " + key + " cannot be used: " + e.getMessage(), e);
       }
     }
     return entry;
-  }
-
-  void detachFromBlock() {
-    encoded = UnsafeByteOperations.unsafeWrap(getEncoded().toByteArray());
   }
 
   boolean isTombstone() {
@@ -81,23 +133,28 @@ public final class Row {
   }
 
   ByteString getEncoded() {
-    if (encoded == null) {
-      byte[] bytes = new byte[getSize()];
-      ByteBuffer.wrap(bytes).putShort((short) key.bytes.length).put(key.bytes);
-      try {
-        getEntry()
-            .writeTo(
-                CodedOutputStream.newInstance(
-                    bytes, getEntryOffset(), bytes.length - getEntryOffset()));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      encoded = UnsafeByteOperations.unsafeWrap(bytes);
+    if (array == null) {
+      byte[] encoded = new byte[size];
+      writeTo(encoded, 0);
+      array = encoded;
     }
-    return encoded;
+    return UnsafeByteOperations.unsafeWrap(array, offset, size);
+  }
+
+  void writeTo(byte[] target, int targetOffset) {
+    if (array != null) {
+      System.arraycopy(array, offset, target, targetOffset, size);
+      return;
+    }
+    ByteBuffer.wrap(target, targetOffset, size).putShort((short) key.bytes.length).put(key.bytes);
+    try {
+      getEntry().writeTo(CodedOutputStream.newInstance(target, targetOffset + getEntryOffset(), size - getEntryOffset()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private int getEntryOffset() {
-    return Short.BYTES + key.bytes.length;
+    return KEY_OFFSET + key.bytes.length;
   }
 }

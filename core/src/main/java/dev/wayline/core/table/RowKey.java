@@ -1,5 +1,8 @@
 package dev.wayline.core.table;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -12,14 +15,37 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable byte string. Rows are sorted by it, with unsigned bytes and big-endian numbers. */
 public final class RowKey implements Comparable<RowKey> {
+  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   static final RowKey MIN = new RowKey(new byte[0]);
   static final RowKey MAX = new RowKey(new byte[] {-1});
 
   final byte[] bytes;
+
+  /** The first 8 bytes, padded with zeros. They decide most comparisons without a cache miss. */
+  final long prefix;
+
   private long fingerprint;
 
   RowKey(byte[] bytes) {
     this.bytes = bytes;
+    prefix = readPrefix(bytes, 0, bytes.length);
+  }
+
+  static long readPrefix(byte[] array, int start, int end) {
+    if (end - start >= Long.BYTES) {
+      return (long) LONGS.get(array, start);
+    }
+    long padded = 0;
+    for (int index = start; index < end; index++) {
+      padded |= Byte.toUnsignedLong(array[index]) << (Long.SIZE - Byte.SIZE * (index - start + 1));
+    }
+    return padded;
+  }
+
+  /** Returns a hash that is part of the storage format. */
+  static long computeFingerprint(byte[] array, int start, int end) {
+    return Hashing.farmHashFingerprint64().hashBytes(array, start, end - start).asLong();
   }
 
   public static RowKey copyOf(ByteString bytes) {
@@ -86,10 +112,9 @@ public final class RowKey implements Comparable<RowKey> {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
-  /** Returns a hash that is part of the storage format. */
   long getFingerprint() {
     if (fingerprint == 0) {
-      fingerprint = Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
+      fingerprint = computeFingerprint(bytes, 0, bytes.length);
     }
     return fingerprint;
   }

@@ -1,17 +1,22 @@
 package dev.wayline.core.table;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.wayline.core.proto.SegmentIndex;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /** Encodes sorted rows into blocks as they arrive, so that a segment's rows are never objects. */
 final class SegmentBuilder {
   private final int blockBytes;
   private final List<Block> blocks = new ArrayList<>();
-  private final List<Row> openRows = new ArrayList<>();
-  private final LongStream.Builder fingerprints = LongStream.builder();
+  private byte[] openRows = new byte[1024];
+  private int[] openRowEnds = new int[64];
+  private long[] fingerprints = new long[64];
   private int openBytes;
+  private int openRowCount;
   private int byteCount;
   private int rowCount;
   private int tombstoneCount;
@@ -21,20 +26,15 @@ final class SegmentBuilder {
   }
 
   void addRow(Row row) {
-    openRows.add(row);
-    fingerprints.add(row.getKey().getFingerprint());
-    openBytes += row.getSize();
-    byteCount += row.getSize();
-    rowCount++;
-    tombstoneCount += row.isTombstone() ? 1 : 0;
-    if (openBytes >= blockBytes) {
-      closeBlock();
-    }
+    openRows = Bytes.ensureCapacity(openRows, openBytes + row.getSize(), openBytes);
+    row.writeTo(openRows, openBytes);
+    countRow(row.getSize(), row.getKey().getFingerprint(), row.isTombstone());
   }
 
-  /** Copies the rows that are in no block yet. Each would keep its source block in memory. */
-  void detachOpenRows() {
-    openRows.forEach(Row::detachFromBlock);
+  void addEncodedRow(byte[] array, int offset, int size, long fingerprint, boolean isTombstone) {
+    openRows = Bytes.ensureCapacity(openRows, openBytes + size, openBytes);
+    System.arraycopy(array, offset, openRows, openBytes, size);
+    countRow(size, fingerprint, isTombstone);
   }
 
   int getByteCount() {
@@ -51,16 +51,29 @@ final class SegmentBuilder {
 
   /** Adds the filter to {@code index}, and returns the blocks. No row may follow. */
   List<Block> finishSegment(SegmentIndex.Builder index) {
-    if (!openRows.isEmpty()) {
+    if (openRowCount > 0) {
       closeBlock();
     }
-    BlockIndex.addFilter(index, fingerprints.build().toArray());
+    BlockIndex.addFilter(index, Arrays.copyOf(fingerprints, rowCount));
     return blocks;
   }
 
+  private void countRow(int size, long fingerprint, boolean isTombstone) {
+    openBytes += size;
+    byteCount += size;
+    tombstoneCount += isTombstone ? 1 : 0;
+    openRowEnds = Ints.ensureCapacity(openRowEnds, openRowCount + 1, openRowCount);
+    openRowEnds[openRowCount++] = openBytes;
+    fingerprints = Longs.ensureCapacity(fingerprints, rowCount + 1, rowCount);
+    fingerprints[rowCount++] = fingerprint;
+    if (openBytes >= blockBytes) {
+      closeBlock();
+    }
+  }
+
   private void closeBlock() {
-    blocks.add(Block.encodeRows(openRows));
-    openRows.clear();
+    blocks.add(Block.encodeRows(openRows, openRowEnds, openRowCount));
     openBytes = 0;
+    openRowCount = 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.wayline.core.table;
 
+import com.google.common.collect.ImmutableList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -86,35 +87,46 @@ public final class TreeReader {
    * and tombstones, so a page can be empty before the end.
    */
   public RowPage scanRows(RowKey start, RowKey end, int maxBytes) {
-    return scanRows(start, end, maxBytes, false);
+    List<Row> rows = new ArrayList<>();
+    Consumer<RowCursor> collectRow =
+        cursor -> {
+          if (!cursor.isTombstone) {
+            rows.add(cursor.getRow());
+          }
+        };
+    return new RowPage(rows, visitRows(start, end, maxBytes, collectRow).orElse(null));
   }
 
-  RowPage scanRows(RowKey start, RowKey end, int maxBytes, boolean includesTombstones) {
+  /**
+   * Visits a page of rows and tombstones, and returns where the next page starts. It reports a miss
+   * only before its first row, so a query that consists of this call visits no row twice.
+   */
+  Optional<RowKey> visitRows(RowKey start, RowKey end, int maxBytes, Consumer<RowCursor> visitor) {
     int missCount = misses.size();
-    Queue<Cursor> cursors = new PriorityQueue<>();
-    new Cursor(tree.iterateInline(start), tree.layers.size()).advanceIn(cursors, end);
-    for (int index = 0; index < tree.layers.size(); index++) {
-      new Cursor(new LayerIterator(tree.layers.get(index), start, end, 8 * maxBytes), index)
-          .advanceIn(cursors, end);
+    List<RowCursor> cursors = new ArrayList<>(tree.layers.size() + 1);
+    for (Layer layer : tree.layers) {
+      cursors.add(RowCursor.overBlocks(new BlockIterator(layer, start, end, 8 * maxBytes), start));
     }
-    List<Row> rows = new ArrayList<>();
+    cursors.add(RowCursor.overRows(tree.iterateInline(start)));
+    RowMerger merger = new RowMerger(cursors);
     int byteCount = 0;
-    while (!cursors.isEmpty() && misses.size() == missCount) {
-      Row row = requireNonNull(cursors.element().row);
-      if (includesTombstones || !row.isTombstone()) {
-        rows.add(row);
-      }
-      byteCount += row.getSize();
-      while (!cursors.isEmpty() && cursors.element().getKey().equals(row.getKey())) {
-        cursors.remove().advanceIn(cursors, end);
-      }
+    RowCursor cursor = misses.size() == missCount ? merger.getCursor() : null;
+    while (cursor != null && cursor.isBefore(end)) {
+      visitor.accept(cursor);
+      byteCount += cursor.rowBytes;
+      cursor = merger.advanceKey();
       if (byteCount >= maxBytes || misses.size() > missCount) {
         // The rows so far are complete, so the missing block is left to the next page.
         misses.subList(missCount, misses.size()).clear();
-        return new RowPage(rows, row.getKey().getSuccessor());
+        return Optional.of(merger.getPassedKey().getSuccessor());
       }
     }
-    return new RowPage(rows, null);
+    return Optional.empty();
+  }
+
+  /** Returns all blocks of a small layer. */
+  List<Block> listBlocks(Layer layer) {
+    return ImmutableList.copyOf(new BlockIterator(layer, RowKey.MIN, RowKey.MAX, (int) layer.getByteCount()));
   }
 
   private @Nullable Row findRow(Layer layer, RowKey key, long fingerprint) {
@@ -158,47 +170,16 @@ public final class TreeReader {
     return block;
   }
 
-  /** One input of a scan. Of equal keys, the one from the newest layer comes first. */
-  private static final class Cursor implements Comparable<Cursor> {
-    private final Iterator<Row> rows;
-    private final int layerIndex;
-    private @Nullable Row row;
-
-    Cursor(Iterator<Row> rows, int layerIndex) {
-      this.rows = rows;
-      this.layerIndex = layerIndex;
-    }
-
-    void advanceIn(Queue<Cursor> cursors, RowKey end) {
-      row = rows.hasNext() ? rows.next() : null;
-      if (row != null && row.getKey().isBefore(end)) {
-        cursors.add(this);
-      }
-    }
-
-    RowKey getKey() {
-      return requireNonNull(row).getKey();
-    }
-
-    @Override
-    public int compareTo(Cursor other) {
-      int order = getKey().compareTo(other.getKey());
-      return order != 0 ? order : Integer.compare(other.layerIndex, layerIndex);
-    }
-  }
-
-  /** A layer's rows from a key on. It ends early at a miss. */
-  private final class LayerIterator extends AbstractIterator<Row> {
+  /** A layer's blocks from a key on. It ends early at a miss. */
+  private final class BlockIterator extends AbstractIterator<Block> {
     private final List<SegmentRef> segments;
     private final RowKey start;
     private final RowKey end;
     private final int readAheadBytes;
     private int segmentIndex;
     private int nextBlockNumber;
-    private @Nullable Block block;
-    private int rowIndex;
 
-    LayerIterator(Layer layer, RowKey start, RowKey end, int readAheadBytes) {
+    BlockIterator(Layer layer, RowKey start, RowKey end, int readAheadBytes) {
       this.segments = layer.getSegments();
       this.start = start;
       this.end = end;
@@ -207,15 +188,9 @@ public final class TreeReader {
     }
 
     @Override
-    protected @Nullable Row computeNext() {
-      if (block == null || rowIndex == block.getRowCount()) {
-        block = openNextBlock();
-        if (block == null) {
-          return endOfData();
-        }
-        rowIndex = block.findCeiling(start);
-      }
-      return block.getRow(rowIndex++);
+    protected @Nullable Block computeNext() {
+      Block block = openNextBlock();
+      return block == null ? endOfData() : block;
     }
 
     private @Nullable Block openNextBlock() {
