@@ -54,18 +54,34 @@ final class Evacuation {
   }
 
   void start() {
-    acceptPage(new RowPage(table.listResident(RowKey.MIN), RowKey.MIN));
+    table.forEachResident(
+        (key, entry) -> {
+          if (isSource(entry.getPayload().getObject().getNonce())) {
+            addFoundRow(key, entry);
+          }
+        });
+    continueAt(RowKey.MIN);
   }
 
-  private void acceptPage(RowPage page) {
-    for (Row row : page.rows()) {
-      Payload payload = row.getEntry().getPayload();
-      if (sources.containsKey(payload.getObject().getNonce())) {
-        foundRows.add(new Row(row.getKey(), row.getEntry()));
-        foundBytes += payload.getLength();
-      }
+  private void visitPagedRow(RowCursor cursor) {
+    if (isSource(cursor.getPayloadNonce())) {
+      Row row = cursor.getRow();
+      addFoundRow(row.getKey(), row.getEntry());
     }
-    scanStart = page.next();
+  }
+
+  private boolean isSource(long nonce) {
+    return nonce != 0 && sources.containsKey(nonce);
+  }
+
+  /** The new row does not keep a block in memory. */
+  private void addFoundRow(RowKey key, Entry entry) {
+    foundRows.add(new Row(key, entry));
+    foundBytes += entry.getPayload().getLength();
+  }
+
+  private void continueAt(@Nullable RowKey start) {
+    scanStart = start;
     scope.scheduleTask(1, this::runStep);
   }
 
@@ -75,8 +91,8 @@ final class Evacuation {
         sources.values().stream().mapToLong(usage -> usage.payloadBytes).sum() > foundBytes;
     if (start != null && isAnyLeft && foundBytes < segmentBytes / 2) {
       table.readPaged(
-          reader -> reader.scanRows(start, RowKey.MAX, segmentBytes / 32),
-          this::acceptPage,
+          reader -> reader.visitRows(start, RowKey.MAX, segmentBytes / 32, this::visitPagedRow),
+          next -> continueAt(next.orElse(null)),
           _ -> onDone.run());
     } else if (foundRows.isEmpty()) {
       onDone.run();

@@ -1,5 +1,6 @@
 package dev.wayline.core.table;
 
+import java.util.function.BiConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -91,6 +92,15 @@ public final class Table {
     }
     rows.sort(Comparator.comparing(Row::getKey));
     return rows;
+  }
+
+  /** Visits the resident rows in any order. */
+  void forEachResident(BiConsumer<RowKey, Entry> visitor) {
+    for (ResidentRow row : residentRows.values()) {
+      if (row.entry != null) {
+        visitor.accept(row.key, row.entry);
+      }
+    }
   }
 
   public void putResident(RowKey key, Entry entry) {
