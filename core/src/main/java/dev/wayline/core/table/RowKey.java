@@ -121,7 +121,7 @@ public final class RowKey implements Comparable<RowKey> {
 
   @Override
   public int compareTo(RowKey other) {
-    return Arrays.compareUnsigned(bytes, other.bytes);
+    return prefix != other.prefix ? Long.compareUnsigned(prefix, other.prefix) : Arrays.compareUnsigned(bytes, other.bytes);
   }
 
   public boolean isBefore(RowKey other) {

@@ -19,20 +19,24 @@ final class Tree {
   static final int MERGE_FACTOR = 4;
 
   /** The objects of an inline row, with and without those of its decoded entry. */
-  private static final int PAGED_SLOT_BYTES = 400;
+  private static final int PAGED_SLOT_BYTES = 430;
 
   private static final int RESIDENT_SLOT_BYTES = 100;
 
   /** Oldest first. */
   final List<Layer> layers = new ArrayList<>();
 
-  private final Map<RowKey, Slot> inlineSlots;
+  private final Map<RowKey, Slot> inlineSlots = new LinkedHashMap<>(4);
+
+  /** The same slots, for scans. The resident tree sorts them only on demand. */
+  private final @Nullable NavigableMap<RowKey, Slot> sortedSlots;
+
   private final MemoryAccount memory;
   private final int slotBytes;
   private long inlineBytes;
 
   private static final class Slot {
-    final Row row;
+    Row row;
 
     /** Whether a removal needs a tombstone. */
     boolean mayBeInLayer;
@@ -43,11 +47,10 @@ final class Tree {
     }
   }
 
-  /** Creates a tree. Unless {@code isPaged}, its inline rows are sorted only on demand. */
   Tree(StoredTree stored, boolean isPaged, MemoryAccount memory) {
     this.memory = memory;
     slotBytes = isPaged ? PAGED_SLOT_BYTES : RESIDENT_SLOT_BYTES;
-    inlineSlots = isPaged ? new TreeMap<>() : new LinkedHashMap<>(4);
+    sortedSlots = isPaged ? new TreeMap<>() : null;
     stored.getLayersList().forEach(layer -> layers.add(new Layer(layer)));
     stored.getRowsList().forEach(encoded -> putRow(new Row(encoded), !layers.isEmpty()));
   }
@@ -61,13 +64,18 @@ final class Tree {
 
   /** Stores a row or a tombstone. {@code isReplacement} says whether its key had an entry. */
   void putRow(Row row, boolean isReplacement) {
-    Slot slot = new Slot(row, isReplacement);
-    Slot previous = inlineSlots.put(row.getKey(), slot);
-    countInline(row, 1);
-    if (previous != null) {
-      countInline(previous.row, -1);
-      slot.mayBeInLayer = previous.mayBeInLayer;
+    Slot slot = inlineSlots.get(row.getKey());
+    if (slot == null) {
+      slot = new Slot(row, isReplacement);
+      inlineSlots.put(row.getKey(), slot);
+      if (sortedSlots != null) {
+        sortedSlots.put(row.getKey(), slot);
+      }
+    } else {
+      countInline(slot.row, -1);
+      slot.row = row;
     }
+    countInline(row, 1);
     if (!slot.mayBeInLayer && row.isTombstone()) {
       removeInline(row);
     }
@@ -96,8 +104,8 @@ final class Tree {
   }
 
   private Collection<Slot> listSorted(RowKey start) {
-    if (inlineSlots instanceof NavigableMap<RowKey, Slot> sorted) {
-      return sorted.tailMap(start, true).values();
+    if (sortedSlots != null) {
+      return sortedSlots.tailMap(start, true).values();
     }
     List<Slot> slots = new ArrayList<>(inlineSlots.values());
     if (!start.equals(RowKey.MIN)) {
@@ -128,6 +136,9 @@ final class Tree {
 
   void removeInline(Row row) {
     inlineSlots.remove(row.getKey());
+    if (sortedSlots != null) {
+      sortedSlots.remove(row.getKey());
+    }
     countInline(row, -1);
   }
 
