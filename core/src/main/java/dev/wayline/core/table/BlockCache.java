@@ -1,5 +1,6 @@
 package dev.wayline.core.table;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.core.proto.SegmentRef;
@@ -42,12 +43,14 @@ public final class BlockCache {
   static final class Region<V> {
     private final SequencedMap<Address, V> values = new LinkedHashMap<>(16, 0.75f, true);
     private final ToIntFunction<V> weigher;
+    private final Consumer<V> onRemoval;
     private final long capacityBytes;
     private long usedBytes;
 
-    Region(long capacityBytes, ToIntFunction<V> weigher) {
+    Region(long capacityBytes, ToIntFunction<V> weigher, Consumer<V> onRemoval) {
       this.capacityBytes = capacityBytes;
       this.weigher = weigher;
+      this.onRemoval = onRemoval;
     }
 
     @Nullable V get(Address address) {
@@ -65,7 +68,10 @@ public final class BlockCache {
 
     void remove(Address address) {
       V value = values.remove(address);
-      usedBytes -= value == null ? 0 : weigher.applyAsInt(value);
+      if (value != null) {
+ usedBytes -= weigher.applyAsInt(value);
+ onRemoval.accept(value);
+}
     }
 
     boolean hasFreeSpace() {
@@ -74,8 +80,8 @@ public final class BlockCache {
   }
 
   public BlockCache(long capacityBytes) {
-    indexes = new Region<>(capacityBytes / 3, BlockIndex::estimateMemoryBytes);
-    blocks = new Region<>(capacityBytes - capacityBytes / 3, block -> block.getSize() + 160);
+    indexes = new Region<>(capacityBytes / 3, BlockIndex::estimateMemoryBytes, BlockIndex::removeLink);
+    blocks = new Region<>(capacityBytes - capacityBytes / 3, block -> block.getSize() + 160, _ -> {});
   }
 
   public long getUsedBytes() {

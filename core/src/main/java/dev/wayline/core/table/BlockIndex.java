@@ -1,5 +1,6 @@
 package dev.wayline.core.table;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Ints;
 import dev.wayline.core.proto.SegmentIndex;
 import dev.wayline.core.proto.SegmentRef;
@@ -17,6 +18,7 @@ final class BlockIndex {
   private final int[] checksums;
   private final RowKey[] lastKeys;
   private final int[] offsets;
+  private Runnable unlink = () -> {};
 
   BlockIndex(SegmentRef segment, SegmentIndex stored) {
     filter = IntStream.range(0, stored.getFilterCount()).mapToLong(stored::getFilter).toArray();
@@ -35,6 +37,19 @@ final class BlockIndex {
       words[selectWord(fingerprint, words.length)] |= computeMask(fingerprint);
     }
     Arrays.stream(words).forEach(index::addFilter);
+  }
+
+  /** Stores this index at {@code position} of {@code links}, until {@link #removeLink}. */
+  void setLink(@Nullable BlockIndex[] links, int position) {
+    if (!equals(links[position])) {
+      removeLink();
+      links[position] = this;
+      unlink = () -> links[position] = null;
+    }
+  }
+
+  void removeLink() {
+    unlink.run();
   }
 
   boolean mayContain(long fingerprint) {

@@ -1,5 +1,6 @@
 package dev.wayline.core.table;
 
+import org.jspecify.annotations.Nullable;
 import dev.wayline.core.proto.SegmentRef;
 import dev.wayline.core.proto.StoredLayer;
 import java.util.Arrays;
@@ -11,6 +12,9 @@ final class Layer {
   private final RowKey[] firstKeys;
   private final long byteCount;
 
+  /** The index of each segment that a lookup has used, for as long as the cache holds it. */
+  final @Nullable BlockIndex[] cachedIndexes;
+
   /** Set while a merge reads the layer, and for good once one has found it damaged. */
   boolean isLocked;
 
@@ -20,6 +24,7 @@ final class Layer {
         getSegments().stream()
             .map(segment -> RowKey.copyOf(segment.getFirstKey()))
             .toArray(RowKey[]::new);
+    cachedIndexes = new BlockIndex[firstKeys.length];
     byteCount = getSegments().stream().mapToLong(SegmentRef::getBlockBytes).sum();
   }
 
@@ -29,6 +34,13 @@ final class Layer {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  /** Returns false if a cached filter rules {@code key} out, as it does in most layers. */
+  boolean mayContain(RowKey key) {
+    int segmentIndex = cachedIndexes.length == 1 ? 0 : findSegment(key);
+    BlockIndex index = segmentIndex < 0 ? null : cachedIndexes[segmentIndex];
+    return index == null || index.mayContain(key.getFingerprint());
   }
 
   /** Returns the index of the last segment that starts at or below {@code key}, or -1. */

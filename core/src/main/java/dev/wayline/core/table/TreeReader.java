@@ -130,13 +130,13 @@ public final class TreeReader {
   }
 
   private @Nullable Row findRow(Layer layer, RowKey key, long fingerprint) {
-    int segmentIndex = layer.findSegment(key);
+    int segmentIndex = layer.mayContain(key) ? layer.findSegment(key) : -1;
     if (segmentIndex < 0) {
       return null;
     }
     SegmentRef segment = layer.getSegments().get(segmentIndex);
     int readAheadBytes = fetcher.getLookupReadAheadBytes();
-    BlockIndex index = getIndex(segment, readAheadBytes);
+    BlockIndex index = getIndex(layer, segmentIndex, readAheadBytes);
     if (index == null || !index.mayContain(fingerprint)) {
       return null;
     }
@@ -149,9 +149,13 @@ public final class TreeReader {
     return row != null && row.getKey().equals(key) ? row : null;
   }
 
-  private @Nullable BlockIndex getIndex(SegmentRef segment, int readAheadBytes) {
+  private @Nullable BlockIndex getIndex(Layer layer, int segmentIndex, int readAheadBytes) {
+    SegmentRef segment = layer.getSegments().get(segmentIndex);
     Address address = Address.ofIndex(segment);
     BlockIndex index = fetcher.cache.indexes.get(address);
+    if (index != null) {
+      index.setLink(layer.cachedIndexes, segmentIndex);
+    }
     index = index == null && fetched != null ? fetched.indexes().get(address) : index;
     if (index == null) {
       misses.add(new Miss(segment, null, 0, readAheadBytes));
@@ -172,6 +176,7 @@ public final class TreeReader {
 
   /** A layer's blocks from a key on. It ends early at a miss. */
   private final class BlockIterator extends AbstractIterator<Block> {
+    private final Layer layer;
     private final List<SegmentRef> segments;
     private final RowKey start;
     private final RowKey end;
@@ -180,6 +185,7 @@ public final class TreeReader {
     private int nextBlockNumber;
 
     BlockIterator(Layer layer, RowKey start, RowKey end, int readAheadBytes) {
+      this.layer = layer;
       this.segments = layer.getSegments();
       this.start = start;
       this.end = end;
@@ -198,7 +204,7 @@ public final class TreeReader {
         SegmentRef segment = segments.get(segmentIndex);
         BlockIndex index =
             RowKey.copyOf(segment.getFirstKey()).isBefore(end)
-                ? getIndex(segment, readAheadBytes)
+                ? getIndex(layer, segmentIndex, readAheadBytes)
                 : null;
         if (index == null) {
           return null;
