@@ -71,6 +71,10 @@ final class SpaceMap {
   }
 
   void replacePayload(Payload previous, Payload next) {
+    // Most changes keep the payload, and the lookups would cost several cache misses.
+    if (next.getLength() == previous.getLength() && next.getObject().equals(previous.getObject())) {
+      return;
+    }
     if (next.hasObject()) {
       // An object that the map has forgotten is deleted after the commit that forgot it.
       long nonce = next.getObject().getNonce();
