@@ -18,4 +18,12 @@ public record CoreLimits(
   public static CoreLimits forHeap(long heapBytes) {
     return new CoreLimits(heapBytes / 4, 32 << 10, 4 << 20, 6000, 60_000);
   }
+
+  /**
+   * Returns the largest payload that a delayed run keeps in its row. Such runs are read in the
+   * order of their due times, so a payload anywhere else costs a read of its own.
+   */
+  public int getMaxDelayedRowBytes() {
+    return blockBytes / 16;
+  }
 }

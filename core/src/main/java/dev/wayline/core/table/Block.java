@@ -1,13 +1,12 @@
 package dev.wayline.core.table;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Sorted rows in one array: the unit that is read, verified and cached.
@@ -15,7 +14,8 @@ import java.util.List;
  * <pre>row count (4) | offset of each row, and of the end (4 each) | rows</pre>
  */
 final class Block {
-  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   final byte[] bytes;
 
@@ -59,7 +59,9 @@ final class Block {
       int middle = (low + high) >>> 1;
       int offset = getOffset(middle);
       int keyEnd = Row.getKeyEnd(bytes, offset);
-      if (Arrays.compareUnsigned(bytes, offset + Row.KEY_OFFSET, keyEnd, key.bytes, 0, key.bytes.length) < 0) {
+      if (Arrays.compareUnsigned(
+              bytes, offset + Row.KEY_OFFSET, keyEnd, key.bytes, 0, key.bytes.length)
+          < 0) {
         low = middle + 1;
       } else {
         high = middle;

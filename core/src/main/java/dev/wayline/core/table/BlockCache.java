@@ -1,11 +1,11 @@
 package dev.wayline.core.table;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.core.proto.SegmentRef;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +69,9 @@ public final class BlockCache {
     void remove(Address address) {
       V value = values.remove(address);
       if (value != null) {
- usedBytes -= weigher.applyAsInt(value);
- onRemoval.accept(value);
-}
+        usedBytes -= weigher.applyAsInt(value);
+        onRemoval.accept(value);
+      }
     }
 
     boolean hasFreeSpace() {
@@ -80,8 +80,10 @@ public final class BlockCache {
   }
 
   public BlockCache(long capacityBytes) {
-    indexes = new Region<>(capacityBytes / 3, BlockIndex::estimateMemoryBytes, BlockIndex::removeLink);
-    blocks = new Region<>(capacityBytes - capacityBytes / 3, block -> block.getSize() + 160, _ -> {});
+    indexes =
+        new Region<>(capacityBytes / 3, BlockIndex::estimateMemoryBytes, BlockIndex::removeLink);
+    blocks =
+        new Region<>(capacityBytes - capacityBytes / 3, block -> block.getSize() + 160, _ -> {});
   }
 
   public long getUsedBytes() {

@@ -1,11 +1,11 @@
 package dev.wayline.core.table;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Ints;
 import dev.wayline.core.proto.SegmentIndex;
 import dev.wayline.core.proto.SegmentRef;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Locates the blocks of one segment, and rules out most keys that it does not have. */
 final class BlockIndex {

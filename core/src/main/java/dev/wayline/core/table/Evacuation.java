@@ -13,7 +13,6 @@ import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.table.SpaceMap.Usage;
-import dev.wayline.core.table.TreeReader.RowPage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,9 @@
 package dev.wayline.core.table;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.port.CoreLimits;
+import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.StoredLayer;
 import java.util.ArrayList;
@@ -55,7 +54,8 @@ final class Flush {
         (flush, onRead, _) -> {
           flush.absorbedLayers =
               flush.tree.selectMerge(
-                  flush.tree.estimateFlushedBytes(getMaxKeptBytes()), limits.segmentBytes() / 8);
+                  flush.tree.estimateFlushedBytes(row -> getMovedData(row).size()),
+                  limits.segmentBytes() / 8);
           flush.absorbedLayers.forEach(layer -> layer.isLocked = true);
           readAbsorbed(flush, () -> onRead.accept(flush));
         },
@@ -126,7 +126,8 @@ final class Flush {
   /** Visits the rows of the new layer, and returns their size. */
   private static int mergeRows(TreeFlush flush, List<Row> newRows, Consumer<RowCursor> visitor) {
     List<RowCursor> cursors = new ArrayList<>();
-    flush.absorbedBlocks.forEach(blocks -> cursors.add(RowCursor.overBlocks(blocks.iterator(), RowKey.MIN)));
+    flush.absorbedBlocks.forEach(
+        blocks -> cursors.add(RowCursor.overBlocks(blocks.iterator(), RowKey.MIN)));
     cursors.add(RowCursor.overRows(newRows.iterator()));
     // A tombstone has nothing to hide in the oldest layer.
     boolean dropsTombstones = flush.absorbedLayers.size() == flush.tree.layers.size();
@@ -150,13 +151,18 @@ final class Flush {
             row.getEntry().toBuilder().setPayload(builder.appendPayload(data)).build());
   }
 
-  /** A payload that is not much larger than a reference stays in its row. */
+  /** Returns the payload, unless it stays in its row. */
   private ByteString getMovedData(Row row) {
-    ByteString data = row.getEntry().getPayload().getData();
-    return data.size() > getMaxKeptBytes() ? data : ByteString.EMPTY;
-  }
-
-  private int getMaxKeptBytes() {
-    return limits.blockBytes() / 256;
+    // Such a payload is not much larger than a reference.
+    int maxKeptBytes = limits.blockBytes() / 256;
+    if (row.getSize() <= maxKeptBytes) {
+      return ByteString.EMPTY;
+    }
+    Entry entry = row.getEntry();
+    ByteString data = entry.getPayload().getData();
+    boolean isDelayed = entry.getRun().getDueWallMs() != 0;
+    return data.size() > (isDelayed ? limits.getMaxDelayedRowBytes() : maxKeptBytes)
+        ? data
+        : ByteString.EMPTY;
   }
 }

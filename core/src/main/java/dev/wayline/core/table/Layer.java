@@ -1,10 +1,10 @@
 package dev.wayline.core.table;
 
-import org.jspecify.annotations.Nullable;
 import dev.wayline.core.proto.SegmentRef;
 import dev.wayline.core.proto.StoredLayer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable, sorted part of a tree, cut into segments of a bounded size. */
 final class Layer {

@@ -6,9 +6,7 @@ import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;
-import dev.wayline.core.table.TreeReader.RowPage;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Merges adjacent layers of any size into one, a page in each task and a segment in each write. */

@@ -1,23 +1,22 @@
 package dev.wayline.core.table;
 
-import dev.wayline.core.proto.DataObject;
-import dev.wayline.core.proto.Payload;
-import com.google.protobuf.WireFormat;
-import com.google.protobuf.CodedInputStream;
-import com.google.common.primitives.Chars;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Chars;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Payload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +66,8 @@ public final class Row {
   }
 
   static boolean isTombstoneEntry(byte[] array, int entryStart, int entryEnd) {
-    return Arrays.equals(array, entryStart, entryEnd, ENCODED_TOMBSTONE, 0, ENCODED_TOMBSTONE.length);
+    return Arrays.equals(
+        array, entryStart, entryEnd, ENCODED_TOMBSTONE, 0, ENCODED_TOMBSTONE.length);
   }
 
   /** Returns {@code payload.object.nonce} of an encoded entry, without decoding the rest. */
@@ -84,7 +84,8 @@ public final class Row {
     }
   }
 
-  private static boolean tryEnterMessage(CodedInputStream input, int fieldNumber) throws IOException {
+  private static boolean tryEnterMessage(CodedInputStream input, int fieldNumber)
+      throws IOException {
     boolean isFound = trySeekField(input, fieldNumber);
     if (isFound) {
       var _ = input.pushLimit(input.readRawVarint32());
@@ -116,7 +117,9 @@ public final class Row {
       try {
         entry =
             Envelope.parseKnownFields(
-                UnsafeByteOperations.unsafeWrap(requireNonNull(array), offset + getEntryOffset(), size - getEntryOffset()), Entry.parser());
+                UnsafeByteOperations.unsafeWrap(
+                    requireNonNull(array), offset + getEntryOffset(), size - getEntryOffset()),
+                Entry.parser());
       } catch (CorruptObjectException e) {
         throw new IllegalStateException("The row " + key + " cannot be used: " + e.getMessage(), e);
       }
@@ -148,7 +151,10 @@ public final class Row {
     }
     ByteBuffer.wrap(target, targetOffset, size).putShort((short) key.bytes.length).put(key.bytes);
     try {
-      getEntry().writeTo(CodedOutputStream.newInstance(target, targetOffset + getEntryOffset(), size - getEntryOffset()));
+      getEntry()
+          .writeTo(
+              CodedOutputStream.newInstance(
+                  target, targetOffset + getEntryOffset(), size - getEntryOffset()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

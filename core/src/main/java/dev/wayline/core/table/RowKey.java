@@ -1,21 +1,22 @@
 package dev.wayline.core.table;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.objectstore.Digests.Digest;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable byte string. Rows are sorted by it, with unsigned bytes and big-endian numbers. */
 public final class RowKey implements Comparable<RowKey> {
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   static final RowKey MIN = new RowKey(new byte[0]);
   static final RowKey MAX = new RowKey(new byte[] {-1});
@@ -121,7 +122,9 @@ public final class RowKey implements Comparable<RowKey> {
 
   @Override
   public int compareTo(RowKey other) {
-    return prefix != other.prefix ? Long.compareUnsigned(prefix, other.prefix) : Arrays.compareUnsigned(bytes, other.bytes);
+    return prefix != other.prefix
+        ? Long.compareUnsigned(prefix, other.prefix)
+        : Arrays.compareUnsigned(bytes, other.bytes);
   }
 
   public boolean isBefore(RowKey other) {

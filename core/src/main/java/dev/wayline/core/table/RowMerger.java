@@ -11,7 +11,8 @@ final class RowMerger {
 
   /**
    * From {@code firstOpen} on, the indexes of the cursors that have a row, in the order of their
-   * keys and then newest first. The largest layer usually stays in front, so a heap would be slower.
+   * keys and then newest first. The largest layer usually stays in front, so a heap would be
+   * slower.
    */
   private final int[] order;
 
@@ -45,7 +46,8 @@ final class RowMerger {
     do {
       advanceFirst();
       cursor = getCursor();
-    } while (cursor != null && cursor.compareKey(passedPrefix, passedArray, passedStart, passedEnd) == 0);
+    } while (cursor != null
+        && cursor.compareKey(passedPrefix, passedArray, passedStart, passedEnd) == 0);
     return cursor;
   }
 
@@ -69,7 +71,8 @@ final class RowMerger {
 
   private boolean isBefore(int index, int otherIndex) {
     RowCursor other = cursors[otherIndex];
-    int comparison = cursors[index].compareKey(other.keyPrefix, other.keyArray, other.keyStart, other.keyEnd);
+    int comparison =
+        cursors[index].compareKey(other.keyPrefix, other.keyArray, other.keyStart, other.keyEnd);
     return comparison < 0 || (comparison == 0 && index > otherIndex);
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A log-structured merge tree: layers in the store, and newer rows inline in the root. */
@@ -90,15 +91,11 @@ final class Tree {
     return Iterators.transform(listSorted(start).iterator(), slot -> slot.row);
   }
 
-  /** Returns the size that the inline rows have in a layer, without their larger payloads. */
-  long estimateFlushedBytes(int maxKeptPayloadBytes) {
+  /** Returns the size that the inline rows have in a layer, without the payloads that move. */
+  long estimateFlushedBytes(ToIntFunction<Row> countMovedBytes) {
     long byteCount = inlineBytes;
     for (Slot slot : inlineSlots.values()) {
-      int payloadBytes =
-          slot.row.getSize() > maxKeptPayloadBytes
-              ? slot.row.getEntry().getPayload().getData().size()
-              : 0;
-      byteCount -= payloadBytes > maxKeptPayloadBytes ? payloadBytes : 0;
+      byteCount -= countMovedBytes.applyAsInt(slot.row);
     }
     return byteCount;
   }

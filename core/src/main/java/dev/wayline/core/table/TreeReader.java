@@ -1,9 +1,7 @@
 package dev.wayline.core.table;
 
-import com.google.common.collect.ImmutableList;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ImmutableList;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.proto.Entry;
@@ -12,11 +10,8 @@ import dev.wayline.core.table.BlockCache.Address;
 import dev.wayline.core.table.SegmentFetcher.Miss;
 import dev.wayline.core.table.SegmentFetcher.Parts;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +121,8 @@ public final class TreeReader {
 
   /** Returns all blocks of a small layer. */
   List<Block> listBlocks(Layer layer) {
-    return ImmutableList.copyOf(new BlockIterator(layer, RowKey.MIN, RowKey.MAX, (int) layer.getByteCount()));
+    return ImmutableList.copyOf(
+        new BlockIterator(layer, RowKey.MIN, RowKey.MAX, (int) layer.getByteCount()));
   }
 
   private @Nullable Row findRow(Layer layer, RowKey key, long fingerprint) {
