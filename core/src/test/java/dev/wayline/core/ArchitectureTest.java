@@ -53,7 +53,8 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"async", "clock", "memory", "metrics", "objectstore", "rollback"})
+  @ValueSource(
+      strings = {"async", "clock", "memory", "metrics", "objectstore", "rollback", "table", "gc"})
   void classesHaveNoCycles(String packageName) {
     slices()
         .assignedFrom(new TopLevelClasses("dev.wayline.core." + packageName))

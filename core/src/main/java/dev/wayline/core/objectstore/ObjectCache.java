@@ -45,10 +45,6 @@ final class ObjectCache {
     return usedBytes < capacityBytes - capacityBytes / 8;
   }
 
-  boolean containsPayload(Payload payload) {
-    return findRange(payload) != null;
-  }
-
   @Nullable ByteString getPayload(Payload payload) {
     CachedRange range = findRange(payload);
     if (range == null) {

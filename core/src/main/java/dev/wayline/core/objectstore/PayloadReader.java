@@ -77,13 +77,6 @@ public final class PayloadReader {
     cache.putRange(object.getNonce(), 0, body);
   }
 
-  /** Caches verified bytes again, before their parts are read one by one. */
-  public void keepInCache(Payload payload, ByteString data) {
-    if (payload.hasObject() && !cache.containsPayload(payload)) {
-      cache.putRange(payload.getObject().getNonce(), payload.getOffset(), data);
-    }
-  }
-
   public long getCacheMemoryBytes() {
     return cache.getMemoryBytes();
   }

@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable byte string. Rows are sorted by it, with unsigned bytes and big-endian numbers. */
+@SuppressWarnings("InconsistentHashCode") // The fingerprint is a function of the bytes.
 public final class RowKey implements Comparable<RowKey> {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);

@@ -28,9 +28,8 @@ final class ObjectCacheTest {
 
       expected.add(ByteString.copyFrom(bytes, start, length));
       actual.add(cache.getPayload(createPayload(nonce, rangeOffset + start, length)));
-      assertThat(cache.containsPayload(createPayload(nonce, rangeOffset - 1, 1))).isFalse();
-      assertThat(cache.containsPayload(createPayload(nonce, rangeOffset + 1, bytes.length)))
-          .isFalse();
+      assertThat(cache.getPayload(createPayload(nonce, rangeOffset - 1, 1))).isNull();
+      assertThat(cache.getPayload(createPayload(nonce, rangeOffset + 1, bytes.length))).isNull();
     }
 
     assertThat(actual).isEqualTo(expected);
