@@ -15,10 +15,13 @@ final class LatencyMonitor {
   private static final int SAMPLE_COUNT = 5;
 
   /** Fewer writes in a tick say too little about the store's latency. */
-  private static final int MIN_WRITE_COUNT = 3;
+  private static final int MIN_WRITE_COUNT = StoreLatencyWindow.WRITES_PER_SAMPLE;
 
   /** A pause of the process after which its peers may have replaced it. */
   private static final long PROCESS_STALL_MILLIS = 600;
+
+  /** A pause of the process after which even overloaded peers have replaced it. */
+  private static final long REPLACED_MILLIS = 2000;
 
   /** A lag that no load explains, because a loop refuses producers long before. */
   private static final long LOOP_STALL_MILLIS = 5000;
@@ -27,6 +30,7 @@ final class LatencyMonitor {
   private final List<LagProbe> probes;
   private final Counters counters;
   private final Deque<Health> samples = new ArrayDeque<>();
+  private final StoreLatencyWindow storeLatency = new StoreLatencyWindow();
   private Health health = Health.getDefaultInstance();
   private long tickDueMillis;
   private long writeCount;
@@ -59,6 +63,20 @@ final class LatencyMonitor {
         || probes.stream().anyMatch(probe -> probe.getLagMillis(nowMillis) > LOOP_STALL_MILLIS);
   }
 
+  boolean hasResumedFromLongPause() {
+    return controlLoop.getMonotonicMillis() - tickDueMillis > REPLACED_MILLIS;
+  }
+
+  /** Returns the latency of a store write, or 0 unless most ticks have several. */
+  long getBusyStoreLatencyMicros() {
+    return getRecentMedian(Health::getStoreLatencyUs);
+  }
+
+  List<Long> listLoopLagsMillis() {
+    long nowMillis = controlLoop.getMonotonicMillis();
+    return probes.stream().map(probe -> probe.getLagMillis(nowMillis)).toList();
+  }
+
   void takeSample(long roundTripMillis) {
     long nowMillis = controlLoop.getMonotonicMillis();
     long newWriteCount = counters.getTotal(Counter.STORE_TIMED_WRITES);
@@ -79,6 +97,7 @@ final class LatencyMonitor {
       sample.setStoreLatencyUs(
           1000 * (newWriteMillis - writeMillis) / (newWriteCount - writeCount));
     }
+    storeLatency.addWrites(newWriteCount - writeCount, newWriteMillis - writeMillis, nowMillis);
     writeCount = newWriteCount;
     writeMillis = newWriteMillis;
     writtenBytes = newWrittenBytes;
@@ -101,7 +120,7 @@ final class LatencyMonitor {
             .setRoundTripMs(getRecentMedian(Health::getRoundTripMs))
             .setCommandsPerTick(getRecentMedian(Health::getCommandsPerTick))
             .setCpuPercent(getRecentMedian(Health::getCpuPercent))
-            .setStoreLatencyUs(getRecentMedian(Health::getStoreLatencyUs))
+            .setStoreLatencyUs(storeLatency.getMedianMicros())
             .setWrittenBytesPerTick(getRecentMedian(Health::getWrittenBytesPerTick))
             .build();
   }

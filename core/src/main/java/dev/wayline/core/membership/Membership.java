@@ -1,5 +1,6 @@
 package dev.wayline.core.membership;
 
+import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -35,6 +36,12 @@ public final class Membership {
   /** Outlasts the differences between the times at which servers see a shared outage end. */
   private static final int PEER_RESPONDING_TICK_COUNT = 5;
 
+  /** How long a server whose store is back waits for its peers, before it owns every root. */
+  private static final int MAX_RETURN_TICK_COUNT = 25;
+
+  /** Servers notice the start and the end of a shared outage up to this far apart. */
+  private static final int MAX_BRIEF_ABSENCE_TICK_COUNT = 10;
+
   private final Loop loop;
   private final String address;
   private final int loopCount;
@@ -54,6 +61,9 @@ public final class Membership {
   private long viewNumber;
   private long ownersDigest;
   private long tickCount;
+  private int remainingReturnTickCount;
+  private long absentTickCount;
+  private int loggedShare = -1;
   private long peerRespondingTickCount;
 
   private enum Phase {
@@ -76,7 +86,7 @@ public final class Membership {
     void onOutageChange(Outage outage);
 
     /** Runs once a tick. {@code shedFraction} of the clients should use another server. */
-    void onHealthSample(long storeLatencyMicros, float shedFraction);
+    void onHealthSample(long storeLatencyMicros, float shedFraction, ServerStatus health);
 
     /** Runs after each read of the member list, which excludes servers below {@code level}. */
     void onFeatureLevelAgreed(int level);
@@ -155,11 +165,14 @@ public final class Membership {
     tickCount++;
     int previousShare = shares.getShare();
     peerRespondingTickCount = hasPeerWith(StoreStatus.RESPONDING) ? peerRespondingTickCount + 1 : 0;
-    storeMonitor.updateStatus(hasPeerWith(StoreStatus.SILENT));
+    // A server without roots proves its store link with probes.
+    storeMonitor.updateStatus(shares.getShare() == 0 || hasPeerWith(StoreStatus.SILENT));
     heartbeats.countTick(shares.isOverloaded(latencyMonitor.getHealth()));
     advancePhase();
     if (phase != Phase.REGISTERING && phase != Phase.DISCOVERING) {
-      outages.recordStoreSilence(storeMonitor.getSilentMillis());
+      countIsolation();
+      outages.recordStoreSilence(
+          Math.max(storeMonitor.getSilentMillis(), remainingReturnTickCount > 0 ? TICK_MILLIS : 0));
     }
     updateShare();
     updateView();
@@ -182,22 +195,58 @@ public final class Membership {
     }
   }
 
+  /** After an isolation, the store can answer before the peers do, who have the roots. */
+  private void countIsolation() {
+    if (peers.isEmpty() || peers.stream().anyMatch(Peer::isReachable)) {
+      remainingReturnTickCount = 0;
+    } else if (storeMonitor.getStatus() == StoreStatus.SILENT) {
+      remainingReturnTickCount = MAX_RETURN_TICK_COUNT;
+    } else if (remainingReturnTickCount > 0) {
+      remainingReturnTickCount--;
+    }
+  }
+
   private void detectStall() {
     if (phase == Phase.SERVING && latencyMonitor.isStalled()) {
       shares.recordStall(listOwningPeers());
+      if (latencyMonitor.hasResumedFromLongPause()) {
+        shares.recordAbsence("it was paused");
+      }
     }
   }
 
   private void updateShare() {
     detectStall();
+    ServerStatus.Builder health =
+        ServerStatus.newBuilder().addAllLoopLagsMs(latencyMonitor.listLoopLagsMillis());
     latencyMonitor.takeSample(
         LatencyMonitor.computeMedian(
             peers.stream().filter(Peer::isReachable).mapToLong(peer -> peer.roundTripMillis)));
-    if (phase == Phase.SERVING) {
+    absentTickCount = canOwn() ? 0 : absentTickCount + 1;
+    if (phase == Phase.SERVING && absentTickCount > MAX_BRIEF_ABSENCE_TICK_COUNT) {
+      shares.recordAbsence("the store does not answer it");
+    } else if (phase == Phase.SERVING) {
       shares.countTick(latencyMonitor.getHealth(), listOwningPeers());
     }
+    if (shares.getShare() != loggedShare) {
+      loggedShare = shares.getShare();
+      logger.info(
+          "{} takes {}/{} of its roots, because {}",
+          address,
+          loggedShare,
+          View.Owner.FULL_SHARE,
+          shares.getChangeReason());
+    }
+    peers.stream()
+        .filter(Peer::isReachable)
+        .forEach(peer -> health.putPeerRoundTripsMs(peer.address, peer.roundTripMillis));
+    health
+        .setShare((float) shares.getShare() / View.Owner.FULL_SHARE)
+        .setStoreWriteLatencyUs(latencyMonitor.getHealth().getStoreLatencyUs());
     listener.onHealthSample(
-        latencyMonitor.getHealth().getStoreLatencyUs(), shares.getShedFraction());
+        latencyMonitor.getBusyStoreLatencyMicros(),
+        canOwn() ? shares.getShedFraction() : 1,
+        health.build());
   }
 
   private List<Heartbeat> listOwningPeers() {
@@ -206,6 +255,9 @@ public final class Membership {
 
   /** In an outage that peers share, moving roots gains nothing and loses caches and waiters. */
   private boolean canOwn() {
+    if (remainingReturnTickCount > 0) {
+      return false;
+    }
     return storeMonitor.getStatus() != StoreStatus.SILENT
         || peers.isEmpty()
         || (peerRespondingTickCount < PEER_RESPONDING_TICK_COUNT

@@ -6,6 +6,7 @@ import dev.wayline.core.proto.Health;
 import dev.wayline.core.proto.Heartbeat;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how many eighths of its roots a server takes. A server compares its own health with its
@@ -13,7 +14,7 @@ import java.util.function.ToLongFunction;
  *
  * <p>A slow server drops to 0. Without load it may look healthy, so it stays there for a time that
  * grows with each relapse, and then rises in steps. A new server rises in the same steps while its
- * code is compiled.
+ * code is compiled, and a returning one while its caches fill.
  */
 final class ShareController {
   private static final int TICKS_PER_STEP = 8;
@@ -42,6 +43,7 @@ final class ShareController {
   private static final int SERVERS_PER_MOVE = 32;
 
   private int share = 1;
+  private String changeReason = "it is new";
   private long tickCount;
   private int slowTickCount;
   private long healthyTickCount;
@@ -51,6 +53,17 @@ final class ShareController {
 
   int getShare() {
     return share;
+  }
+
+  String getChangeReason() {
+    return changeReason;
+  }
+
+  /** Starts again from 0, because the peers have taken this server's roots over. */
+  void recordAbsence(String reason) {
+    share = 0;
+    healthyTickCount = 0;
+    changeReason = reason;
   }
 
   /** Returns the fraction of its clients that a server gives up because it was found slow. */
@@ -73,12 +86,16 @@ final class ShareController {
     if (2 * peers.size() <= owners.size()
         || peers.stream().noneMatch(peer -> peer.getUptimeMs() >= WARM_PEER_UPTIME_MILLIS)) {
       share = FULL_SHARE;
-    } else if (isSlow(health, peers)) {
+      changeReason = "too few peers are warm and healthy";
+      return;
+    }
+    String slowness = findSlowness(health, peers);
+    if (slowness != null) {
       healthyTickCount = 0;
       if (++slowTickCount >= SLOW_TICK_COUNT
           && tickCount > WARM_UP_TICK_COUNT
           && hasFewMoves(owners)) {
-        dropShare();
+        dropShare(slowness);
       }
     } else {
       slowTickCount = 0;
@@ -97,7 +114,7 @@ final class ShareController {
         && elapsedTickCount <= REPEATED_STALL_TICK_COUNT
         && hasCapacity(selectSharing(owners))
         && hasFewMoves(owners)) {
-      dropShare();
+      dropShare("it has stalled repeatedly");
     }
   }
 
@@ -106,7 +123,8 @@ final class ShareController {
   }
 
   /** Gives up every root, or delays taking them back. */
-  private void dropShare() {
+  private void dropShare(String reason) {
+    changeReason = reason;
     if (share > 0) {
       share = 0;
       backoffTickCount =
@@ -119,25 +137,39 @@ final class ShareController {
   private void raiseShare() {
     if (tickCount > backoffEndTick && ++healthyTickCount % TICKS_PER_STEP == 0) {
       share = Math.min(share + 1, FULL_SHARE);
+      changeReason = "it is healthy";
     }
     if (healthyTickCount > RECOVERED_TICK_COUNT) {
       backoffTickCount = 0;
     }
   }
 
-  private static boolean isSlow(Health own, List<Heartbeat> peers) {
-    long peerLagMillis = computeMedian(peers, Health::getLoopLagMs);
+  /** Describes why this server counts as slow, or returns null if it does not. */
+  private static @Nullable String findSlowness(Health own, List<Heartbeat> peers) {
     if (hasMoreLoad(own, peers) || !hasCapacity(peers)) {
-      return false;
+      return null;
+    }
+    long peerLagMillis = computeMedian(peers, Health::getLoopLagMs);
+    if (own.getLoopLagMs() > 4 * peerLagMillis + LAG_MARGIN_MILLIS) {
+      return describeExcess("loop lag", own.getLoopLagMs(), peerLagMillis);
+    }
+    long peerRoundTripMillis = computeMedian(peers, Health::getRoundTripMs);
+    // With one peer, a round trip does not show which end is slow.
+    if (peers.size() > 1
+        && own.getRoundTripMs() > 2 * peerRoundTripMillis + LATENCY_MARGIN_MILLIS) {
+      return describeExcess("round trip", own.getRoundTripMs(), peerRoundTripMillis);
     }
     long peerStoreMicros = computeMedian(peers, Health::getStoreLatencyUs);
-    return own.getLoopLagMs() > 4 * peerLagMillis + LAG_MARGIN_MILLIS
-        // With one peer, a round trip does not show which end is slow.
-        || (peers.size() > 1
-            && own.getRoundTripMs()
-                > 2 * computeMedian(peers, Health::getRoundTripMs) + LATENCY_MARGIN_MILLIS)
-        || (peerStoreMicros > 0
-            && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * LATENCY_MARGIN_MILLIS);
+    if (peerStoreMicros > 0
+        && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * LATENCY_MARGIN_MILLIS) {
+      return describeExcess(
+          "store latency", own.getStoreLatencyUs() / 1000, peerStoreMicros / 1000);
+    }
+    return null;
+  }
+
+  private static String describeExcess(String measure, long ownMillis, long peerMillis) {
+    return "its %s is %d ms, and its peers' %d ms".formatted(measure, ownMillis, peerMillis);
   }
 
   /** Load that makes this server slow would make the next owner slow too. */

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Gathers the cluster status for one loop, from the server's other loops and from its peers. */
 final class StatusReporter {
@@ -30,13 +31,21 @@ final class StatusReporter {
   private final Router router;
   private final List<Router> allRouters;
   private final PeerTransport transport;
+  private final Supplier<ServerStatus> health;
   private final long startMillis;
 
-  StatusReporter(Storage storage, Router router, List<Router> allRouters, PeerTransport transport) {
+  /** {@code health} supplies the fields of the status that the control loop measures. */
+  StatusReporter(
+      Storage storage,
+      Router router,
+      List<Router> allRouters,
+      PeerTransport transport,
+      Supplier<ServerStatus> health) {
     this.storage = storage;
     this.router = router;
     this.allRouters = allRouters;
     this.transport = transport;
+    this.health = health;
     this.startMillis = storage.loop().getMonotonicMillis();
   }
 
@@ -88,7 +97,7 @@ final class StatusReporter {
   private ServerStatus mergeLoops(List<ServerStatus> loops) {
     String address = storage.config().address();
     ServerStatus.Builder status =
-        ServerStatus.newBuilder()
+        health.get().toBuilder()
             .setAddress(address)
             .setReachable(true)
             .setVersion(VERSION)

@@ -2,6 +2,7 @@ package dev.wayline.core.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.clock.ProcessClocks;
 import dev.wayline.core.frontend.ChunkCache;
@@ -58,6 +59,7 @@ public final class WaylineNode implements Node {
   private volatile View view = View.EMPTY;
   private volatile long storeLatencyMicros;
   private volatile float shedFraction;
+  private volatile ServerStatus health = ServerStatus.getDefaultInstance();
   private volatile boolean isLeaving;
 
   public WaylineNode(NodeConfig config, List<LoopResources> resources) {
@@ -238,7 +240,9 @@ public final class WaylineNode implements Node {
               }
 
               @Override
-              public void onHealthSample(long newStoreLatencyMicros, float newShedFraction) {
+              public void onHealthSample(
+                  long newStoreLatencyMicros, float newShedFraction, ServerStatus newHealth) {
+                health = newHealth;
                 storeLatencyMicros = newStoreLatencyMicros;
                 shedFraction = newShedFraction;
               }
@@ -286,7 +290,8 @@ public final class WaylineNode implements Node {
                 storage,
                 new Frontend(storage, router, router.getDirectory(), memory, chunks),
                 router,
-                new StatusReporter(storage, router, routers, resources.get(loopIndex).peers())));
+                new StatusReporter(
+                    storage, router, routers, resources.get(loopIndex).peers(), () -> health)));
   }
 
   private void markUnreachable(String address) {

@@ -261,7 +261,7 @@ public final class StoreClient {
               body,
               precondition,
               result -> {
-                if (result instanceof Written && body.size() <= MAX_TIMED_WRITE_BYTES) {
+                if (!(result instanceof Failed) && body.size() <= MAX_TIMED_WRITE_BYTES) {
                   counters.incrementCounter(Counter.STORE_TIMED_WRITES);
                   counters.addToCounter(
                       Counter.STORE_TIMED_WRITE_MILLIS, loop.getMonotonicMillis() - startMillis);

@@ -21,7 +21,7 @@ final class StatusMetrics {
   private StatusMetrics() {}
 
   static List<MetricSnapshot> createSnapshots(ServerStatus status, boolean ready) {
-    List<MetricSnapshot> snapshots = new ArrayList<>();
+    List<MetricSnapshot> snapshots = new ArrayList<>(createHealthSnapshots(status));
     status
         .getCountersMap()
         .forEach(
@@ -91,6 +91,35 @@ final class StatusMetrics {
     snapshots.add(depths.build());
     snapshots.add(ages.build());
     return snapshots;
+  }
+
+  private static List<MetricSnapshot> createHealthSnapshots(ServerStatus status) {
+    GaugeSnapshot.Builder lags =
+        GaugeSnapshot.builder()
+            .name("wayline_loop_lag_seconds")
+            .help("How long a task waits for each event loop.");
+    for (int index = 0; index < status.getLoopLagsMsCount(); index++) {
+      lags.dataPoint(
+          createPoint(
+              Labels.of("loop", Integer.toString(index)), status.getLoopLagsMs(index) / 1e3));
+    }
+    GaugeSnapshot.Builder roundTrips =
+        GaugeSnapshot.builder()
+            .name("wayline_peer_round_trip_seconds")
+            .help("Round trip of the latest heartbeat to each reachable server.");
+    status
+        .getPeerRoundTripsMsMap()
+        .forEach(
+            (address, millis) ->
+                roundTrips.dataPoint(createPoint(Labels.of("peer", address), millis / 1e3)));
+    return List.of(
+        lags.build(),
+        roundTrips.build(),
+        createGauge("share", "Fraction of its roots that this server takes.", status.getShare()),
+        createGauge(
+            "store_write_latency_seconds",
+            "Median latency of recent small writes; 0 if there were too few.",
+            status.getStoreWriteLatencyUs() / 1e6));
   }
 
   private static MetricSnapshot createCounter(String name, String help, double value) {

@@ -2,8 +2,14 @@ package dev.wayline.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import dev.wayline.api.v1.GetClusterStatusRequest;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.node.WaylineNode;
+import dev.wayline.core.port.Node;
 import dev.wayline.core.port.Node.LoopResources;
+import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.PeerResponse;
@@ -14,6 +20,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Watches the heartbeats of a cluster in which the first server may be unhealthy. */
 final class MembershipTest {
@@ -23,6 +30,7 @@ final class MembershipTest {
   private final Map<String, Heartbeat> heartbeats = new TreeMap<>();
   private Simulation simulation;
   private int delayMillis;
+  private int storeDelayMillis;
   private long heartbeatBytes;
 
   enum Fault {
@@ -50,13 +58,61 @@ final class MembershipTest {
     }
 
     delayMillis = 0;
-    List<Integer> shares = new ArrayList<>();
-    for (int second = 0; second < 25; second++) {
-      simulation.scheduler.runForMillis(1_000);
-      shares.add(heartbeats.get(FIRST_ADDRESS).getShare());
-    }
-    assertThat(shares).isSorted().contains(0, 1, 2, 3, 4, 5, 6, 7, FULL_SHARE);
+    assertRiseInSteps();
     assertThat(first.getNode().getShedFraction()).isZero();
+  }
+
+  @Test
+  void serverWhoseStoreReturnsBeforeItsPeersOwnsNothingAndThenRisesInSteps() {
+    startCluster(3);
+    Node first = simulation.cluster.getProcess(FIRST_ADDRESS).getNode();
+    simulation.cluster.getStore().setCallerConnected(FIRST_ADDRESS, false);
+    for (String peer : heartbeats.keySet()) {
+      simulation.cluster.getNetwork().blockLink(new Network.Link(FIRST_ADDRESS, peer), 22_000);
+      simulation.cluster.getNetwork().blockLink(new Network.Link(peer, FIRST_ADDRESS), 22_000);
+    }
+    readLeases(20_000);
+    simulation.cluster.getStore().setCallerConnected(FIRST_ADDRESS, true);
+    readLeases(2_000);
+
+    assertThat(first.isReady()).isFalse();
+    assertThat(first.getShedFraction()).isEqualTo(1);
+    assertRiseInSteps();
+  }
+
+  @Test
+  void serverThatWasPausedRisesInSteps() {
+    startCluster(3);
+    simulation.cluster.getProcess(FIRST_ADDRESS).pauseForMillis(20_000);
+    simulation.scheduler.runForMillis(20_000);
+
+    assertRiseInSteps();
+  }
+
+  @Test
+  void serverWithASlowStoreLinkHasNoRootsUnderLightLoad() {
+    startCluster(3);
+    storeDelayMillis = 250;
+    readLeases(15_000);
+    assertThat(heartbeats.values()).extracting(Heartbeat::getShare).containsExactly(0, 8, 8);
+
+    List<Long> viewNumbers = listViewNumbers();
+    readLeases(60_000);
+    assertThat(listViewNumbers()).isEqualTo(viewNumbers);
+    ServerStatus status =
+        simulation
+            .clients
+            .createCall(GetClusterStatusRequest.newBuilder())
+            .awaitSuccess()
+            .getGetClusterStatus()
+            .getServers(0);
+    assertThat(status.getShare()).isZero();
+    assertThat(status.getStoreWriteLatencyUs()).isGreaterThan(250_000);
+    assertThat(status.getPeerRoundTripsMsMap()).containsOnlyKeys("s1:1", "s2:1");
+    assertThat(status.getLoopLagsMsList()).isNotEmpty();
+
+    storeDelayMillis = 0;
+    assertRiseInSteps();
   }
 
   @Test
@@ -112,6 +168,42 @@ final class MembershipTest {
   @Test
   void heartbeatsOfOnePairDoNotGrowWithTheCluster() {
     assertThat(measureBytesPerPair(20)).isLessThan(measureBytesPerPair(3) * 11 / 10);
+  }
+
+  private void assertRiseInSteps() {
+    List<Integer> shares = new ArrayList<>();
+    for (int second = 0; second < 25; second++) {
+      simulation.scheduler.runForMillis(1_000);
+      shares.add(heartbeats.get(FIRST_ADDRESS).getShare());
+    }
+    assertThat(shares).isSorted().contains(0, 1, 2, 3, 4, 5, 6, 7, FULL_SHARE);
+  }
+
+  /** Causes five commits a second in the whole cluster. */
+  private void readLeases(int durationMillis) {
+    for (int index = 0; index < durationMillis / 200; index++) {
+      simulation
+          .clients
+          .createCall(GetLeaseRequest.newBuilder().setKey("key" + index))
+          .start(_ -> {});
+      simulation.scheduler.runForMillis(200);
+    }
+  }
+
+  private ObjectStore delayRequests(LoopResources resources) {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (_, method, arguments) -> {
+          if (storeDelayMillis == 0 || method.getReturnType() != void.class) {
+            return method.invoke(resources.store(), arguments);
+          }
+          resources
+              .loop()
+              .schedule(
+                  storeDelayMillis,
+                  () -> ReflectionSupport.invokeMethod(method, resources.store(), arguments));
+          return null;
+        });
   }
 
   private long measureBytesPerPair(int serverCount) {
@@ -177,6 +269,9 @@ final class MembershipTest {
               };
           return resources.peers().call(address, request, watcher);
         };
-    return new LoopResources(resources.loop(), resources.store(), transport);
+    return new LoopResources(
+        resources.loop(),
+        source.equals(FIRST_ADDRESS) ? delayRequests(resources) : resources.store(),
+        transport);
   }
 }
