@@ -31,3 +31,17 @@ Request records cannot be assigned to rows, so they become a horizon.
 
 `BackupTest` kills all servers during a random workload in which a quarter of the roots cannot commit. It backs up and restores through stale, damaged and unanswered requests, and the history checker then
 audits the new bucket. One of the first 60 seeds failed: a task in its key's shard has no deadline, and stayed in flight for ever once the two were apart. After that fix, 300 seeds passed.
+
+## Speed
+
+One run on one 8-core machine, which also ran the `s3-standard` simulator. The bucket had 2,000,000 keys with values of about 10 bytes, and 20,000,000 messages of 20 bytes, enqueued 1,000 at a time.
+
+| Step | Time | Bound by |
+|---|--:|---|
+| Back up `packed` | 35 s | The 25 s of watching for servers |
+| Restore it as `objects` | 577 s | One write for each key |
+| Back that up | 606 s | One CAS for each key |
+| Restore that as `packed` | 19 s | |
+
+The simulator treats a new prefix as one partition, which takes 3,500 writes/s, like a new S3 bucket. That gives a floor of 571 s for the two slow steps. I first suspected the single event loop.
+Parts of 1,000 roots are why the last step needs 2,000 reads and not 2,000,000. Afterwards every key had its value, and all 20,000,000 messages were delivered with distinct bodies. Larger values were not measured.

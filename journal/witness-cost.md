@@ -15,7 +15,7 @@ Mean latency of 50 calls on the virtual clock, `s3-standard`, one server (`Witne
 |---|--:|--:|---|
 | Renewal after 1 s of silence | 130 ms, 102 witness writes | 81 ms, 53 writes | The one-write check |
 | Acquisition, writes take 2 s | 7,768 ms | 2,095 ms | The one-write check and the pings |
-| Acquisition, every request takes 2 s | Timeouts | 6,089 ms, of which 2 s is the root's read | The one-write check and the hedging rules |
+| Acquisition, every request takes 2 s | Timeouts | 4 to 7 s, of which 2 s is the root's read | The one-write check and the hedging rules |
 
 **One write for each check.** A witness's first write is an `If-Match` with a tag that no object has. Only a store on which it creates version 1 gets the second write.
 A gateway that repeats that write cannot hide the result, because the following create then fails. A store that is replaced by MinIO under a running server is not noticed.
@@ -29,7 +29,10 @@ A gateway that repeats that write cannot hide the result, because the following 
 | None | 19 |
 | A commit's success replaces its hedge's 412 while both wait at the barrier | 8 |
 | Also: the witness waits for a second result after an ambiguous 412. Removed; the 50-call test passed by luck | 8 |
-| Instead: the witness is not hedged after a write that took over 500 ms | 2 |
+| Instead: the witness is not hedged after a write that took over 500 ms. Removed; the test then failed after an unrelated change | 2 |
+| **Instead: after two checks of over 500 ms, no request is hedged before twice their duration** | 0, also in 1,000 |
+
+The last two timeouts came from the 2 s cap on the hedge delay, which hedged every commit just before its answer.
 
 ## Rejected
 

@@ -47,6 +47,9 @@ public interface StoreGuard {
 
     boolean isOpen();
 
+    /** Is positive while every request is slow. A hedge then only risks another CAS and check. */
+    long getMinHedgeDelayMillis();
+
     /** Runs {@code task} on {@code loop} once every earlier interruption has had its verdict. */
     void awaitCheck(Loop loop, Runnable task);
   }

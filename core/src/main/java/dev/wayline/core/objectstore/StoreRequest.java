@@ -30,7 +30,6 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   private int resultCount;
   private boolean hasUnknownAttempt;
   private boolean hasHeldSuccess;
-  private boolean isHedged = true;
   private boolean isFinished;
 
   /** Receives the result of each attempt. */
@@ -78,12 +77,6 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
             });
   }
 
-  /** Call it before the first result. */
-  public void disableHedging() {
-    isHedged = false;
-    nextAttempt.cancel();
-  }
-
   @Override
   public void cancel() {
     isFinished = true;
@@ -123,8 +116,11 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   }
 
   private void scheduleHedge() {
-    if (isHedged && operation.latency != null) {
-      long delayMillis = operation.latency.getHedgeDelayMillis(operation.byteCount);
+    if (operation.latency != null) {
+      long delayMillis =
+          Math.max(
+              operation.latency.getHedgeDelayMillis(operation.byteCount),
+              barrier == null ? 0 : barrier.getMinHedgeDelayMillis());
       nextAttempt.cancel();
       nextAttempt =
           context.loop.schedule(delayMillis * inFlightCount * inFlightCount, this::sendHedge);

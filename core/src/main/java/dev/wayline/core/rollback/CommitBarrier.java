@@ -26,6 +26,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
   static final long CHECK_DELAY_MILLIS = 2000;
 
   private static final int MAX_BACKOFF_COUNT = 4;
+  private static final long SLOW_CHECK_MILLIS = 500;
 
   private final Loop mainLoop;
   private final long maxSilenceMillis;
@@ -42,6 +43,8 @@ final class CommitBarrier implements StoreGuard.Barrier {
   private List<Waiter> waiters = new ArrayList<>();
   private Cancellable checkTimer = Cancellable.NONE;
   private boolean isChecking;
+  private long previousCheckMillis;
+  private volatile long minHedgeDelayMillis;
 
   private record Waiter(long interruptionCount, Loop loop, Runnable task) {}
 
@@ -60,6 +63,11 @@ final class CommitBarrier implements StoreGuard.Barrier {
   @Override
   public boolean isOpen() {
     return checkedInterruptionCount == interruptionCount.get();
+  }
+
+  @Override
+  public long getMinHedgeDelayMillis() {
+    return minHedgeDelayMillis;
   }
 
   /** Counts the present silence as an interruption if it has lasted too long. */
@@ -173,8 +181,11 @@ final class CommitBarrier implements StoreGuard.Barrier {
     long coveredCount = interruptionCount.get();
     checkTimer.cancel();
     hasUncheckedCommit.set(false);
+    long startMillis = mainLoop.getMonotonicMillis();
     checker.accept(
         verdict -> {
+          recordCheckDuration(
+              verdict == Witness.Verdict.INTACT ? mainLoop.getMonotonicMillis() - startMillis : 0);
           if (verdict == Witness.Verdict.CONFLICT) {
             recordInterruption();
           }
@@ -187,6 +198,13 @@ final class CommitBarrier implements StoreGuard.Barrier {
             finishCheck(coveredCount);
           }
         });
+  }
+
+  /** One slow check may be an outlier, which is what hedges are for. */
+  private void recordCheckDuration(long checkMillis) {
+    long latencyMillis = Math.min(previousCheckMillis, checkMillis);
+    previousCheckMillis = checkMillis;
+    minHedgeDelayMillis = latencyMillis > SLOW_CHECK_MILLIS ? 2 * latencyMillis : 0;
   }
 
   private void finishCheck(long coveredCount) {

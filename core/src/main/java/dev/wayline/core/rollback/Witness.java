@@ -6,7 +6,6 @@ import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.StoreClient;
-import dev.wayline.core.objectstore.StoreRequest;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
@@ -32,9 +31,6 @@ final class Witness {
   /** This version exists only where {@code If-Match} creates a missing object, as on MinIO. */
   private static final long PROBE_SEQUENCE = 1;
 
-  /** While all writes are this slow, a hedge gains nothing, and its rejection costs another CAS. */
-  private static final long SLOW_WRITE_MILLIS = 500;
-
   private static final int MAX_PREDICTION_COUNT = 8;
   private static final IfMatch UNUSED_TAG = new IfMatch("0".repeat(32));
 
@@ -44,7 +40,6 @@ final class Witness {
   private Version confirmed = new Version(0, new IfAbsent());
   private long maxSentSequence = PROBE_SEQUENCE;
   private boolean createsOnIfMatch;
-  private boolean isStoreSlow;
 
   enum Verdict {
     INTACT,
@@ -177,27 +172,20 @@ final class Witness {
         Precondition precondition,
         Consumer<String> onWritten,
         Runnable onRejected) {
-      long startMillis = store.getLoop().getMonotonicMillis();
-      StoreRequest<?> write =
-          store.putObject(
-              name,
-              body,
-              precondition,
-              Priority.CONTROL,
-              (result, _) -> {
-                isStoreSlow =
-                    !(result instanceof Failed)
-                        && store.getLoop().getMonotonicMillis() - startMillis > SLOW_WRITE_MILLIS;
-                switch (result) {
-                  case Written(String tag) -> onWritten.accept(tag);
-                  case PreconditionFailed _ -> onRejected.run();
-                  case Failed _ -> onVerdict.accept(Verdict.INCONCLUSIVE);
-                }
-                return true;
-              });
-      if (isStoreSlow) {
-        write.disableHedging();
-      }
+
+      store.putObject(
+          name,
+          body,
+          precondition,
+          Priority.CONTROL,
+          (result, _) -> {
+            switch (result) {
+              case Written(String tag) -> onWritten.accept(tag);
+              case PreconditionFailed _ -> onRejected.run();
+              case Failed _ -> onVerdict.accept(Verdict.INCONCLUSIVE);
+            }
+            return true;
+          });
     }
   }
 }
