@@ -26,7 +26,7 @@ period, so a total crash needs no rule of its own. Adopting the later of two sta
 
 | Finding | Rule |
 |---|---|
-| An outage is noticed after 1.2 s, when a lease of 1.5 s may have expired in the tentative root | The root is discarded and loaded again |
+| An outage is noticed after 1.2 s, when a lease of 0.9 s may have expired in the tentative root | The root is discarded and loaded again. The seeds use TTLs from 1.5 s, and 800 of them missed the removal of this rule; a directed test finds it |
 | A store that answers reads but no writes never counted as silent | The monitor follows writes separately |
 | Seeds 379 and 597: the store was back, but one root's write waited 3 s more for its timeout. The renewal behind it could not be confirmed within the grace period | A root whose load or commit takes over 1 s delays its own expiries (`CommitStalls`). That also covers one endpoint of several |
 | The same seeds: the first server to see the store again took every root for 0.2 s, because the others were "silent while a peer is answered" | A peer must have been answered for 1 s |

@@ -122,7 +122,8 @@ final class Simulation {
     audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
     audit.awaitLongLeases(workload.getLongLeaseKeys());
     new MoveAudit(scheduler, clients).verifyCountsAndPurge();
-    if (random.drawBoolean(0.25)) {
+    // A small budget fills with the first job's renewal records, and refuses the other jobs.
+    if (random.drawBoolean(0.25) && !cluster.getScenario().lacksMemory()) {
       // Servers that have just been started must find each other first.
       scheduler.runForMillis(5_000);
       new OutageRun(this)

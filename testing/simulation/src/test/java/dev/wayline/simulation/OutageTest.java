@@ -47,7 +47,13 @@ final class OutageTest {
     script.clients.checkFinalHistory();
   }
 
-  /** These leases run out before the servers have noticed the outage. */
+  @Test
+  void leasesThatRunOutBeforeTheOutageIsNoticedResume() {
+    assertThat(run.runJobs(Outage.STORE, OUTAGE_MILLIS, 900))
+        .allMatch(job -> job.getResumptionCount() > 0);
+    script.clients.checkFinalHistory();
+  }
+
   @ParameterizedTest
   @EnumSource
   void jobsWithAShortTtlResume(Outage outage) {
