@@ -117,7 +117,7 @@ class MemoryTest {
                 .matches("(?s).*dequeue[^\n]*overloaded[^\n]* [1-9].*"));
     waitUntilStable(server.node.waitCount::get);
 
-    assertThat(server.memory.requests().hasSpace(0, 0.7)).isTrue();
+    assertThat(server.memory.requests().hasSpace(0, TransferMemory.LARGE_FRACTION)).isTrue();
     assertThat(server.callHttp("POST /v1/queues/other/dequeue", "{}").status()).isEqualTo(200);
   }
 

@@ -107,7 +107,7 @@ public final class StateMemory {
   public boolean tryAdmitWork(long tenantHash, long nowMillis) {
     return tenants.isWithinShare(tenantHash, budgetBytes - usedBytes.get())
         || (tenants.getBytes(tenantHash) < MIN_SHARE_BYTES
-            && tenants.getTotalBytes() < budgetBytes
+            && tenants.getTotalBytes() < Math.max(budgetBytes, MIN_SHARE_BYTES)
             && normalReserve.tryTakeBytes(NEW_WORK_BYTES, nowMillis));
   }
 

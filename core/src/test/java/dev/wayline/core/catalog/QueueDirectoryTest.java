@@ -19,7 +19,8 @@ class QueueDirectoryTest implements CommandSender {
   private final ScriptedStore loop = new ScriptedStore();
   private final List<Consumer<Reply>> lookups = new ArrayList<>();
   private final List<QueueRoutes> results = new ArrayList<>();
-  private final QueueDirectory directory = new QueueDirectory(loop, Format.getDefaultInstance(), this);
+  private final QueueDirectory directory =
+      new QueueDirectory(loop, Format.getDefaultInstance(), this);
 
   @Test
   void callersShareALookupUntilHalfOfTheirTimeoutHasPassed() {
@@ -33,7 +34,9 @@ class QueueDirectoryTest implements CommandSender {
     assertThat(lookups).hasSize(2);
 
     Reply reply =
-        Reply.newBuilder().addQueues(QueueEntry.newBuilder().setName("queue").setVersion(1)).build();
+        Reply.newBuilder()
+            .addQueues(QueueEntry.newBuilder().setName("queue").setVersion(1))
+            .build();
     lookups.forEach(callback -> callback.accept(reply));
     loop.runForMillis(10_000);
     assertThat(results).hasSize(4);

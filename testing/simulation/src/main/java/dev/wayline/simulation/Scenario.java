@@ -42,7 +42,7 @@ record Scenario(
         random.drawLogUniform(64, 8 << 10),
         random.drawLogUniform(2 << 10, 64 << 10),
         new CoreLimits(
-            random.drawBoolean(0.1)
+            random.drawBoolean(0.25)
                 ? random.drawLogUniform(6 << 10, 64 << 10)
                 : random.drawLogUniform(SUFFICIENT_STATE_BYTES, 64 << 20),
             random.drawLogUniform(64, 4 << 10),

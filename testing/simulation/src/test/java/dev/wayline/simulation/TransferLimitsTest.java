@@ -58,6 +58,13 @@ final class TransferLimitsTest {
     assertThat(runCalls(1, request -> request.setPutState(write))).allMatch(Response::hasPutState);
     Consumer<Request.Builder> read = request -> request.getGetStateBuilder().setKey("k");
 
+    // The reads start in several time slices. No reply may free its memory before the last one.
+    long resumeMillis = simulation.scheduler.getMillis() + 1000;
+    simulation.cluster.setStoreRequestFilter(
+        (_, request) ->
+            !request.names().getFirst().contains("/key/")
+                || simulation.scheduler.getMillis() >= resumeMillis);
+
     List<Response> responses = runCalls(5000, read);
 
     assertThat(responses.stream().filter(Response::hasGetState).count()).isBetween(2000L, 2049L);
