@@ -57,40 +57,45 @@ final class Enqueuer {
   }
 
   void enqueueMessages(Call call) {
-    Command.Enqueue enqueue = call.getCommand().getEnqueue();
-    // A task that was routed by an old partition count would add to the overload until it is done.
-    boolean isMovable = enqueue.getIsUnpinned() || !enqueue.getCommonKey().isEmpty();
-    int targetIndex =
-        partition.isRetired() || (isMovable && load.isOverloaded())
-            ? partition
-                .getRoutes()
-                .selectIndex(
-                    partition.getQueue().getPartitionCount(),
-                    enqueue.getSelector(),
-                    enqueue.getCommonKey())
-            : partition.getIndex();
-    if (targetIndex != partition.getIndex()) {
-      root.getStorage().counters().incrementCounter(Counter.ENQUEUE_REDIRECTS);
-      applyOnce(call, () -> Outcome.newBuilder().setRedirectPartition(targetIndex).build());
-    } else if (!root.getDeduplicator().isNew(call)) {
+    if (!root.getDeduplicator().isNew(call)) {
       applyOnce(call, () -> Outcomes.ACCEPTED);
-    } else if (!partition.isOpen()) {
-      openPartition(partition.getQueue().getName(), true, call, () -> enqueueMessages(call));
-    } else if (!tryClaimWhileStaging(call)) {
-      locateRuns(
-          call,
-          enqueue.getRunsList(),
-          runs -> {
-            if (runs == null) {
-              enqueueMessages(call);
-            } else {
-              applyOnce(
-                  call, () -> Outcome.newBuilder().setFirstSequence(appendRuns(runs)).build());
-            }
-          });
-      if (!enqueue.getCommonKey().isEmpty() && consumers.getWaiterCount() > 0) {
-        keys.prefetchKey(enqueue.getCommonKey());
-      }
+      return;
+    }
+    switch (EnqueueRules.decideEnqueue(
+        partition.getRoutes(),
+        partition.getIndex(),
+        partition.state.getClosedVersion(),
+        load.isOverloaded(),
+        call.getCommand().getEnqueue())) {
+      case EnqueueRules.Redirect(int targetIndex) -> redirectCall(call, targetIndex);
+      case EnqueueRules.Open() ->
+          openPartition(partition.getQueue().getName(), true, call, () -> enqueueMessages(call));
+      case EnqueueRules.Append() -> appendMessages(call);
+    }
+  }
+
+  private void redirectCall(Call call, int targetIndex) {
+    root.getStorage().counters().incrementCounter(Counter.ENQUEUE_REDIRECTS);
+    applyOnce(call, () -> Outcome.newBuilder().setRedirectPartition(targetIndex).build());
+  }
+
+  private void appendMessages(Call call) {
+    if (tryClaimWhileStaging(call)) {
+      return;
+    }
+    Command.Enqueue enqueue = call.getCommand().getEnqueue();
+    locateRuns(
+        call,
+        enqueue.getRunsList(),
+        runs -> {
+          if (runs == null) {
+            enqueueMessages(call);
+          } else {
+            applyOnce(call, () -> Outcome.newBuilder().setFirstSequence(appendRuns(runs)).build());
+          }
+        });
+    if (!enqueue.getCommonKey().isEmpty() && consumers.getWaiterCount() > 0) {
+      keys.prefetchKey(enqueue.getCommonKey());
     }
   }
 

@@ -17,14 +17,15 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
  * Accepts another root's follow-ups and moved messages exactly once, by a high-water mark that
  * never expires.
+ *
+ * <p>While a relay's items are being written, a repeat of it can be accepted, its partition can
+ * close, and a commit can delete the items. Each of these restarts it.
  */
 final class Inbox {
   private final Root root;
@@ -45,24 +46,17 @@ final class Inbox {
   void acceptRelay(Call call) {
     readMark(
         call,
-        mark -> {
-          Map<String, List<Part>> partsByQueue = new LinkedHashMap<>(2);
-          for (Part part : call.getCommand().getRelay().getPartsList()) {
-            if (part.getNumber() > mark) {
-              partsByQueue.computeIfAbsent(part.getQueue(), _ -> new ArrayList<>()).add(part);
-            }
-          }
-          Join.<List<Part>, Arrival>runAll(
-              List.copyOf(partsByQueue.values()),
-              (parts, onArrival, onFailure) ->
-                  partitionLoader.run(
-                      parts.getFirst().getQueue(),
-                      machine -> prepareArrival(call, machine, parts, onArrival),
-                      onFailure),
-              arrivals ->
-                  readMark(call, presentMark -> publishArrivals(call, arrivals, mark, presentMark)),
-              call::sendFailure);
-        });
+        mark ->
+            Join.<List<Part>, Arrival>runAll(
+                RelayRules.selectNewParts(call.getCommand().getRelay(), mark),
+                (parts, onArrival, onFailure) ->
+                    partitionLoader.run(
+                        parts.getFirst().getQueue(),
+                        machine -> prepareArrival(call, machine, parts, onArrival),
+                        onFailure),
+                arrivals ->
+                    readMark(call, presentMark -> finishRelay(call, arrivals, mark, presentMark)),
+                call::sendFailure));
   }
 
   /** Reports an arrival without runs if the relay must start again. */
@@ -88,8 +82,16 @@ final class Inbox {
                 new Arrival(machine, parts.getFirst(), located == null ? List.of() : located)));
   }
 
-  private void publishArrivals(Call call, List<Arrival> arrivals, long selectedMark, long mark) {
-    if (mark != selectedMark || !Iterables.all(arrivals, this::isPublishable)) {
+  private void finishRelay(Call call, List<Arrival> arrivals, long selectedMark, long mark) {
+    switch (RelayRules.decideRelay(call.getCommand().getRelay(), selectedMark, mark)) {
+      case RelayRules.Restart() -> acceptRelay(call);
+      case RelayRules.Duplicate() -> root.confirmReply(call, Reply.getDefaultInstance());
+      case RelayRules.Accept(long newMark) -> publishArrivals(call, arrivals, mark, newMark);
+    }
+  }
+
+  private void publishArrivals(Call call, List<Arrival> arrivals, long mark, long newMark) {
+    if (!Iterables.all(arrivals, this::isPublishable)) {
       acceptRelay(call);
       return;
     }
@@ -100,11 +102,8 @@ final class Inbox {
         reply.addQueues(arrival.machine.getQueue());
       }
     }
-    if (!arrivals.isEmpty()) {
-      long newMark = call.getCommand().getRelay().getPartsList().getLast().getNumber();
-      root.getTable()
-          .replacePaged(getMarkKey(call), mark == 0 ? null : toEntry(mark), toEntry(newMark));
-    }
+    root.getTable()
+        .replacePaged(getMarkKey(call), mark == 0 ? null : toEntry(mark), toEntry(newMark));
     root.confirmReply(call, reply.build());
   }
 

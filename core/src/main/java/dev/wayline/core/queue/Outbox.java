@@ -2,8 +2,8 @@ package dev.wayline.core.queue;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
@@ -30,13 +30,13 @@ import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.Table;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -50,11 +50,6 @@ import java.util.function.Consumer;
 final class Outbox {
   static final RowKey COUNTER_KEY = RowKind.OUTGOING_COUNTER.toKey();
 
-  private static final int MAX_RELAY_BYTES = 4 << 20;
-
-  /** The least time between two relays to one root, which lets a busy source combine them. */
-  private static final long RELAY_INTERVAL_MILLIS = 300;
-
   private final Root root;
   private final Table table;
   private final CommandSender sender;
@@ -63,12 +58,8 @@ final class Outbox {
   private final BiPredicate<QueueRoutes, ByteString> localPartitions;
   private final Map<Address, UnnumberedRuns> unnumbered = new LinkedHashMap<>();
 
-  /** The committed rows for each destination. A relay is in progress or paused for each element. */
-  private final Map<RootId, Queue<RowKey>> pendingRows = new HashMap<>();
-
-  /** The timers of the destinations that wait for the end of {@link #RELAY_INTERVAL_MILLIS}. */
-  private final Map<RootId, Cancellable> pauses = new HashMap<>();
-
+  private final Map<RootId, RelayQueue> relayQueues = new HashMap<>();
+  private final Map<RootId, Cancellable> pauseTimers = new HashMap<>();
   private final PendingMoves moves = new PendingMoves();
   private final Map<Long, Long> messageCountsBySource = new HashMap<>();
   private List<RowKey> uncommittedRows = new ArrayList<>();
@@ -118,7 +109,7 @@ final class Outbox {
   }
 
   boolean isRelaying() {
-    return !pendingRows.isEmpty();
+    return !relayQueues.isEmpty();
   }
 
   /**
@@ -189,7 +180,7 @@ final class Outbox {
     open.parts.add(runs);
     open.byteCount += runs.size();
     open.messageCount += messageCount;
-    if (open.byteCount >= MAX_RELAY_BYTES) {
+    if (open.byteCount >= RelayQueue.MAX_RELAY_BYTES) {
       unnumbered.remove(address);
       putRow(address, open);
     }
@@ -222,43 +213,46 @@ final class Outbox {
   }
 
   private void relayCommitted(List<RowKey> rows) {
-    List<RootId> idleDestinations = new ArrayList<>();
+    Set<RootId> destinations = new LinkedHashSet<>();
     for (RowKey key : rows) {
-      Outgoing outgoing = getEntry(key).getOutgoing();
+      Entry entry = getEntry(key);
+      Outgoing outgoing = entry.getOutgoing();
       PartitionRef partition =
           directory
               .getRoutes(outgoing.getQueue())
               .getPartition(outgoing.getPartition(), outgoing.getInShard());
       RootId destination = RootId.forPartition(root.getFormat(), partition);
-      // Consumers may be waiting for a move, and it is a batch already.
-      Cancellable pause = outgoing.getIsMove() ? pauses.remove(destination) : null;
-      if (pause != null) {
-        pause.cancel();
-      }
-      if (pause != null || !pendingRows.containsKey(destination)) {
-        idleDestinations.add(destination);
-      }
-      pendingRows.computeIfAbsent(destination, _ -> new ArrayDeque<>()).add(key);
+      destinations.add(destination);
+      int byteCount = entry.getSerializedSize() + entry.getPayload().getLength();
+      relayQueues
+          .computeIfAbsent(destination, _ -> new RelayQueue())
+          .addRow(new RelayQueue.PendingRow(key.getLastLong(), byteCount, outgoing.getIsMove()));
     }
-    idleDestinations.forEach(destination -> relayRows(destination, 0));
+    destinations.forEach(this::pollRelayQueue);
   }
 
-  private void relayRows(RootId destination, int failureCount) {
-    Queue<RowKey> rows = requireNonNull(pendingRows.get(destination));
-    if (rows.isEmpty()) {
-      pendingRows.remove(destination);
-      return;
+  private void pollRelayQueue(RootId destination) {
+    requireNonNullElse(pauseTimers.remove(destination), Cancellable.NONE).cancel();
+    switch (requireNonNull(relayQueues.get(destination)).pollEffect(root.getClockMillis())) {
+      case RelayQueue.Send(List<Long> numbers) ->
+          relayRows(destination, Lists.transform(numbers, Outbox::toRowKey), 0);
+      case RelayQueue.Pause(long delayMillis) ->
+          pauseTimers.put(
+              destination,
+              root.getScope().scheduleTask(delayMillis, () -> pollRelayQueue(destination)));
+      case RelayQueue.AwaitReply() -> {}
+      case RelayQueue.Finish() -> relayQueues.remove(destination);
     }
+  }
+
+  private void relayRows(RootId destination, List<RowKey> rows, int failureCount) {
     TaskScope scope = root.getScope();
-    long nextRelayMillis = root.getClockMillis() + RELAY_INTERVAL_MILLIS;
-    List<RowKey> selected = selectOldest(rows);
-    boolean isBehind = selected.size() < rows.size();
     Runnable retry =
         () ->
             Backoff.scheduleRetry(
                 root.getLoop(),
                 failureCount + 3,
-                () -> scope.runTask(() -> relayRows(destination, failureCount + 1)));
+                () -> scope.runTask(() -> relayRows(destination, rows, failureCount + 1)));
     Consumer<Reply> onReply =
         reply -> {
           if (reply.hasFailure()) {
@@ -266,14 +260,12 @@ final class Outbox {
             return;
           }
           reply.getQueuesList().forEach(directory::updateQueue);
-          selected.forEach(_ -> removeRow(rows.remove()));
-          boolean isUrgent =
-              isBehind || Iterables.any(rows, key -> getEntry(key).getOutgoing().getIsMove());
-          pauseRelays(
-              destination, isUrgent ? 0 : Math.max(0, nextRelayMillis - root.getClockMillis()));
+          rows.forEach(this::removeRow);
+          requireNonNull(relayQueues.get(destination)).confirmRelay();
+          pollRelayQueue(destination);
         };
     Join.<RowKey, Command.Relay.Part>runAll(
-        selected,
+        rows,
         this::readPart,
         parts ->
             sender.sendCommand(
@@ -285,32 +277,6 @@ final class Outbox {
                             .addAllParts(parts)),
                 scope.guardCallback(onReply)),
         _ -> retry.run());
-  }
-
-  private void pauseRelays(RootId destination, long delayMillis) {
-    pauses.put(
-        destination,
-        root.getScope()
-            .scheduleTask(
-                delayMillis,
-                () -> {
-                  pauses.remove(destination);
-                  relayRows(destination, 0);
-                }));
-  }
-
-  private List<RowKey> selectOldest(Queue<RowKey> rows) {
-    List<RowKey> selected = new ArrayList<>();
-    int byteCount = 0;
-    for (RowKey key : rows) {
-      if (byteCount >= MAX_RELAY_BYTES) {
-        break;
-      }
-      Entry entry = getEntry(key);
-      selected.add(key);
-      byteCount += entry.getSerializedSize() + entry.getPayload().getLength();
-    }
-    return selected;
   }
 
   private void readPart(

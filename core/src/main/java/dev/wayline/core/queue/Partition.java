@@ -2,7 +2,6 @@ package dev.wayline.core.queue;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -110,23 +109,16 @@ final class Partition {
 
   /** Returns whether the partition may store a new message. */
   boolean isOpen() {
-    return !getQueue().getDeleted() && isInSpan();
+    return !getQueue().getDeleted()
+        && EnqueueRules.isInSpan(getQueue(), getIndex(), state.getClosedVersion());
   }
 
-  /** Returns whether {@code runs} may be stored. A deleted queue still takes its moved messages. */
   boolean mayStore(List<NewRun> runs) {
-    return isOpen() || (isInSpan() && Iterables.all(runs, NewRun::hasMove));
+    return EnqueueRules.mayStore(getQueue(), getIndex(), state.getClosedVersion(), runs);
   }
 
-  /** Returns whether the queue's span covers the partition, and will while that has a message. */
-  private boolean isInSpan() {
-    QueueEntry queue = getQueue();
-    return getIndex() < queue.getSpan() && queue.getVersion() > state.getClosedVersion();
-  }
-
-  /** Returns whether the partition is only being drained. */
   boolean isRetired() {
-    return getQueue().getVersion() > 0 && getIndex() >= getQueue().getPartitionCount();
+    return EnqueueRules.isRetired(getQueue(), getIndex());
   }
 
   /** Starts a reply that updates the sender's catalog entry. */

@@ -1,0 +1,73 @@
+package dev.wayline.core.queue;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The committed outgoing rows for one destination, and when to send which. It performs no effect.
+ * At most one relay is open, and each starts with the oldest row, as {@link RelayRules} requires.
+ */
+final class RelayQueue {
+  static final int MAX_RELAY_BYTES = 4 << 20;
+
+  /** The least time between two relays of follow-ups, which lets a busy source combine them. */
+  static final long INTERVAL_MILLIS = 300;
+
+  private final Queue<PendingRow> rows = new ArrayDeque<>();
+  private int sentCount;
+  private long nextRelayMillis;
+
+  /** Consumers may be waiting for a move, and it is a batch already, so it has no interval. */
+  record PendingRow(long number, int byteCount, boolean isMove) {}
+
+  /** What the {@link Outbox} does next. */
+  sealed interface Effect {}
+
+  /** Relay these rows until the destination confirms them, and then call {@link #confirmRelay}. */
+  record Send(List<Long> numbers) implements Effect {}
+
+  /** Poll again after the delay, or when a row is added. */
+  record Pause(long delayMillis) implements Effect {}
+
+  /** A relay is open. */
+  record AwaitReply() implements Effect {}
+
+  /** Nothing remains, so this queue can be dropped. */
+  record Finish() implements Effect {}
+
+  void addRow(PendingRow row) {
+    rows.add(row);
+  }
+
+  Effect pollEffect(long nowMillis) {
+    if (sentCount > 0) {
+      return new AwaitReply();
+    }
+    if (nowMillis < nextRelayMillis && !Iterables.any(rows, PendingRow::isMove)) {
+      return new Pause(nextRelayMillis - nowMillis);
+    }
+
+    List<Long> numbers = new ArrayList<>();
+    int byteCount = 0;
+    for (PendingRow row : rows) {
+      if (byteCount >= MAX_RELAY_BYTES) {
+        break;
+      }
+      numbers.add(row.number);
+      byteCount += row.byteCount;
+    }
+    sentCount = numbers.size();
+    nextRelayMillis = sentCount < rows.size() ? nowMillis : nowMillis + INTERVAL_MILLIS;
+    return numbers.isEmpty() ? new Finish() : new Send(numbers);
+  }
+
+  /** Drops the rows of the open relay. */
+  void confirmRelay() {
+    for (; sentCount > 0; sentCount--) {
+      rows.remove();
+    }
+  }
+}
