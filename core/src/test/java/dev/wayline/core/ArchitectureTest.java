@@ -54,7 +54,17 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"async", "clock", "memory", "metrics", "objectstore", "rollback", "table", "gc"})
+      strings = {
+        "async",
+        "clock",
+        "lane",
+        "memory",
+        "metrics",
+        "objectstore",
+        "rollback",
+        "table",
+        "gc"
+      })
   void classesHaveNoCycles(String packageName) {
     slices()
         .assignedFrom(new TopLevelClasses("dev.wayline.core." + packageName))

@@ -6,10 +6,10 @@ import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.lane.MessageIds;
+import dev.wayline.core.lane.Runs;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.queue.Receipts;
-import dev.wayline.core.queue.Runs;
 import java.util.function.IntSupplier;
 
 /** The public operation that adds messages to a queue. */
@@ -128,7 +128,7 @@ final class EnqueueOperation {
           EnqueueResponse.newBuilder().setPartitionCount(queue.entry().getPartitionCount());
       for (int offset = 0; offset < request.getMessagesCount(); offset++) {
         result.addMessageIds(
-            Receipts.formatMessageId(index, reply.getOutcome().getFirstSequence() + offset));
+            MessageIds.formatId(index, reply.getOutcome().getFirstSequence() + offset));
       }
       attempt.sendResponse(Response.newBuilder().setEnqueue(result));
     }

@@ -2,6 +2,11 @@ package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
+import dev.wayline.core.lane.Lane;
+import dev.wayline.core.lane.LaneCursor;
+import dev.wayline.core.lane.Lanes;
+import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.PartitionState;

@@ -4,6 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.core.lane.Lane;
+import dev.wayline.core.lane.LaneCursor;
+import dev.wayline.core.lane.LaneKind;
+import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.BlockedKey;

@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;

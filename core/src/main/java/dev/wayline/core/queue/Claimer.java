@@ -2,6 +2,9 @@ package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.lane.Lane;
+import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;

@@ -7,6 +7,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;

@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;

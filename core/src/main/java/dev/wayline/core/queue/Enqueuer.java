@@ -1,6 +1,8 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
+import dev.wayline.core.lane.Runs;
+import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.NewRun;

@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.NewRun;

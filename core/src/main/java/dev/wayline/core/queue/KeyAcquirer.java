@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.ClaimId;

@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.PartitionLoad;

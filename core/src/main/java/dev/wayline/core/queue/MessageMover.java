@@ -2,6 +2,9 @@ package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.lane.LaneCursor;
+import dev.wayline.core.lane.LaneKind;
+import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;

@@ -4,6 +4,8 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.lane.MessageIds;
+import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Move;

@@ -2,11 +2,11 @@ package dev.wayline.core.queue;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.lane.LaneContext;
+import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
@@ -21,7 +21,6 @@ import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
-import dev.wayline.core.table.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,22 +33,15 @@ import org.jspecify.annotations.Nullable;
  * What the parts of a {@link PartitionMachine} share: its identity, its stored counters, and its
  * <em>deliveries</em>, the resident rows of messages that are in flight or about to be.
  */
-final class Partition {
+final class Partition extends LaneContext {
   /**
    * Reserved for each message of a batch, since no call or expiry that splits it can be refused.
    */
   private static final long SPLIT_ROW_MEMORY_BYTES = 650;
 
-  final Root root;
-  final Table table;
-  final TaskScope scope;
   final CommandSender sender;
   final UnsentDeliveries unsent = new UnsentDeliveries();
 
-  /** Whoever changes it calls {@link #markChanged}. */
-  final PartitionState.Builder state;
-
-  private final Runnable onChange;
   private final RowKey deliveryPrefix;
 
   /** Has an entry for each delivery row. The table could list them only by scanning the root. */
@@ -63,20 +55,12 @@ final class Partition {
 
   Partition(
       Root root, CommandSender sender, Digest digest, PartitionState stored, Runnable onChange) {
-    this.root = root;
-    this.table = root.getTable();
-    this.scope = root.getScope();
+    super(root, digest, stored, onChange);
     this.sender = sender;
-    this.state = stored.toBuilder();
-    this.onChange = onChange;
+
     deliveryPrefix = RowKind.DELIVERY.toKey().withDigest(digest);
     routes = new QueueRoutes(root.getFormat(), stored.getQueue(), digest);
     reference = routes.getPartition(routes.getIndexIn(root.getId()));
-  }
-
-  /** Has the next commit prepare and store this partition. */
-  void markChanged() {
-    onChange.run();
   }
 
   QueueRoutes getRoutes() {
@@ -144,20 +128,6 @@ final class Partition {
     state.setLastSequence(firstSequence + count - 1);
     markChanged();
     return firstSequence;
-  }
-
-  long allocateRetryNumber() {
-    markChanged();
-    return state.setLastRetryNumber(state.getLastRetryNumber() + 1).getLastRetryNumber();
-  }
-
-  RowKey getRowPrefix(RowKind kind) {
-    return kind.toKey().withDigest(routes.digest());
-  }
-
-  /** Returns the prefix of the lanes' rows since the last purge. */
-  RowKey getLanePrefix() {
-    return getRowPrefix(RowKind.LANE).withInt(state.getPurgeCount());
   }
 
   RowKey getDeliveryKey(long sequence) {
@@ -260,14 +230,5 @@ final class Partition {
         .setToken(task.getMessage().getToken())
         .setTask(getTaskId(task))
         .build();
-  }
-
-  /** Returns a positive wall time, because row keys sort it as an unsigned number. */
-  long getWallMillis() {
-    return Math.max(1, root.getLoop().getWallMillis());
-  }
-
-  CoreLimits getLimits() {
-    return root.getStorage().config().limits();
   }
 }

@@ -1,6 +1,9 @@
 package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.lane.Lane;
+import dev.wayline.core.lane.Lanes;
+import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.PartitionState;

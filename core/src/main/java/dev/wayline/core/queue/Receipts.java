@@ -13,10 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class Receipts {
   private Receipts() {}
 
-  public static String formatMessageId(int partition, long sequence) {
-    return partition + "-" + sequence;
-  }
-
   /** Adds a checksum, which detects a damaged text and one from another {@code queue}. */
   public static String encodeReceipt(String queue, Receipt receipt) {
     ByteString data = receipt.toByteString();

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;

@@ -7,6 +7,8 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.lane.MessageIds;
+import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
@@ -205,7 +207,7 @@ final class Settlement {
             "Delivery %d of message %s in %s has ended; stop the work on it"
                 .formatted(
                     receipt.getAttempt(),
-                    Receipts.formatMessageId(receipt.getPartition(), receipt.getSequence()),
+                    MessageIds.formatId(receipt.getPartition(), receipt.getSequence()),
                     call.describeSubject());
         response.addResults(
             ReceiptResult.newBuilder().setError(Failures.create(FailureCode.FENCED, message)));

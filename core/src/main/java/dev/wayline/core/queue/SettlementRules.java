@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NackReason;

@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.proto.Entry;
 
 /**

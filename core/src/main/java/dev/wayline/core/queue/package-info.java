@@ -1,4 +1,4 @@
-/** Queue partitions, the catalog, and the partition's half of the task protocol. */
+/** Queue partitions: how messages enter, move and are delivered, and how a queue is sized. */
 @NullMarked
 package dev.wayline.core.queue;
 

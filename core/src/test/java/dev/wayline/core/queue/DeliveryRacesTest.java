@@ -8,6 +8,7 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NackReason;

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -12,15 +12,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's stored messages, apart from its deliveries and blocked tasks. */
-final class Lanes {
+public final class Lanes {
   private static final int BLOCK_BYTES_PER_HEAD_ROW = 256;
   private static final int UNREADABLE_DELAY_MILLIS = 1000;
 
   /** Bounds the effect of a jump of the wall clock. */
   private static final long MAX_TIMER_MILLIS = 10_000;
 
-  final DueCounter dueCounter;
-  private final Partition partition;
+  public final DueCounter dueCounter;
+  private final LaneContext partition;
   private final Lane.Listener listener;
   private final RowKey prefix;
   private final LaneCursor fresh;
@@ -33,7 +33,7 @@ final class Lanes {
   private boolean arePostponedRunsPaused;
   private boolean hasTasks;
 
-  Lanes(Partition partition, Lane.Listener listener) {
+  public Lanes(LaneContext partition, Lane.Listener listener) {
     this.partition = partition;
     this.listener = listener;
     prefix = partition.getLanePrefix();
@@ -46,12 +46,12 @@ final class Lanes {
     dueCounter = new DueCounter(partition, delayed.lane);
   }
 
-  List<LaneCursor> listCursors() {
+  public List<LaneCursor> listCursors() {
     return List.of(retried, delayed, redriven, fresh);
   }
 
   /** Stores a run, or a message that is not in flight, and returns the key of its row. */
-  RowKey addEntry(Entry entry) {
+  public RowKey addEntry(Entry entry) {
     return addEntry(entry, MessageRules.selectLane(entry));
   }
 
@@ -74,7 +74,7 @@ final class Lanes {
   }
 
   /** Replaces a run at any position of its lane with the part that stays, or with nothing. */
-  void replaceRun(RowKey key, Entry run, @Nullable Entry remainder) {
+  public void replaceRun(RowKey key, Entry run, @Nullable Entry remainder) {
     LaneCursor cursor = getCursor(key);
     long previousCount = cursor.lane.getMessageCount();
     cursor.lane.replaceRow(key, run, remainder);
@@ -84,7 +84,7 @@ final class Lanes {
   }
 
   /** Returns a lane's first entry if it is in memory and due. The listener is told when it is. */
-  @Nullable Entry peekReady(LaneCursor cursor) {
+  public @Nullable Entry peekReady(LaneCursor cursor) {
     Entry first = cursor.lane.peekEntry();
     if (arePostponedRunsPaused && cursor.equals(retried) && first != null && first.hasRun()) {
       return null;
@@ -107,7 +107,7 @@ final class Lanes {
     return null;
   }
 
-  List<TakenMessage> takeMessages(LaneCursor cursor, Entry first, int maxCount) {
+  public List<TakenMessage> takeMessages(LaneCursor cursor, Entry first, int maxCount) {
     RowKey key = cursor.lane.getStart();
     long previousCount = cursor.lane.getMessageCount();
     List<TakenMessage> messages = cursor.takeMessages(first, maxCount);
@@ -118,14 +118,14 @@ final class Lanes {
     return messages;
   }
 
-  void removeFirst(LaneCursor cursor, Entry first) {
+  public void removeFirst(LaneCursor cursor, Entry first) {
     countRemoval(cursor, cursor.lane.getStart(), MessageRules.countMessages(first));
     cursor.releaseData();
     cursor.lane.replaceFirst(first, null);
   }
 
   /** Delays a cursor's first run, which must not block the rows behind it. */
-  void postponeUnreadable(LaneCursor cursor) {
+  public void postponeUnreadable(LaneCursor cursor) {
     Entry first = requireNonNull(cursor.lane.peekEntry());
     removeFirst(cursor, first);
     // Not the delayed lane, where a jump of the wall clock could hide the run for days.
@@ -144,7 +144,7 @@ final class Lanes {
   }
 
   /** Makes the dead letters ready without touching their rows, and returns their number. */
-  long redriveDeadLetters() {
+  public long redriveDeadLetters() {
     long count = dead.getMessageCount();
     if (count > 0) {
       LaneState earlier = redriven.lane.toStored();
@@ -162,7 +162,7 @@ final class Lanes {
     return count;
   }
 
-  long countReady() {
+  public long countReady() {
     return fresh.lane.getMessageCount()
         + retried.lane.getMessageCount()
         + redriven.lane.getMessageCount()
@@ -170,32 +170,32 @@ final class Lanes {
   }
 
   /** Counts the ready and the delayed messages. */
-  long countWaiting() {
+  public long countWaiting() {
     return countReady() + countDelayed();
   }
 
   /** Returns whether the run that was last added or read had tasks. No row records that. */
-  boolean hasTasks() {
+  public boolean hasTasks() {
     return hasTasks;
   }
 
-  void setHasTasks(boolean hasTasks) {
+  public void setHasTasks(boolean hasTasks) {
     this.hasTasks = hasTasks;
   }
 
-  long countDelayed() {
+  public long countDelayed() {
     return delayed.lane.getMessageCount() - dueCounter.getCount();
   }
 
-  long countDead() {
+  public long countDead() {
     return dead.getMessageCount();
   }
 
-  long getFirstFreshWallMillis() {
+  public long getFirstFreshWallMillis() {
     return fresh.lane.getFirstReadyWallMillis();
   }
 
-  long getFirstReadyWallMillis() {
+  public long getFirstReadyWallMillis() {
     return listCursors().stream()
         .filter(cursor -> !cursor.equals(delayed) || dueCounter.getCount() > 0)
         .mapToLong(cursor -> cursor.lane.getFirstReadyWallMillis())
@@ -203,7 +203,7 @@ final class Lanes {
         .orElseThrow();
   }
 
-  void saveState() {
+  public void saveState() {
     partition
         .state
         .setFresh(fresh.lane.toStored())
@@ -218,7 +218,7 @@ final class Lanes {
         delayed.lane.getMessageCount());
   }
 
-  void close() {
+  public void close() {
     listCursors().forEach(LaneCursor::close);
     dueTimer.cancel();
   }

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.proto.Entry;
@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param body the payload's bytes, if they are at hand
  */
-record TakenMessage(Entry entry, @Nullable ByteString body) {
-  long getSequence() {
+public record TakenMessage(Entry entry, @Nullable ByteString body) {
+  public long getSequence() {
     return entry.getMessage().getSequence();
   }
 
-  String getKey() {
+  public String getKey() {
     return entry.getMessage().getKey();
   }
 }

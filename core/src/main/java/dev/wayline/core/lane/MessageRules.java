@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.QueueSettings;
@@ -10,29 +10,29 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The life of a message, as pure functions of its entry. Some also apply to a run. */
-final class MessageRules {
+public final class MessageRules {
   private MessageRules() {}
 
-  static boolean isTask(Entry message) {
+  public static boolean isTask(Entry message) {
     return !message.getMessage().getKey().isEmpty();
   }
 
-  static boolean isInFlight(Entry message) {
+  public static boolean isInFlight(Entry message) {
     return message.getMessage().getStatus() == Status.IN_FLIGHT;
   }
 
-  static boolean isBatch(Entry entry) {
+  public static boolean isBatch(Entry entry) {
     return entry.getMessage().getBodyLengthsCount() > 0;
   }
 
-  static int countMessages(Entry entry) {
+  public static int countMessages(Entry entry) {
     return entry.hasRun()
         ? entry.getRun().getRemainingCount()
         : Math.max(1, entry.getMessage().getBodyLengthsCount());
   }
 
   /** Returns a number that stays the same while a run is consumed. */
-  static long getLastSequence(Entry entry) {
+  public static long getLastSequence(Entry entry) {
     return entry.hasRun()
         ? entry.getRun().getNextSequence() + countMessages(entry) - 1
         : entry.getMessage().getSequence();
@@ -43,11 +43,11 @@ final class MessageRules {
     return entry.hasRun() ? entry.getRun().getDueWallMs() : entry.getMessage().getDueWallMs();
   }
 
-  static long computeDueWallMillis(long wallMillis, int delayMillis) {
+  public static long computeDueWallMillis(long wallMillis, int delayMillis) {
     return delayMillis == 0 ? 0 : wallMillis + delayMillis;
   }
 
-  static long getReadyWallMillis(Entry entry) {
+  public static long getReadyWallMillis(Entry entry) {
     return entry.hasRun()
         ? Math.max(entry.getRun().getEnqueuedWallMs(), getDueWallMillis(entry))
         : entry.getMessage().getReadyWallMs();
@@ -77,7 +77,7 @@ final class MessageRules {
   }
 
   /** Returns an entry for each message of a batch. It needs no read of the payload. */
-  static List<Entry> splitBatch(Entry batch) {
+  public static List<Entry> splitBatch(Entry batch) {
     QueuedMessage shared = batch.getMessage();
     Payload payload = batch.getPayload();
     List<Entry> messages = new ArrayList<>();
@@ -113,7 +113,7 @@ final class MessageRules {
     return messages;
   }
 
-  static Entry claimMessage(Entry entry, long token, long deadlineMillis) {
+  public static Entry claimMessage(Entry entry, long token, long deadlineMillis) {
     QueuedMessage message = entry.getMessage();
     return entry.toBuilder()
         .setMessage(
@@ -127,13 +127,13 @@ final class MessageRules {
   }
 
   /** The deadline always changes, so that an expired one is scheduled again. */
-  static Entry extendDelivery(Entry entry, long deadlineMillis) {
+  public static Entry extendDelivery(Entry entry, long deadlineMillis) {
     return entry.toBuilder()
         .setDeadlineMs(Math.max(entry.getDeadlineMs() + 1, deadlineMillis))
         .build();
   }
 
-  static Entry endDelivery(Entry entry, QueueSettings settings, long dueWallMillis) {
+  public static Entry endDelivery(Entry entry, QueueSettings settings, long dueWallMillis) {
     QueuedMessage.Builder message = entry.getMessage().toBuilder();
     int maxAttempts = settings.getMaxAttempts();
     if (maxAttempts != 0 && message.getAttempt() - message.getUncountedAttempts() >= maxAttempts) {

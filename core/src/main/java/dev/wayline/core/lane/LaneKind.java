@@ -1,7 +1,7 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 /** The kinds of a partition's paged rows. A row's key continues as each constant says. */
-enum LaneKind {
+public enum LaneKind {
   /** The last sequence number. */
   FRESH(1),
   /** A counter, so that a message that fails again goes to the back. */
@@ -16,7 +16,7 @@ enum LaneKind {
    */
   BLOCKED(5);
 
-  final int code;
+  public final int code;
 
   LaneKind(int code) {
     this.code = code;

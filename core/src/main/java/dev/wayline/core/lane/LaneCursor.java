@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -17,18 +17,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes single messages from a {@link Lane}, whose runs it reads and splits on demand. */
-final class LaneCursor {
+public final class LaneCursor {
   private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
   private static final long MEMORY_RETRY_MILLIS = 20;
 
   // Reads leave part of the reply pool to the replies that they are for.
   private static final double READ_FRACTION = 0.5;
-  static final double READ_AHEAD_FRACTION = 0.25;
+  public static final double READ_AHEAD_FRACTION = 0.25;
 
   /** A larger inline run keeps its payload while it is consumed, so that a flush can move that. */
   private static final int MAX_TRIMMED_BYTES = 16 << 10;
 
-  final Lane lane;
+  public final Lane lane;
   private final Root root;
   private final Lane.Listener listener;
   private final Consumer<LaneCursor> onUnreadable;
@@ -43,20 +43,20 @@ final class LaneCursor {
   private int runsUntilReadAhead;
 
   /** Creates a cursor that has {@code onUnreadable} remove a first run that cannot be read. */
-  LaneCursor(
-      Partition partition, Lane lane, Lane.Listener listener, Consumer<LaneCursor> onUnreadable) {
+  public LaneCursor(
+      LaneContext partition, Lane lane, Lane.Listener listener, Consumer<LaneCursor> onUnreadable) {
     this.root = partition.root;
     this.lane = lane;
     this.listener = listener;
     this.onUnreadable = onUnreadable;
   }
 
-  boolean isLoading() {
+  public boolean isLoading() {
     return isReading || lane.isLoading();
   }
 
   /** Removes up to {@code maxCount} messages of the first row. The caller must store them. */
-  List<TakenMessage> takeMessages(Entry first, int maxCount) {
+  public List<TakenMessage> takeMessages(Entry first, int maxCount) {
     if (!first.hasRun()) {
       lane.replaceFirst(first, null);
       return List.of(new TakenMessage(MessageRules.takeMessage(first), null));
@@ -68,7 +68,7 @@ final class LaneCursor {
   }
 
   /** Returns a run's payload, or starts to read it and returns null. */
-  @Nullable ByteString findData(Entry run) {
+  public @Nullable ByteString findData(Entry run) {
     long sequence = MessageRules.getLastSequence(run);
     if (!run.getPayload().hasObject()) {
       return run.getPayload().getData();
@@ -83,11 +83,11 @@ final class LaneCursor {
     return openSequence == sequence ? openData : null;
   }
 
-  void releaseData() {
+  public void releaseData() {
     setOpenData(0, ByteString.EMPTY);
   }
 
-  void close() {
+  public void close() {
     releaseData();
     lane.close();
   }

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -20,7 +20,7 @@ import java.util.List;
 /** Encodes and decodes runs: consecutive messages that are stored and moved as one byte string. */
 public final class Runs {
   /** A run is read whole, so it is closed once it has this size. */
-  static final int MAX_RUN_BYTES = 512 << 10;
+  public static final int MAX_RUN_BYTES = 512 << 10;
 
   private static final int MAX_COPIED_BYTES = 128;
 
@@ -58,7 +58,7 @@ public final class Runs {
         : "";
   }
 
-  static List<NewMessage> decodeMessages(List<NewRun> runs) {
+  public static List<NewMessage> decodeMessages(List<NewRun> runs) {
     List<NewMessage> messages = new ArrayList<>();
     for (NewRun run : runs) {
       Reader reader = new Reader(run.getData(), 0);
@@ -81,7 +81,7 @@ public final class Runs {
   }
 
   /** A small payload stays in its row, where a slice would keep the whole run in memory. */
-  static Payload createInline(ByteString slice) {
+  public static Payload createInline(ByteString slice) {
     return Payloads.createInline(
         slice.size() > MAX_COPIED_BYTES
             ? slice
@@ -89,7 +89,7 @@ public final class Runs {
   }
 
   /** Returns runs of at most {@code maxCount} messages each. */
-  static List<NewRun> splitRun(NewRun run, int maxCount) {
+  public static List<NewRun> splitRun(NewRun run, int maxCount) {
     if (run.getMessageCount() <= maxCount) {
       return List.of(run);
     }
@@ -139,9 +139,9 @@ public final class Runs {
         .build();
   }
 
-  record DecodedMessage(String key, int bodyOffset, ByteString body) {
+  public record DecodedMessage(String key, int bodyOffset, ByteString body) {
     /** Returns this message of the run whose payload is {@code run}. */
-    TakenMessage toTaken(Payload run, long sequence, long readyWallMillis) {
+    public TakenMessage toTaken(Payload run, long sequence, long readyWallMillis) {
       Payload payload;
       if (run.hasObject() && body.size() > MAX_COPIED_BYTES / 4) {
         payload = Payloads.createReference(run.getObject(), run.getOffset() + bodyOffset, body);
@@ -159,22 +159,22 @@ public final class Runs {
   }
 
   /** Reads a run's messages in order, without copying their bodies. */
-  static final class Reader {
+  public static final class Reader {
     private final ByteString data;
     private final int startOffset;
     private final CodedInputStream input;
 
-    Reader(ByteString data, int startOffset) {
+    public Reader(ByteString data, int startOffset) {
       this.data = data;
       this.startOffset = startOffset;
       this.input = data.substring(startOffset).newCodedInput();
     }
 
-    int getOffset() {
+    public int getOffset() {
       return startOffset + input.getTotalBytesRead();
     }
 
-    DecodedMessage readMessage() {
+    public DecodedMessage readMessage() {
       try {
         String key = input.readString();
         int bodyBytes = input.readRawVarint32();

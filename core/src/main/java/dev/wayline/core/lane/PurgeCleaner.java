@@ -1,29 +1,29 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.table.RowKey;
 
 /** Removes the rows that purges have made unreachable, a bounded number in each commit. */
-final class PurgeCleaner {
+public final class PurgeCleaner {
   private static final long RETRY_MILLIS = 5000;
   private static final int MIN_PAGE_BYTES = 16 << 10;
 
-  private final Partition partition;
+  private final LaneContext partition;
   private boolean isRunning;
 
   /** Doubles with each page, because all partitions of a queue remove their first page at once. */
   private int pageBytes;
 
-  PurgeCleaner(Partition partition) {
+  public PurgeCleaner(LaneContext partition) {
     this.partition = partition;
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return isRunning;
   }
 
-  void startIfNeeded() {
+  public void startIfNeeded() {
     if (!isRunning && !partition.state.getPurgedFrom().isEmpty()) {
       isRunning = true;
       pageBytes = MIN_PAGE_BYTES;

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 import dev.wayline.core.proto.Origin;
 import dev.wayline.core.proto.QueuedMessage;
@@ -9,11 +9,11 @@ import dev.wayline.core.proto.Run;
  * another number, or moves, keeps them in an {@link Origin}. Runs are consumed from their start, so
  * a message is addressed by the number of messages that follow it.
  */
-final class MessageIds {
+public final class MessageIds {
   private MessageIds() {}
 
   /** Returns the origin of a run that is stored in partition {@code partitionIndex}. */
-  static Origin getOrigin(Run run, int partitionIndex) {
+  public static Origin getOrigin(Run run, int partitionIndex) {
     return run.hasOrigin()
         ? run.getOrigin()
         : Origin.newBuilder()
@@ -22,14 +22,14 @@ final class MessageIds {
             .build();
   }
 
-  static int getDistance(Origin origin, int followingCount) {
+  public static int getDistance(Origin origin, int followingCount) {
     return origin.getDistancesCount() == 0
         ? followingCount
         : origin.getDistances(origin.getDistancesCount() - 1 - followingCount);
   }
 
   /** Returns the origin of the {@code count} messages before the last {@code followingCount}. */
-  static Origin sliceOrigin(Origin origin, int count, int followingCount) {
+  public static Origin sliceOrigin(Origin origin, int count, int followingCount) {
     Origin.Builder slice = origin.toBuilder().clearDistances();
     if (count == 1 || origin.getDistancesCount() == 0) {
       return slice
@@ -40,15 +40,19 @@ final class MessageIds {
     return slice.addAllDistances(origin.getDistancesList().subList(end - count, end)).build();
   }
 
+  public static String formatId(int partition, long sequence) {
+    return partition + "-" + sequence;
+  }
+
   /** Returns the ID of {@code message}, or of the part of that batch with {@code sequence}. */
-  static String formatId(int partitionIndex, QueuedMessage message, long sequence) {
+  public static String formatId(int partitionIndex, QueuedMessage message, long sequence) {
     if (!message.hasOrigin()) {
-      return Receipts.formatMessageId(partitionIndex, sequence);
+      return formatId(partitionIndex, sequence);
     }
     Origin origin = message.getOrigin();
     int followingCount =
         (int) (message.getSequence() + Math.max(1, message.getBodyLengthsCount()) - 1 - sequence);
-    return Receipts.formatMessageId(
+    return formatId(
         origin.getPartition(), origin.getLastSequence() - getDistance(origin, followingCount));
   }
 }

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  * A sorted range of paged rows, of any length, that is consumed from its start. Only its first rows
  * are in memory. Scans begin at the stored start, so they never visit the tombstones before it.
  */
-final class Lane {
+public final class Lane {
   private static final int SCAN_BYTES_PER_ROW = 128;
   private static final long RETRY_MILLIS = 1000;
 
-  private final Partition partition;
+  private final LaneContext partition;
   private final Table table;
   private final Listener listener;
   private final RowKey prefix;
@@ -47,13 +47,14 @@ final class Lane {
   }
 
   /** Is notified when a read has ended. */
-  interface Listener {
+  public interface Listener {
     void onMessagesReady();
 
     void onReadFailure(Failure failure);
   }
 
-  Lane(Partition partition, Listener listener, LaneState stored, RowKey end, int maxHeadCount) {
+  public Lane(
+      LaneContext partition, Listener listener, LaneState stored, RowKey end, int maxHeadCount) {
     this.partition = partition;
     this.table = partition.table;
     this.listener = listener;
@@ -66,7 +67,7 @@ final class Lane {
     firstReadyWallMillis = stored.getFirstReadyWallMs();
   }
 
-  LaneState toStored() {
+  public LaneState toStored() {
     checkState(messageCount >= 0, "the lane before %s counts %s messages", end, messageCount);
     return messageCount == 0
         ? LaneState.getDefaultInstance()
@@ -77,7 +78,7 @@ final class Lane {
             .build();
   }
 
-  long getMessageCount() {
+  public long getMessageCount() {
     return messageCount;
   }
 
@@ -86,15 +87,15 @@ final class Lane {
   }
 
   /** Returns {@link Long#MAX_VALUE} for an empty lane. */
-  long getFirstReadyWallMillis() {
+  public long getFirstReadyWallMillis() {
     return messageCount == 0 ? Long.MAX_VALUE : firstReadyWallMillis;
   }
 
-  boolean isLoading() {
+  public boolean isLoading() {
     return messageCount > 0 && head.isEmpty() && phase == Phase.SCANNING;
   }
 
-  void addRow(RowKey key, Entry entry) {
+  public void addRow(RowKey key, Entry entry) {
     if (messageCount == 0) {
       headEnd = end;
     }
@@ -110,7 +111,7 @@ final class Lane {
   }
 
   /** Returns the first row's entry, or null if there is none or it must be read first. */
-  @Nullable Entry peekEntry() {
+  public @Nullable Entry peekEntry() {
     if (head.isEmpty()) {
       fillHead();
     }
@@ -142,7 +143,7 @@ final class Lane {
     }
   }
 
-  void close() {
+  public void close() {
     phase = Phase.CLOSED;
     head.forEach(table::unpinRow);
     head.clear();

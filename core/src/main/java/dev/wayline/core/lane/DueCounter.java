@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.lane;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,10 +11,10 @@ import java.util.List;
  * Counts the due messages of the delayed lane. They stay where they are, so the count advances by
  * reading each row once, after its delay has ended.
  */
-final class DueCounter {
+public final class DueCounter {
   private static final long MAX_WAIT_MILLIS = 2000;
 
-  private final Partition partition;
+  private final LaneContext partition;
   private final Lane lane;
   private final RowKey lanePrefix;
   private final List<Runnable> listeners = new ArrayList<>(0);
@@ -25,7 +25,7 @@ final class DueCounter {
   private long count;
   private boolean isScanning;
 
-  DueCounter(Partition partition, Lane lane) {
+  DueCounter(LaneContext partition, Lane lane) {
     this.partition = partition;
     this.lane = lane;
     lanePrefix = partition.getLanePrefix();
@@ -38,7 +38,7 @@ final class DueCounter {
     return count;
   }
 
-  boolean isScanning() {
+  public boolean isScanning() {
     return isScanning;
   }
 
@@ -47,7 +47,7 @@ final class DueCounter {
   }
 
   /** Runs {@code listener} once the count is up to date, or that has failed or takes too long. */
-  void updateCount(Runnable listener) {
+  public void updateCount(Runnable listener) {
     listeners.add(listener);
     startScan();
     if (listeners.size() == 1) {
@@ -55,7 +55,7 @@ final class DueCounter {
     }
   }
 
-  void startScan() {
+  public void startScan() {
     if (!isScanning) {
       isScanning = true;
       scanRows(lanePrefix.withByte(LaneKind.DELAYED.code).withLong(partition.getWallMillis() + 1));

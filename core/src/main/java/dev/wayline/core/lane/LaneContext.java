@@ -1,0 +1,60 @@
+package dev.wayline.core.lane;
+
+import dev.wayline.core.async.TaskScope;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.port.CoreLimits;
+import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import dev.wayline.core.table.Table;
+
+/** The part of a partition that its lanes need: its root, its row keys and its stored counters. */
+public class LaneContext {
+  public final Root root;
+  public final Table table;
+  public final TaskScope scope;
+
+  /** Whoever changes it calls {@link #markChanged}. */
+  public final PartitionState.Builder state;
+
+  private final Digest queueDigest;
+  private final Runnable onChange;
+
+  protected LaneContext(Root root, Digest queueDigest, PartitionState stored, Runnable onChange) {
+    this.root = root;
+    this.table = root.getTable();
+    this.scope = root.getScope();
+    this.queueDigest = queueDigest;
+    this.state = stored.toBuilder();
+    this.onChange = onChange;
+  }
+
+  /** Has the next commit prepare and store this partition. */
+  public void markChanged() {
+    onChange.run();
+  }
+
+  public long allocateRetryNumber() {
+    markChanged();
+    return state.setLastRetryNumber(state.getLastRetryNumber() + 1).getLastRetryNumber();
+  }
+
+  public RowKey getRowPrefix(RowKind kind) {
+    return kind.toKey().withDigest(queueDigest);
+  }
+
+  /** Returns the prefix of the lanes' rows since the last purge. */
+  public RowKey getLanePrefix() {
+    return getRowPrefix(RowKind.LANE).withInt(state.getPurgeCount());
+  }
+
+  /** Returns a positive wall time, because row keys sort it as an unsigned number. */
+  public long getWallMillis() {
+    return Math.max(1, root.getLoop().getWallMillis());
+  }
+
+  public CoreLimits getLimits() {
+    return root.getStorage().config().limits();
+  }
+}
