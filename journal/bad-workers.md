@@ -26,8 +26,15 @@ start script sets an `EXIT` trap, which runs only if `exec` fails. That worked i
 | Count failed first attempts | A worker that gets only redriven messages would never pause |
 | Count the distinct messages that failed since the last success, across the worker's slots | Chosen |
 
-The pause starts at the third message with 0.5 s, and doubles to 32 s. By that schedule one broken slot fails 9 or 10 messages in 45 s, and 2.5 a minute afterwards. The cost is that a run of many
+The pause starts at the third message with 0.5 s, and doubles to 32 s. At that limit a broken slot fails 2.5 messages a minute. The cost is that a run of many
 poison messages with no good one between them drains at that rate too.
+
+Dead letters after 45 s, of 3,000 messages on `wayline dev`; one run each, side by side on a busy machine:
+
+| One slot that runs | 7ed5091's CLI | Now |
+|---|--:|--:|
+| `./no-such-script`, beside 20 slots of `sleep 2`, with `max_attempts=3` | 314, in 1,780 attempts | 0, in 10 attempts |
+| `false`, with `max_attempts=1`, which shows the backoff without the refund | 1,706 | 9 |
 
 ## Ending a hung handler
 

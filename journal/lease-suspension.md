@@ -50,6 +50,7 @@ The kernel sends SIGHUP and SIGCONT to a stopped group when its parent's exit or
 | `Process.destroyForcibly` of the leader, in a `finally` block | Missed in the first version. `GuardedCommandTest` found it: the stopped child logged a signal |
 
 "Newest first" follows process IDs within one 200 ms scan, so it is wrong if the IDs wrap around between a parent's and a child's group in that time.
+The order of the pipes rests on reasoning alone: with it reversed, `CliJobsTest` still passed, presumably because the kernel closes all of them before the leader can exit.
 
 ## A bug on the way
 

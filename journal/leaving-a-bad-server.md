@@ -20,6 +20,8 @@ gRPC always took a name's first address; it now shuffles them, which makes a nam
 
 In `SingleAddressTest` the first three connections reach the bad server. Before the change, calls failed after their 20 s with a frozen or a failing server, and stayed on a shedding one.
 
+With a name whose first of two addresses accepted connections and never answered, 7ed5091's `wayline lease get` failed after its timeout. The new one succeeded in five of five runs, within 4 s.
+
 ## A slow link to the owner
 
 Owner routing chose by ownership alone. A call's latency cannot replace a measurement of the link, because it includes the store and the call's wait. Probing every connection all the
