@@ -28,6 +28,9 @@ Owner routing chose by ownership alone. A call's latency cannot replace a measur
 time would cost 9,000 calls a second for 3,000 clients on three servers. So eight consecutive calls above 100 ms trigger a probe, at most one a second. A link is
 slow when the lower of its last two probes is 50 ms above twice the best link's.
 
+One probe a second was too many. After a total crash every call is slow, and one server answered 25,885 probes from 1,000 connections in 35 s, 8% of its calls. The
+interval now doubles to 16 s, which gives 5 probes in 35 s; only the confirmation of a slow sample still follows after 1 s.
+
 ## Python
 
 HTTP/1.1 has no handshake, and attempt timeouts double so that a slow server can finish. With one frozen server of three behind a balancer, each new connection

@@ -11,13 +11,15 @@ final class LinkMonitor {
   private static final long SLOW_ATTEMPT_NANOS = MILLISECONDS.toNanos(100);
   private static final long MIN_EXCESS_NANOS = MILLISECONDS.toNanos(50);
   private static final int SLOW_ATTEMPTS_BEFORE_PROBE = 8;
-  private static final int TICKS_PER_PROBE = 4;
+  private static final int MIN_TICKS_PER_PROBE = 4;
+  private static final int MAX_TICKS_PER_PROBE = 64;
 
   /** Whether a forward through another server is faster than this connection. */
   boolean isSlow;
 
   private int consecutiveSlowCount;
-  private int ticksSinceProbe;
+  private long ticksSinceProbe;
+  private int ticksPerProbe = MIN_TICKS_PER_PROBE;
   private long lastSampleNanos;
   private long roundTripNanos;
 
@@ -44,9 +46,15 @@ final class LinkMonitor {
     isSlow = roundTripNanos > limitNanos;
     boolean isInDoubt =
         lastSampleNanos > limitNanos || consecutiveSlowCount >= SLOW_ATTEMPTS_BEFORE_PROBE;
-    if (++ticksSinceProbe < TICKS_PER_PROBE || !isInDoubt) {
+    boolean needsConfirmation = lastSampleNanos > limitNanos && !isSlow;
+    if (++ticksSinceProbe < (needsConfirmation ? MIN_TICKS_PER_PROBE : ticksPerProbe)
+        || !isInDoubt) {
       return false;
     }
+    // In a general overload every call is slow, and frequent probes would add to it.
+    boolean followsQuietPeriod = ticksSinceProbe > 2 * MAX_TICKS_PER_PROBE;
+    ticksPerProbe =
+        followsQuietPeriod ? MIN_TICKS_PER_PROBE : Math.min(2 * ticksPerProbe, MAX_TICKS_PER_PROBE);
     ticksSinceProbe = 0;
     consecutiveSlowCount = 0;
     return true;
