@@ -242,7 +242,7 @@ final class Dispatcher {
    */
   private void searchForServer(long nowNanos) {
     boolean hasCalls = peakOpenCallCount > 0 || !waitingForConnection.isEmpty();
-    if (!hasCalls || !endpoints.stream().allMatch(Endpoint::isSuspect)) {
+    if (!hasCalls || hasUnsuspectedEndpoint()) {
       candidateCount = 0;
     } else if (--ticksUntilCandidate > 0
         || (endpoints.size() > 1 && !mayStartHandshake(nowNanos))) {
@@ -256,8 +256,19 @@ final class Dispatcher {
     ticksUntilCandidate = ThreadLocalRandom.current().nextInt(maxTickCount / 2, maxTickCount + 1);
   }
 
+  /** Uses no stream, because it runs in every tick of every idle client. */
+  private boolean hasUnsuspectedEndpoint() {
+    for (Endpoint endpoint : endpoints) {
+      if (!endpoint.isSuspect()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void compareLinks() {
-    if (endpoints.size() == 1 || options.channelFactory != null) {
+    if (connections.size() < 2 || endpoints.size() == 1 || options.channelFactory != null) {
+      connections.forEach(connection -> connection.link.isSlow = false);
       return;
     }
     List<Connection> ready = connections.stream().filter(Connection::isReady).toList();
