@@ -15,6 +15,7 @@ import dev.wayline.server.security.SecurityOptions;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreOptions;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
@@ -80,6 +81,13 @@ public final class ServerCommand implements Callable<Integer> {
   private @Nullable Integer maxConnectionCount;
 
   @Option(
+      names = "--drain-delay",
+      paramLabel = "DURATION",
+      description =
+          "After SIGTERM, keep serving for this long while /readyz fails, so that a load balancer notices first. Default: 5s.")
+  private Duration drainDelay = Duration.ofSeconds(5);
+
+  @Option(
       names = "--log-format",
       paramLabel = "text|json",
       description = "The format of the log on standard error. Default: text.")
@@ -139,7 +147,8 @@ public final class ServerCommand implements Callable<Integer> {
               connectionCount,
               ServerConfig.DEFAULT_MEAN_CONNECTION_AGE_MILLIS,
               TransferMemory.createForHeap(Runtime.getRuntime().maxMemory()),
-              ServerConfig.DEFAULT_STALL_TIMEOUT_MILLIS);
+              ServerConfig.DEFAULT_STALL_TIMEOUT_MILLIS,
+              drainDelay);
       // Reports an invalid flag before the probe, which may wait long for the store.
       formatOptions.validateFlags();
       Format anyFormat = Format.newBuilder().setLayout(Layout.OBJECTS.toString()).build();

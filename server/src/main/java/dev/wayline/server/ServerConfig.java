@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.wayline.core.port.TransferMemory;
 import dev.wayline.server.security.SecurityConfig;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 
 /**
  * The settings of a {@link WaylineServer}.
@@ -12,6 +13,7 @@ import java.net.InetSocketAddress;
  * @param allowsUnauthenticated whether remote callers may use a server that has no authentication
  * @param meanConnectionAgeMillis the mean age at which a client is asked to reconnect
  * @param stallTimeoutMillis the time in which a transfer must make progress
+ * @param drainDelay the time for which a server that is shutting down is unready but still serves
  */
 record ServerConfig(
     InetSocketAddress listenAddress,
@@ -20,11 +22,13 @@ record ServerConfig(
     int maxConnectionCount,
     long meanConnectionAgeMillis,
     TransferMemory memory,
-    long stallTimeoutMillis) {
+    long stallTimeoutMillis,
+    Duration drainDelay) {
   static final long DEFAULT_STALL_TIMEOUT_MILLIS = 30_000;
   static final long DEFAULT_MEAN_CONNECTION_AGE_MILLIS = 600_000;
 
   ServerConfig {
+    checkArgument(!drainDelay.isNegative(), "--drain-delay must not be negative.");
     checkArgument(
         security.authenticator().isEnabled()
             || allowsUnauthenticated

@@ -31,7 +31,10 @@ import org.slf4j.LoggerFactory;
 final class WaylineServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(WaylineServer.class);
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+
+  /** With the default drain delay and {@link #CLOSE_TIMEOUT}, it fits a grace period of 60 s. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(52);
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   /** The time for calls to arrive that clients sent before they learned of the drain. */
@@ -40,6 +43,7 @@ final class WaylineServer {
   private static final long POLL_INTERVAL_MILLIS = 50;
 
   private final Node node;
+  private final Duration drainDelay;
   private final ImmutableMap<EventLoop, Gateway> gateways;
   private final EventLoopGroup group;
   private final GrpcApi grpcApi;
@@ -55,6 +59,7 @@ final class WaylineServer {
       PeerNetwork peers,
       Node node) {
     this.node = node;
+    this.drainDelay = config.drainDelay();
     this.group = group;
     Metrics metrics = new Metrics(config.memory());
     ImmutableMap.Builder<EventLoop, Gateway> gatewaysByLoop = ImmutableMap.builder();
@@ -65,7 +70,7 @@ final class WaylineServer {
           new Gateway(
               loop,
               node.getService(index),
-              node::getShedFraction,
+              () -> stopping ? 1 : node.getShedFraction(),
               metrics,
               config.memory(),
               config.stallTimeoutMillis()));
@@ -106,6 +111,8 @@ final class WaylineServer {
   /** Shuts down without failing a call. The caller then stops the event loops. */
   void stop() throws InterruptedException {
     stopping = true;
+    Thread.sleep(drainDelay);
+    Stopwatch stopwatch = Stopwatch.createStarted();
     CountDownLatch handOver = new CountDownLatch(1);
     node.handOver(handOver::countDown);
     if (!handOver.await(HAND_OVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
@@ -116,13 +123,12 @@ final class WaylineServer {
     if (serverChannel != null) {
       var _ = serverChannel.close();
     }
-    waitUntilDrained();
+    waitUntilDrained(stopwatch);
     gateways.forEach((eventLoop, gateway) -> eventLoop.execute(gateway::finishDrain));
     grpcApi.awaitClosedConnections(CLOSE_TIMEOUT);
   }
 
-  private void waitUntilDrained() throws InterruptedException {
-    Stopwatch stopwatch = Stopwatch.createStarted();
+  private void waitUntilDrained(Stopwatch stopwatch) throws InterruptedException {
     while (!gateways.values().stream().allMatch(WaylineServer::isDrained)) {
       if (stopwatch.elapsed().compareTo(DRAIN_TIMEOUT) > 0) {
         LOGGER.warn("Calls are still open after draining for {} s", DRAIN_TIMEOUT.toSeconds());

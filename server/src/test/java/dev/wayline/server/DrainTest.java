@@ -1,21 +1,75 @@
 package dev.wayline.server;
 
 import static dev.wayline.server.TestServer.waitUntil;
+import static dev.wayline.server.connection.ClientConnection.SHED_FRACTION_HEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.server.RawHttp.Reply;
 import dev.wayline.server.security.SecurityConfig;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class DrainTest {
+  @Test
+  void sheddingServerAsksHttpClientsToReconnect() throws Exception {
+    try (TestServer server = new TestServer();
+        RawHttp http = server.openHttp()) {
+      assertThat(getLease(http).headers()).doesNotContainKeys("connection", SHED_FRACTION_HEADER);
+
+      server.node.shedFraction = 1;
+
+      waitUntil(
+          () -> {
+            Reply reply = getLease(http);
+            assertThat(reply.status()).isEqualTo(200);
+            assertThat(reply.headers()).containsEntry(SHED_FRACTION_HEADER, "1.0");
+            return "close".equals(reply.headers().get("connection"));
+          });
+    }
+  }
+
+  @Test
+  void sheddingServerAsksUnaryGrpcClientsToReconnect() throws Exception {
+    try (TestServer server = new TestServer()) {
+      ManagedChannel channel = server.openChannel();
+      AtomicReference<Metadata> headers = new AtomicReference<>();
+      var stub =
+          WaylineGrpc.newBlockingStub(channel)
+              .withInterceptors(
+                  MetadataUtils.newCaptureMetadataInterceptor(headers, new AtomicReference<>()));
+      GetLeaseRequest request = GetLeaseRequest.newBuilder().setKey("k").build();
+      var _ = stub.getLease(request);
+      AtomicBoolean hasDisconnected = new AtomicBoolean();
+      channel.notifyWhenStateChanged(ConnectivityState.READY, () -> hasDisconnected.set(true));
+
+      server.node.shedFraction = 1;
+
+      waitUntil(() -> !stub.getLease(request).getHeld() && hasDisconnected.get());
+      assertThat(
+              headers
+                  .get()
+                  .get(Metadata.Key.of(SHED_FRACTION_HEADER, Metadata.ASCII_STRING_MARSHALLER)))
+          .isEqualTo("1.0");
+    }
+  }
+
   @Test
   void shutdownEndsWaitsAndCompletesEveryOtherCall() throws Exception {
     try (TestServer server = new TestServer();
@@ -40,9 +94,20 @@ class DrainTest {
                 server.server.stop();
                 return null;
               });
-      Thread.startVirtualThread(shutdown);
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      Thread thread = Thread.startVirtualThread(shutdown);
+      waitUntil(() -> thread.getState() == Thread.State.TIMED_WAITING);
+      try (RawHttp probe = server.openHttp();
+          RawHttp client = server.openHttp()) {
+        probe.sendHeaders("GET /readyz");
+        assertThat(probe.readReply().status()).isEqualTo(503);
+        Reply reply = getLease(client);
+        assertThat(reply.status()).isEqualTo(200);
+        assertThat(reply.headers()).containsEntry(SHED_FRACTION_HEADER, "1.0");
+      }
 
       assertThat(exchange.readResponse().getDraining()).isTrue();
+      assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(TestServer.DRAIN_DELAY);
       assertThat(server.node.handedOver).isTrue();
       assertThat(exchange.readResponse().getResponses(0).getCallId()).isEqualTo(1);
       assertThat(waiter.readReply().getText()).contains("LEASE_HELD");
@@ -69,6 +134,15 @@ class DrainTest {
       assertThat(upload.readReply().status()).isEqualTo(200);
       assertThat(exchange.readRemainingResponses()).isEmpty();
       shutdown.get(TestServer.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private static Reply getLease(RawHttp http) {
+    try {
+      http.sendHeaders("GET /v1/leases?key=k");
+      return http.readReply();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 }

@@ -57,6 +57,7 @@ final class FakeNode implements Node, Service {
   volatile CompletableFuture<?> uploadCapacity = CompletableFuture.completedFuture(null);
   volatile boolean ready = true;
   volatile boolean handedOver;
+  volatile float shedFraction;
 
   /** When positive, calls take this long, and are not recorded. */
   volatile int benchmarkDelayMillis;
@@ -106,7 +107,7 @@ final class FakeNode implements Node, Service {
 
   @Override
   public float getShedFraction() {
-    return 0;
+    return shedFraction;
   }
 
   @Override

@@ -32,6 +32,7 @@ import java.util.function.LongSupplier;
 /** The real transports on a loopback port, around a {@link FakeNode}. */
 final class TestServer implements AutoCloseable {
   static final int TIMEOUT_SECONDS = 60;
+  static final Duration DRAIN_DELAY = Duration.ofSeconds(2);
 
   final TransferMemory memory;
   final List<NettyLoop> loops;
@@ -93,7 +94,8 @@ final class TestServer implements AutoCloseable {
                 maxConnectionCount,
                 connectionAgeMillis,
                 memory,
-                stallTimeoutMillis),
+                stallTimeoutMillis,
+                DRAIN_DELAY),
             group,
             loops,
             new PeerNetwork(controlGroup.next(), security),

@@ -1,9 +1,16 @@
 package dev.wayline.server.connection;
 
 import io.netty.channel.Channel;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** One inbound connection's activity and standing. It is used only on its loop. */
 public final class ClientConnection {
+  /** The response header with the fraction of clients that should prefer another server. */
+  public static final String SHED_FRACTION_HEADER = "wayline-shed-fraction";
+
+  /** Limits a client that keeps reaching a shedding server to one handshake a second. */
+  private static final long MIN_SHED_AGE_MILLIS = 1_000;
+
   /** The time for a TLS handshake and for the bytes that select a protocol. */
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 30_000;
 
@@ -16,7 +23,9 @@ public final class ClientConnection {
 
   private final ConnectionManager manager;
   private final Channel channel;
+  private final long openedMillis;
   private final long retirementMillis;
+  private final float shedThreshold = ThreadLocalRandom.current().nextFloat();
   private long idleTimeoutMillis = HANDSHAKE_TIMEOUT_MILLIS;
   private long idleSinceMillis;
   private long inputHeldSinceMillis = Long.MAX_VALUE;
@@ -34,6 +43,7 @@ public final class ClientConnection {
     this.manager = manager;
     this.channel = channel;
     this.idleSinceMillis = nowMillis;
+    this.openedMillis = nowMillis;
     this.retirementMillis = nowMillis + maxAgeMillis;
   }
 
@@ -78,6 +88,14 @@ public final class ClientConnection {
     if (!isRetired) {
       isRetired = true;
       onRetired.run();
+    }
+  }
+
+  /** Retires {@code shedFraction} of the connections, for clients that ignore the header. */
+  public void retireIfShed(float shedFraction) {
+    if (shedFraction > shedThreshold
+        && manager.getMonotonicMillis() - openedMillis >= MIN_SHED_AGE_MILLIS) {
+      retire();
     }
   }
 

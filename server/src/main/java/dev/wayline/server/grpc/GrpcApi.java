@@ -94,6 +94,7 @@ public final class GrpcApi {
           : new UnaryRpc(stream, caller, operation, GrpcHeaders.parseTimeoutMillis(headers));
     }
     if (path.equals(SERVICE_PATH + "Exchange")) {
+      stream.connection.recordExchange();
       return new ExchangeRpc(stream, caller);
     }
     if (ReflectionRpc.PATHS.contains(path)) {

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2LocalFlowController;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Connection;
@@ -58,6 +59,7 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
   private Cancellable retirementTimer = Cancellable.NONE;
   private boolean isFlushScheduled;
   private boolean isDraining;
+  private boolean hasExchange;
 
   GrpcConnection(GrpcApi api, ClientConnection client, Gateway gateway) {
     this.api = api;
@@ -122,6 +124,25 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
 
   boolean isDraining() {
     return isDraining;
+  }
+
+  /** Returns a response's headers. A shedding server may also send GOAWAY. */
+  Http2Headers startResponse() {
+    float shedFraction = gateway.getShedFraction();
+    if (shedFraction == 0) {
+      return GrpcHeaders.RESPONSE;
+    }
+    // The client of an Exchange leaves by itself, once it has found a better server.
+    if (!hasExchange) {
+      context.executor().execute(() -> client.retireIfShed(shedFraction));
+    }
+    return new DefaultHttp2Headers()
+        .add(GrpcHeaders.RESPONSE)
+        .addFloat(ClientConnection.SHED_FRACTION_HEADER, shedFraction);
+  }
+
+  void recordExchange() {
+    hasExchange = true;
   }
 
   /** Flushes after the loop's queued tasks, so that their frames share a system call. */

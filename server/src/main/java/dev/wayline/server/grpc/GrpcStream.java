@@ -181,7 +181,7 @@ final class GrpcStream {
     }
     if (!hasSentHeaders) {
       hasSentHeaders = true;
-      var _ = writeHeaders(GrpcHeaders.RESPONSE, false);
+      var _ = writeHeaders(connection.startResponse(), false);
     }
     return connection.encoder.writeData(context, streamId, data, 0, false, context.newPromise());
   }
@@ -212,7 +212,7 @@ final class GrpcStream {
     writeHeaders(
             hasSentHeaders
                 ? trailers
-                : new DefaultHttp2Headers().add(GrpcHeaders.RESPONSE).setAll(trailers),
+                : new DefaultHttp2Headers().add(connection.startResponse()).setAll(trailers),
             true)
         .addListener(
             _ -> {

@@ -236,6 +236,11 @@ final class HttpCall {
             || HttpUtil.isTransferEncodingChunked(request))) {
       keepAlive = false;
     }
+    float shedFraction = gateway.getShedFraction();
+    if (shedFraction > 0) {
+      response.headers().set(ClientConnection.SHED_FRACTION_HEADER, shedFraction);
+      connection.retireIfShed(shedFraction);
+    }
     keepAlive &= !gateway.isDraining() && !connection.isRetired();
     HttpUtil.setKeepAlive(
         response.headers(),
