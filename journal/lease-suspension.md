@@ -56,3 +56,14 @@ The order of the pipes rests on reasoning alone: with it reversed, `CliJobsTest`
 
 Python gave a task's first expiry in `time.monotonic` to a renewer that reads `CLOCK_BOOTTIME`. On a machine that had ever been suspended, every task
 looked late and cost an extra renewal. A test that advanced the clock before a dequeue found it.
+
+## Result
+
+`JobSurvivalTest`: CLI, Java, Python and asyncio workers with 8 jobs each, a visibility of 10 s, `max_attempts=1`, three servers and the S3 Standard profile. Every job started once and
+completed, in both layouts, in one run of each cell. The HAProxy runs replaced the test's `LoadBalancer` by hand, because conda-forge has no HAProxy.
+
+| Faults | nginx 1.31 | HAProxy 2.6 |
+|---|---|---|
+| Each server frozen for 12 s, then a rolling restart | Passed | Passed |
+| A total crash for 20 s, then a store outage of 30 s | Passed | Passed |
+| A store outage of 180 s | Passed | Not run |

@@ -26,7 +26,10 @@ With a name whose first of two addresses accepted connections and never answered
 
 Owner routing chose by ownership alone. A call's latency cannot replace a measurement of the link, because it includes the store and the call's wait. Probing every connection all the
 time would cost 9,000 calls a second for 3,000 clients on three servers. So eight consecutive calls above 100 ms trigger a probe, at most one a second. A link is
-slow when the lower of its last two probes is 50 ms above twice the best link's.
+slow when the lower of its last two probes is 50 ms above twice that of every other link.
+
+The first version compared with the best link, which in an overload condemns most of them. Twelve cold servers at ten times the peak then forwarded 58% of their commands against 20% on 7ed5091, and
+carried about 42,000 cycles/s against 77,000 (one run each; that this rule was the cause is inferred). Now at most one link is avoided. The cost is that two equally slow links both stay in use.
 
 One probe a second was too many. After a total crash every call is slow, and one server answered 25,885 probes from 1,000 connections in 35 s, 8% of its calls. The
 interval now doubles to 16 s, which gives 5 probes in 35 s; only the confirmation of a slow sample still follows after 1 s.

@@ -272,10 +272,9 @@ final class Dispatcher {
       return;
     }
     List<Connection> ready = connections.stream().filter(Connection::isReady).toList();
-    long minRoundTripNanos =
-        ready.stream().mapToLong(connection -> connection.link.getRoundTripNanos()).min().orElse(0);
+    List<LinkMonitor> links = ready.stream().map(connection -> connection.link).toList();
     for (Connection connection : ready) {
-      if (connection.link.runTick(minRoundTripNanos) && ready.size() > 1) {
+      if (connection.link.runTick(links) && ready.size() > 1) {
         sendOnce(connection, RequestIdSource.TIME_REQUEST, connection.link::recordProbe);
       }
     }

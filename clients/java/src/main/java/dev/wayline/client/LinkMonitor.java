@@ -2,6 +2,8 @@ package dev.wayline.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
+
 /**
  * Estimates the round-trip time of one connection. A call's latency includes the store, so it only
  * decides when to send a probe; a connection with fast calls needs none. Confined to the event
@@ -24,8 +26,11 @@ final class LinkMonitor {
   private long roundTripNanos;
 
   void recordAttempt(long sentNanos) {
-    boolean wasSlow = System.nanoTime() - sentNanos > SLOW_ATTEMPT_NANOS;
-    consecutiveSlowCount = wasSlow ? consecutiveSlowCount + 1 : 0;
+    long latencyNanos = System.nanoTime() - sentNanos;
+    consecutiveSlowCount = latencyNanos > SLOW_ATTEMPT_NANOS ? consecutiveSlowCount + 1 : 0;
+    // An attempt takes at least one round trip, so a fast one corrects a stale sample.
+    lastSampleNanos = Math.min(lastSampleNanos, latencyNanos);
+    roundTripNanos = Math.min(roundTripNanos, latencyNanos);
   }
 
   /** The lower of two samples counts, so that one pause of either process moves no calls. */
@@ -35,14 +40,16 @@ final class LinkMonitor {
     lastSampleNanos = sampleNanos;
   }
 
-  /** Returns 0 until two probes have been answered. */
-  long getRoundTripNanos() {
-    return roundTripNanos;
-  }
-
-  /** Compares this link with the client's fastest. Returns whether to send a probe now. */
-  boolean runTick(long minRoundTripNanos) {
-    long limitNanos = 2 * minRoundTripNanos + MIN_EXCESS_NANOS;
+  /**
+   * Compares this link with the slowest other one, so that at most one is avoided: in a general
+   * overload, forwards would only add to the load. Returns whether to send a probe now.
+   */
+  boolean runTick(List<LinkMonitor> links) {
+    long otherSampleNanos = 0;
+    for (LinkMonitor link : links) {
+      otherSampleNanos = Math.max(otherSampleNanos, link.equals(this) ? 0 : link.lastSampleNanos);
+    }
+    long limitNanos = 2 * otherSampleNanos + MIN_EXCESS_NANOS;
     isSlow = roundTripNanos > limitNanos;
     boolean isInDoubt =
         lastSampleNanos > limitNanos || consecutiveSlowCount >= SLOW_ATTEMPTS_BEFORE_PROBE;
