@@ -54,3 +54,6 @@ such results among its last 17, because at the peak, random 503s would otherwise
 In the second run the write rate oscillated between 1,300 and 10,000/s, with a period of 8 s. The likely cause: completions starve acquisitions, the window
 shrinks, and the unused limit grows until the next wave. Slowing an unused limit's growth, with smaller decreases, gained nothing on the virtual clock and
 still oscillated in a run that lacked CPU, so it was not kept. The hot lease fell to 2.9 grants/s, because a hand-over queues like any other write.
+
+With prefix isolation, 30 s of the peak on a new bucket gave 1,227 cycles/s in `objects`, with 6.7% of the requests throttled and no failed call or lost lease. That is one run on a quiet
+machine, stopped before it had drained. The oscillation remains, between 2,300 and 9,300 writes/s, but its mean of 3,630 uses the whole limit.

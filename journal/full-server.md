@@ -37,7 +37,10 @@ When the budget is full of memory that is no lease or delivery, a tenant below 1
 
 `FullServerTest` has five cases in both layouts, with a budget of 1 MiB. Nine of the ten failed before. The exception was the consumer that never acknowledges in `objects`.
 
-The audit now drains with the memory that the run had. Of the planted bugs, `full-server-refuses-acks` was first caught at seed 739, and `idle-server-stays-full` at seed 39.
+The audit now drains with the memory that the run had. Of the planted bugs, `full-server-refuses-acks` was first caught at seed 739, and `idle-server-stays-full` at seed 39. With smaller budgets in a quarter of the seeds, both fail at seed 17.
+
+On three real servers of 256 MiB, `wayline bench-capacity` got 35,858 leases in `objects`, and 69,000 deliveries of one queue in `packed`, before `OVERLOADED`. It then renewed through a failover and ended them. The share
+costs a lone queue or owner a third of its earlier capacity.
 
 ## Limit
 
