@@ -241,7 +241,7 @@ public final class Membership {
         .filter(Peer::isReachable)
         .forEach(peer -> health.putPeerRoundTripsMs(peer.address, peer.roundTripMillis));
     health
-        .setShare((float) shares.getShare() / View.Owner.FULL_SHARE)
+        .setShareEighths(shares.getShare())
         .setStoreWriteLatencyUs(latencyMonitor.getHealth().getStoreLatencyUs());
     listener.onHealthSample(
         latencyMonitor.getBusyStoreLatencyMicros(),

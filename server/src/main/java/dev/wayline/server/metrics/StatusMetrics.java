@@ -115,7 +115,10 @@ final class StatusMetrics {
     return List.of(
         lags.build(),
         roundTrips.build(),
-        createGauge("share", "Fraction of its roots that this server takes.", status.getShare()),
+        createGauge(
+            "share",
+            "Fraction of its roots that this server takes.",
+            status.getShareEighths() / 8.0),
         createGauge(
             "store_write_latency_seconds",
             "Median latency of recent small writes; 0 if there were too few.",

@@ -106,7 +106,7 @@ final class MembershipTest {
             .awaitSuccess()
             .getGetClusterStatus()
             .getServers(0);
-    assertThat(status.getShare()).isZero();
+    assertThat(status.getShareEighths()).isZero();
     assertThat(status.getStoreWriteLatencyUs()).isGreaterThan(250_000);
     assertThat(status.getPeerRoundTripsMsMap()).containsOnlyKeys("s1:1", "s2:1");
     assertThat(status.getLoopLagsMsList()).isNotEmpty();
