@@ -56,7 +56,9 @@ public final class Frontend {
     int totalCount = Math.ceilDiv(2 * storage.config().limits().partitionWorkPerSecond(), 3);
     IntSupplier maxOpenCount = () -> Math.ceilDiv(totalCount, Math.max(1, sender.getServerCount()));
     this.enqueue = new EnqueueOperation(directory, maxOpenCount);
-    this.dequeue = new DequeueOperation(directory, new PollLimiter(maxOpenCount, totalCount / 4));
+    this.dequeue =
+        new DequeueOperation(
+            directory, new PollLimiter(storage, sender, maxOpenCount, totalCount / 4));
     this.complete = new CompleteOperation(directory, state);
     this.receipts = new ReceiptOperations(directory, storage.featureLevel());
     this.queues = new QueueAdministration(directory);

@@ -3,6 +3,11 @@ package dev.wayline.core.frontend;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.queue.HeldPollCounts;
+import dev.wayline.core.runtime.CommandSender;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -16,6 +21,9 @@ import java.util.function.IntSupplier;
 final class PollLimiter {
   /** Clients call the owner of any later partition, so its polls pass through few loops. */
   private final int minRoutedLimit;
+
+  private final Storage storage;
+  private final CommandSender sender;
 
   private final IntSupplier maxOpenCount;
   private final Map<PartitionId, PartitionPolls> partitions = new HashMap<>();
@@ -34,9 +42,12 @@ final class PollLimiter {
   private static final class PartitionPolls {
     final SequencedSet<Poll> waiting = new LinkedHashSet<>();
     int openCount;
+    boolean isReporting;
   }
 
-  PollLimiter(IntSupplier maxOpenCount, int minRoutedLimit) {
+  PollLimiter(Storage storage, CommandSender sender, IntSupplier maxOpenCount, int minRoutedLimit) {
+    this.storage = storage;
+    this.sender = sender;
     this.minRoutedLimit = minRoutedLimit;
     this.maxOpenCount = maxOpenCount;
   }
@@ -50,6 +61,9 @@ final class PollLimiter {
       poll.sendDequeue(() -> sendNextPoll(id, polls));
     } else if (!poll.tryRedirect()) {
       polls.waiting.add(poll);
+      if (!polls.isReporting && storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+        scheduleReport(queue, index, polls, storage.loop().getRandom().nextLong());
+      }
       attempt.awaitWaitEnd(
           () -> {
             polls.waiting.remove(poll);
@@ -57,6 +71,27 @@ final class PollLimiter {
                 Response.newBuilder().setDequeue(DequeueResponse.getDefaultInstance()));
           });
     }
+  }
+
+  /** Reports the waiting polls for {@code consumer_count}, until their number is 0. */
+  private void scheduleReport(QueueRoutes queue, int index, PartitionPolls polls, long senderId) {
+    polls.isReporting = true;
+    Runnable sendReport =
+        () -> {
+          Command.HeldPolls.Builder report =
+              Command.HeldPolls.newBuilder()
+                  .setSenderId(senderId)
+                  .setPollCount(polls.waiting.size());
+          sender.sendCommand(
+              queue.getRoot(index),
+              Command.newBuilder().setQueue(queue.entry()).setReportHeldPolls(report),
+              _ -> {});
+          polls.isReporting = false;
+          if (!polls.waiting.isEmpty()) {
+            scheduleReport(queue, index, polls, senderId);
+          }
+        };
+    storage.loop().schedule(HeldPollCounts.REPORT_INTERVAL_MILLIS, sendReport);
   }
 
   private int getLimit(PartitionId id) {

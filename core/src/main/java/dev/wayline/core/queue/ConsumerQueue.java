@@ -2,7 +2,6 @@ package dev.wayline.core.queue;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
@@ -10,7 +9,6 @@ import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.runtime.Call;
@@ -38,7 +36,7 @@ final class ConsumerQueue implements Claimer.Listener {
 
   final Backlog backlog;
   final Claimer claimer;
-  private final DequeueReplayer replayer;
+  private final DequeueResponder responder;
   private final MessageSearch search;
   private final Partition partition;
   private final Root root;
@@ -70,7 +68,7 @@ final class ConsumerQueue implements Claimer.Listener {
     this.onLoadChange = onLoadChange;
     backlog = new Backlog(partition, keys, this);
     claimer = new Claimer(partition, keys, backlog, this);
-    replayer = new DequeueReplayer(partition, keys);
+    responder = new DequeueResponder(partition, keys);
     search = new MessageSearch(partition);
   }
 
@@ -119,15 +117,15 @@ final class ConsumerQueue implements Claimer.Listener {
           Outcomes.createFailureReply(
               FailureCode.NOT_FOUND, "The preceding request has no record"));
     } else if (!root.getDeduplicator().isNew(call)) {
-      replyOnce(call, Outcomes.ACCEPTED);
+      responder.replyOnce(call, Outcomes.ACCEPTED);
     } else if (forcedTransfer.getConsumerCount() > 0) {
       forcedTransfer =
           forcedTransfer.toBuilder()
               .setConsumerCount(forcedTransfer.getConsumerCount() - 1)
               .build();
-      redirectCall(call, forcedTransfer.getTargetPartition());
+      responder.redirectCall(call, forcedTransfer.getTargetPartition());
     } else if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
-      refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
+      responder.refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     } else if (replaceEarlierAttempt(call)) {
       addWaiter(call);
     }
@@ -139,7 +137,7 @@ final class ConsumerQueue implements Claimer.Listener {
       return;
     }
     for (int count = Math.min(transfer.getConsumerCount(), countIdle()); count > 0; count--) {
-      redirectCall(
+      responder.redirectCall(
           requireNonNull(waiters.pollLastEntry()).getValue(), transfer.getTargetPartition());
     }
   }
@@ -155,6 +153,7 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   void prepareCommit() {
+
     endedWaits.addAll(nextCalls);
     nextCalls.clear();
     dispatchMessages(true);
@@ -178,7 +177,7 @@ final class ConsumerQueue implements Claimer.Listener {
   @Override
   public void onReadFailure(Failure failure) {
     if (!waiters.isEmpty()) {
-      failCall(pollWaiter(), failure);
+      responder.failCall(pollWaiter(), failure);
     }
     onMessagesReady();
   }
@@ -189,14 +188,14 @@ final class ConsumerQueue implements Claimer.Listener {
     lastClaimMillis = root.getClockMillis();
     Call retry = waiters.remove(getRequestHash(call));
     if (retry != null) {
-      replyOnce(retry, Outcomes.ACCEPTED);
+      responder.replyOnce(retry, Outcomes.ACCEPTED);
     }
   }
 
   @Override
   public void onNothingClaimed(Call call) {
     if (isNearDeadline(call)) {
-      replyEmpty(call, Outcomes.ACCEPTED);
+      responder.replyEmpty(call, Outcomes.ACCEPTED);
     } else {
       dequeueMessages(call);
     }
@@ -208,13 +207,13 @@ final class ConsumerQueue implements Claimer.Listener {
     if (failure.getCode() == FailureCode.OVERLOADED && call.getRemainingWaitMillis() > 0) {
       onNothingClaimed(call);
     } else {
-      failCall(call, failure);
+      responder.failCall(call, failure);
     }
   }
 
   @Override
   public void onNextTimeout(Call call) {
-    replyEmpty(call, Outcomes.ACCEPTED);
+    responder.replyEmpty(call, Outcomes.ACCEPTED);
   }
 
   /** Returns false if {@code call} is itself the earlier attempt. */
@@ -233,8 +232,7 @@ final class ConsumerQueue implements Claimer.Listener {
   private void addWaiter(Call call) {
     Command command = call.getCommand();
     // A `next` that shares its call's commit goes first, which saves its consumer a dequeue call.
-    // Any
-    // other `next` goes last, so that it does not delay its call while an idle consumer waits.
+    // Any other goes last, so that it does not delay its call while an idle consumer waits.
     if (command.getDequeue().hasAfterRequest()) {
       waiters.putFirst(getRequestHash(call), call);
     } else {
@@ -249,6 +247,8 @@ final class ConsumerQueue implements Claimer.Listener {
     if (command.getDequeue().hasAfterRequest()) {
       nextCalls.add(call);
       partition.markChanged();
+    } else if (command.getDequeue().getIsNext()) {
+      endedWaits.add(call);
     } else {
       call.awaitWaitEnd(endWait);
     }
@@ -282,7 +282,7 @@ final class ConsumerQueue implements Claimer.Listener {
     }
     while (!isLoading && partition.isRetired() && !waiters.isEmpty()) {
       Call call = pollWaiter();
-      redirectCall(
+      responder.redirectCall(
           call,
           partition
               .getRoutes()
@@ -310,7 +310,13 @@ final class ConsumerQueue implements Claimer.Listener {
       search.findMessages(reply -> finishSearch(call, reply));
     } else {
       waiters.remove(getRequestHash(call));
-      replyEmpty(call, Outcomes.ACCEPTED);
+      int partitionCount = partition.getQueue().getPartitionCount();
+      if (command.getDequeue().getIsNext() && !mayDeliver && partitionCount > 1) {
+        // A random choice spreads idle consumers without feedback, so it cannot oscillate.
+        responder.redirectCall(call, root.getLoop().getRandom().nextInt(partitionCount));
+      } else {
+        responder.replyEmpty(call, Outcomes.ACCEPTED);
+      }
     }
     return true;
   }
@@ -326,23 +332,9 @@ final class ConsumerQueue implements Claimer.Listener {
     if (result.hasFailure()) {
       call.sendFailure(result.getFailure());
     } else if (indexes.length == 0) {
-      replyEmpty(call, Outcomes.ACCEPTED);
+      responder.replyEmpty(call, Outcomes.ACCEPTED);
     } else {
-      redirectCall(call, indexes[root.getLoop().getRandom().nextInt(indexes.length)]);
-    }
-  }
-
-  private void refuseCall(Call call, String limit) {
-    String message = "The " + call.describeSubject() + " has reached " + limit + "; retry";
-    failCall(call, Failures.create(FailureCode.OVERLOADED, message));
-  }
-
-  /** A failed {@code next} could hide the success of its call, so it gets no messages instead. */
-  private void failCall(Call call, Failure failure) {
-    if (call.getCommand().getDequeue().getIsNext()) {
-      replyEmpty(call, Outcomes.ACCEPTED);
-    } else {
-      call.sendFailure(failure);
+      responder.redirectCall(call, indexes[root.getLoop().getRandom().nextInt(indexes.length)]);
     }
   }
 
@@ -363,7 +355,7 @@ final class ConsumerQueue implements Claimer.Listener {
       if (backlog.hasReady()
           && (!root.getStorage().stateMemory().hasReplySpace() || lacksMemory())) {
         root.getStorage().counters().incrementCounter(Counter.MEMORY_REFUSALS);
-        refuseCall(pollWaiter(), "the server's memory limit for deliveries");
+        responder.refuseCall(pollWaiter(), "the server's memory limit for deliveries");
         continue;
       }
       if (claimer.isThrottled()) {
@@ -402,32 +394,6 @@ final class ConsumerQueue implements Claimer.Listener {
         && (backlog.blocked.getWokenKeyCount() + partition.getDeliveryCount() == 0
             || partition.getInFlightCount() > 0
             || !claimer.isIdle());
-  }
-
-  private void redirectCall(Call call, int targetIndex) {
-    root.getStorage().counters().incrementCounter(Counter.DEQUEUE_REDIRECTS);
-    replyEmpty(call, Outcome.newBuilder().setRedirectPartition(targetIndex).build());
-  }
-
-  private void replyEmpty(Call call, Outcome outcome) {
-    boolean continuesElsewhere =
-        outcome.hasRedirectPartition() && call.getCommand().getDequeue().getFollowsRedirects();
-    if (call.isOnlyAttempt() && !continuesElsewhere && root.getDeduplicator().isNew(call)) {
-      call.sendReply(partition.newReply(call).setOutcome(outcome).build());
-    } else {
-      replyOnce(call, outcome);
-    }
-  }
-
-  /** Answers with the request's recorded outcome, or else records {@code emptyOutcome}. */
-  private void replyOnce(Call call, Outcome emptyOutcome) {
-    call.clearWaitListener();
-    Outcome outcome = root.getDeduplicator().applyOnce(call, () -> emptyOutcome);
-    if (outcome != null && outcome.getDeliveriesCount() > 0) {
-      replayer.replayDequeue(call, outcome);
-    } else if (outcome != null) {
-      root.confirmReply(call, partition.newReply(call).setOutcome(outcome).build());
-    }
   }
 
   private Call getFirstWaiter() {

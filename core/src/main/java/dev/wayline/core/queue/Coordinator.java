@@ -38,7 +38,7 @@ final class Coordinator {
 
   private static final class Member {
     PartitionLoad load = PartitionLoad.getDefaultInstance();
-    long loadMillis;
+
     long lastDeliveryMillis;
     long pollNumber;
     boolean isPolled;
@@ -96,11 +96,11 @@ final class Coordinator {
     List<PartitionLoad> loads = listLoads();
     sizer.resizeQueue(loads);
     List<Move> moves =
-        MatchingRules.moveBusyConsumer(
+        MatchingRules.moveBusyConsumers(
             loads,
             Lists.transform(members, member -> member.lastDeliveryMillis),
             root.getLoop().getRandom());
-    applyMoves(moves, 0);
+    applyMoves(moves);
     isTicking =
         sizer.isOversized()
             || !moves.isEmpty()
@@ -123,11 +123,6 @@ final class Coordinator {
       members.add(new Member());
     }
     members.subList(memberCount, members.size()).clear();
-    long nowMillis = root.getClockMillis();
-    for (Member member : members) {
-      member.load = MatchingRules.extrapolateLoad(member.load, nowMillis - member.loadMillis);
-      member.loadMillis = nowMillis;
-    }
     return members.stream().map(member -> member.load).toList();
   }
 
@@ -152,9 +147,9 @@ final class Coordinator {
           if (pollNumber == member.pollNumber) {
             member.isPolled = false;
             member.load = reply.getLoad();
-            member.loadMillis = root.getClockMillis();
+
             if (member.load.getHasDeliveries() && member.load.getDequeuesPerSecond() > 0) {
-              member.lastDeliveryMillis = member.loadMillis;
+              member.lastDeliveryMillis = root.getClockMillis();
             }
             if (reply.hasFailure()) {
               pollLater(index, member, LoadReporter.WINDOW_MILLIS);
@@ -195,15 +190,13 @@ final class Coordinator {
     // The polls of an unused queue run out, and its next user's partition wakes this coordinator.
     if (isInUse()) {
       startTicks();
-      applyMoves(
-          MatchingRules.moveIdleConsumers(loads, partition.getQueue().getPartitionCount()),
-          MatchingRules.getBatchSize(loads));
+      applyMoves(MatchingRules.moveIdleConsumers(loads, partition.getQueue().getPartitionCount()));
       pollMembers();
     }
   }
 
   /** Sends the orders, and assumes their effects until the partitions report otherwise. */
-  private void applyMoves(List<Move> moves, int batchSize) {
+  private void applyMoves(List<Move> moves) {
     Map<Integer, List<Transfer>> transfersBySource = new TreeMap<>();
     for (Move move : moves) {
       Transfer transfer = move.transfer();
@@ -211,10 +204,9 @@ final class Coordinator {
       if (!transfer.getIsForced()) {
         Member source = members.get(move.sourceIndex());
         Member target = members.get(transfer.getTargetPartition());
-        source.load =
-            MatchingRules.addConsumers(source.load, -transfer.getConsumerCount(), batchSize);
-        target.load =
-            MatchingRules.addConsumers(target.load, transfer.getConsumerCount(), batchSize);
+        int idleCount = source.load.getIdleConsumerCount() - transfer.getConsumerCount();
+        source.load = source.load.toBuilder().setIdleConsumerCount(idleCount).build();
+        target.load = target.load.toBuilder().clearUnservedCount().build();
         pollLater(transfer.getTargetPartition(), target, TRANSFER_MILLIS);
       }
     }

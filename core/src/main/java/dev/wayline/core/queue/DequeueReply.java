@@ -77,7 +77,7 @@ final class DequeueReply {
     Delivery.Builder delivery =
         addMessage(message, message.getSequence()).setValidForMs(validMillis);
     if (MessageRules.isTask(entry)) {
-      addGrant(delivery.setKey(message.getKey()).setToken(message.getToken()), grant);
+      addGrant(delivery.setKey(message.getKey()).setToken(message.getToken()), entry, grant);
     }
     if (body != null) {
       delivery.setBody(body);
@@ -120,9 +120,10 @@ final class DequeueReply {
     return delivery;
   }
 
-  private void addGrant(Delivery.Builder delivery, KeyReply grant) {
-    boolean isRevoked = grant.localKey() == null && grant.reply().getValidForMs() == 0;
-    delivery.setValidForMs(isRevoked ? 0 : reportValidity(grant.endMillis()));
+  private void addGrant(Delivery.Builder delivery, Entry task, KeyReply grant) {
+    // A revoked or overdue lease is reported as such only if a consumer may already have it.
+    boolean isReportedAsEnded = grant.localKey() == null && grant.reply().getValidForMs() == 0 && !partition.unsent.containsDelivery(task);
+    delivery.setValidForMs(isReportedAsEnded ? 0 : reportValidity(grant.endMillis()));
     pendingCount++;
     addReplyBytes(keys.getStateBytes(grant));
     keys.readState(
@@ -192,7 +193,7 @@ final class DequeueReply {
       call.sendFailure(FailureCode.OUTCOME_UNKNOWN, "was committed too late for its deliveries");
       return;
     }
-    entries.forEach(partition.unsent::recordReply);
+entries.forEach(partition.unsent::recordReply);
     DequeueResponse.Builder response = DequeueResponse.newBuilder();
     deliveries.forEach(response::addMessages);
     call.sendReply(partition.newReply(call).setDeliveries(response).build());

@@ -34,7 +34,7 @@ final class LoadReporter {
   private final QueueSizer sizer;
   private PartitionLoad rates = PartitionLoad.getDefaultInstance();
   private @Nullable Call poll;
-  private long pollMillis;
+
   private long windowStartMillis;
   private long callCount;
   private long workCount;
@@ -93,7 +93,7 @@ final class LoadReporter {
   void awaitLoad(Call call) {
     answerPoll();
     poll = call;
-    pollMillis = root.getClockMillis();
+
     root.checkFreshness(call);
     call.awaitWaitEnd(() -> partition.scope.runTask(this::answerPoll));
     call.getCommand().getAwaitLoad().getTransfersList().forEach(consumers::applyTransfer);
@@ -137,9 +137,7 @@ final class LoadReporter {
             ? hasActivity() || consumers.getWaiterCount() > 0
             : sizer.computeCount(List.of(load), 1) > 1;
     if (poll != null) {
-      PartitionLoad assumed =
-          MatchingRules.extrapolateLoad(
-              poll.getCommand().getAwaitLoad().getAssumed(), nowMillis - pollMillis);
+      PartitionLoad assumed = poll.getCommand().getAwaitLoad().getAssumed();
       if (MatchingRules.isDifferent(assumed, load)
           || SizingRules.hasBacklogChanged(
               assumed, load, partition.getLimits().partitionWorkPerSecond())) {
@@ -197,31 +195,16 @@ final class LoadReporter {
             .setBacklogCount(lanes.countWaiting())
             .setHasTaskBacklog(lanes.hasTasks());
     long deliverableCount = consumers.backlog.countDeliverable();
-    if (deliverableCount == 0
-        || consumers.getWaiterCount() > deliverableCount / Math.max(1, batchSize)) {
-      return load.setIdleConsumerCount(
-              (int)
-                  Math.max(
-                      0,
-                      consumers.countIdle()
-                          - Math.ceilDiv(deliverableCount, Math.max(1, batchSize))))
-          .build();
+    long neededCount = Math.ceilDiv(deliverableCount, Math.max(1, batchSize));
+    long expectedCount =
+        nowMillis - lastDequeueMillis < RETURN_MILLIS
+            ? rates.getDequeuesPerSecond() * RETURN_MILLIS / 1000
+            : 0;
+    if (neededCount > consumers.getWaiterCount() + expectedCount) {
+      long unservedCount = deliverableCount - (long) consumers.getWaiterCount() * batchSize;
+      return load.setUnservedCount(Ints.saturatedCast(unservedCount)).build();
     }
-    // A retried message is old without having waited, so it counts only where nobody consumes.
-    boolean hasConsumers =
-        nowMillis - lastDequeueMillis < RETURN_MILLIS || consumers.getWaiterCount() > 0;
-    long readyWallMillis =
-        hasConsumers
-            ? lanes.getFirstFreshWallMillis()
-            : Math.min(
-                lanes.getFirstReadyWallMillis(),
-                consumers.backlog.blocked.getFirstReadyWallMillis());
-    int delayMillis = Math.clamp(partition.getWallMillis() - readyWallMillis, 0, Integer.MAX_VALUE);
-    if (!hasConsumers
-        || delayMillis > RETURN_MILLIS
-        || deliverableCount > (long) rates.getDequeuesPerSecond() * batchSize) {
-      load.setUnservedCount(Ints.saturatedCast(deliverableCount)).setDelayMs(delayMillis);
-    }
-    return load.build();
+    return load.setIdleConsumerCount((int) Math.max(0, consumers.countIdle() - neededCount))
+        .build();
   }
 }

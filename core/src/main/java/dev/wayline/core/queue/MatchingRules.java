@@ -1,29 +1,28 @@
 package dev.wayline.core.queue;
 
-import com.google.common.primitives.Ints;
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.proto.Transfer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
  * Which consumers of a queue change their partition, as pure functions of the partitions' loads.
+ * Most consumers need no rule: one stays while {@code next} delivers, and otherwise tries a random
+ * partition. These rules supply the partitions whose messages still wait.
  */
 final class MatchingRules {
-  private static final int DELAY_TOLERANCE_MILLIS = 300;
+  private static final double DRAIN_TOLERANCE_SECONDS = 1;
 
-  /** A larger transfer is limited to a partition's fair share, and its effect is awaited. */
-  private static final int SMALL_TRANSFER_COUNT = 32;
+  /** A transfer of busy consumers takes the source's dequeues of this fraction of a second. */
+  private static final int FORCED_DIVISOR = 16;
 
-  /** A busy partition's consumers are idle only between two relays. */
-  private static final int RESERVE_DIVISOR = 4;
-
-  private MatchingRules() {}
+private MatchingRules() {}
 
   /** A transfer, and the partition that performs it. */
   record Move(int sourceIndex, Transfer transfer) {}
@@ -34,121 +33,107 @@ final class MatchingRules {
         || exceedsRatio(assumed.getUnservedCount(), load.getUnservedCount(), 2)
         || exceedsRatio(assumed.getIdleConsumerCount(), load.getIdleConsumerCount(), 1.5)
         || exceedsRatio(assumed.getWorkPerSecond(), load.getWorkPerSecond(), 1.25)
-        || exceedsRatio(assumed.getDequeuesPerSecond(), load.getDequeuesPerSecond(), 2)
-        || isMuchLonger(assumed.getDelayMs(), load.getDelayMs())
-        || isMuchLonger(load.getDelayMs(), assumed.getDelayMs());
-  }
-
-  /** Returns the load of a partition on which nothing has happened for {@code elapsedMillis}. */
-  static PartitionLoad extrapolateLoad(PartitionLoad load, long elapsedMillis) {
-    return load.getUnservedCount() == 0
-        ? load
-        : load.toBuilder()
-            .setDelayMs(Ints.saturatedCast(load.getDelayMs() + elapsedMillis))
-            .build();
+        || exceedsRatio(assumed.getDequeuesPerSecond(), load.getDequeuesPerSecond(), 2);
   }
 
   /**
-   * Sends idle consumers to unserved messages, the oldest first. The rest even out the first {@code
-   * activeCount} partitions, so that a new message usually finds a consumer waiting.
+   * Sends idle consumers to the partitions with unserved messages or, if there are none, to those
+   * that are about to run out of consumers. Each gets at least an even share of the idle consumers
+   * over {@code activeCount} partitions. A source keeps such a share or half of its own, since the
+   * loads are already outdated.
    */
   static List<Move> moveIdleConsumers(List<PartitionLoad> loads, int activeCount) {
-    int[] idleCounts = loads.stream().mapToInt(PartitionLoad::getIdleConsumerCount).toArray();
-    int remainingCount = Arrays.stream(idleCounts).sum();
-    int fairCount = remainingCount / activeCount;
+    int evenCount =
+        loads.stream().mapToInt(PartitionLoad::getIdleConsumerCount).sum() / activeCount;
     int batchSize = getBatchSize(loads);
-    int[] targetCounts = new int[loads.size()];
-    List<Integer> unserved = sortByDelay(loads, load -> load.getUnservedCount() > 0).reversed();
-    for (int rank = 0; rank < unserved.size(); rank++) {
-      int index = unserved.get(rank);
-      targetCounts[index] =
-          Ints.min(
-              Math.ceilDiv(loads.get(index).getUnservedCount(), batchSize),
-              Math.max(SMALL_TRANSFER_COUNT, fairCount),
-              Math.ceilDiv(remainingCount, unserved.size() - rank));
-      remainingCount -= targetCounts[index];
-    }
-    boolean isBusy = loads.stream().anyMatch(load -> load.getWorkPerSecond() > 0);
-    int meanCount = isBusy ? remainingCount / activeCount : 0;
-    List<Move> moves = new ArrayList<>();
-    int source = 0;
+    boolean isAllServed = loads.stream().allMatch(load -> load.getUnservedCount() == 0);
+int[] neededCounts = new int[loads.size()];
+    int[] spareCounts = new int[loads.size()];
     for (int index = 0; index < loads.size(); index++) {
-      int idleCount = loads.get(index).getIdleConsumerCount();
+      PartitionLoad load = loads.get(index);
+      int idleCount = load.getIdleConsumerCount();
+      if (load.getUnservedCount() > 0) {
+        neededCounts[index] = Math.max(evenCount, Math.ceilDiv(load.getUnservedCount(), batchSize));
+      } else if (isAllServed && index < activeCount && load.getWorkPerSecond() > 0 && idleCount < evenCount / 2) {
+        neededCounts[index] = evenCount - idleCount;
+} else {
+        spareCounts[index] = idleCount - Math.min(evenCount, idleCount / 2);
+      }
+    }
+    int totalSpareCount = Arrays.stream(spareCounts).sum();
+    List<Integer> targets = sortDescending(neededCounts);
+    Deque<Integer> sources = new ArrayDeque<>(sortDescending(spareCounts));
+    List<Move> moves = new ArrayList<>();
+    for (int rank = 0; rank < targets.size(); rank++) {
+      int target = targets.get(rank);
       int neededCount =
-          targetCounts[index]
-              + (index < activeCount && idleCount < meanCount / 2 ? meanCount - idleCount : 0);
-      while (neededCount > 0 && source < loads.size()) {
-        int reservedCount =
-            Math.min(
-                loads.get(source).getWorkPerSecond() / batchSize / RESERVE_DIVISOR,
-                fairCount * 3 / 4);
-        int count = Math.min(neededCount, idleCounts[source] - Math.max(meanCount, reservedCount));
-        if (count <= 0) {
-          source++;
-          continue;
-        }
-        idleCounts[source] -= count;
-        neededCount -= count;
+          Math.min(neededCounts[target], Math.ceilDiv(totalSpareCount, targets.size() - rank));
+      totalSpareCount -= neededCount;
+      while (neededCount > 0) {
+        int source = sources.getFirst();
+        int count = Math.min(neededCount, spareCounts[source]);
         moves.add(
             new Move(
                 source,
-                Transfer.newBuilder().setTargetPartition(index).setConsumerCount(count).build()));
+                Transfer.newBuilder().setTargetPartition(target).setConsumerCount(count).build()));
+        neededCount -= count;
+        spareCounts[source] -= count;
+        if (spareCounts[source] == 0) {
+          sources.removeFirst();
+        }
       }
     }
     return moves;
   }
 
   /**
-   * Sends one busy consumer to the partition whose messages have been without a dequeue for the
-   * longest time. The source is random, because the holder of a delivery may never return.
+   * Sends a few busy consumers to the partition that needs the longest to deliver its backlog. The
+   * source is random among those far ahead of it, because a delivery's holder may never return.
    *
-   * @param lastDeliveryMillis for each partition, when it last delivered messages
+   * @param lastDeliveryMillis when each partition last delivered; those without dequeues take turns
    */
-  static List<Move> moveBusyConsumer(
+  static List<Move> moveBusyConsumers(
       List<PartitionLoad> loads, List<Long> lastDeliveryMillis, RandomGenerator random) {
+    double[] drainSeconds = loads.stream().mapToDouble(MatchingRules::computeDrainSeconds).toArray();
     int target =
         IntStream.range(0, loads.size())
-            .filter(index -> isStarved(loads.get(index)))
+            .filter(index -> drainSeconds[index] > DRAIN_TOLERANCE_SECONDS)
             .boxed()
-            .min(Comparator.comparing(lastDeliveryMillis::get))
+            .min(
+                Comparator.<Integer>comparingDouble(index -> -drainSeconds[index])
+                    .thenComparing(lastDeliveryMillis::get))
             .orElse(-1);
-    int[] sources =
-        IntStream.range(0, loads.size())
-            .filter(index -> index != target && loads.get(index).getHasDeliveries())
-            .toArray();
-    if (target < 0 || sources.length == 0) {
+    if (target < 0) {
       return List.of();
     }
+    double maxSourceSeconds = (drainSeconds[target] - DRAIN_TOLERANCE_SECONDS) / 2;
+    int[] sources =
+        IntStream.range(0, loads.size())
+            .filter(index -> index != target && drainSeconds[index] <= maxSourceSeconds)
+            .filter(index -> loads.get(index).getHasDeliveries())
+            .toArray();
+    if (sources.length == 0) {
+      return List.of();
+    }
+    int source = sources[random.nextInt(sources.length)];
     return List.of(
         new Move(
-            sources[random.nextInt(sources.length)],
+            source,
             Transfer.newBuilder()
                 .setTargetPartition(target)
-                .setConsumerCount(1)
+                .setConsumerCount(1 + loads.get(source).getDequeuesPerSecond() / FORCED_DIVISOR)
                 .setIsForced(true)
                 .build()));
   }
 
-  private static boolean isStarved(PartitionLoad load) {
-    return load.getUnservedCount() > 0 && load.getDequeuesPerSecond() == 0;
+  /** Returns infinity for a partition that has unserved messages and no dequeues. */
+  private static double computeDrainSeconds(PartitionLoad load) {
+    double messagesPerSecond = (double) load.getDequeuesPerSecond() * load.getBatchSize();
+    return load.getUnservedCount() == 0 ? 0 : load.getUnservedCount() / messagesPerSecond;
   }
 
-  /**
-   * Returns the load after {@code count} idle consumers have arrived, or left if it is negative.
-   */
-  static PartitionLoad addConsumers(PartitionLoad load, int count, int batchSize) {
-    int servedCount = Math.clamp(count, 0, Math.ceilDiv(load.getUnservedCount(), batchSize));
-    return load.toBuilder()
-        .setUnservedCount(
-            count >= SMALL_TRANSFER_COUNT
-                ? 0
-                : (int) Math.max(0, load.getUnservedCount() - (long) servedCount * batchSize))
-        .setIdleConsumerCount(load.getIdleConsumerCount() + count - servedCount)
-        .build();
-  }
-
-  /** Returns the number of messages that one of the idle consumers takes at least. */
-  static int getBatchSize(List<PartitionLoad> loads) {
+/** Returns the number of messages that one of the idle consumers takes at least. */
+  private static int getBatchSize(List<PartitionLoad> loads) {
     return Math.max(
         1,
         loads.stream()
@@ -158,17 +143,13 @@ final class MatchingRules {
             .orElse(1));
   }
 
-  private static List<Integer> sortByDelay(
-      List<PartitionLoad> loads, Predicate<PartitionLoad> isIncluded) {
-    return IntStream.range(0, loads.size())
-        .filter(index -> isIncluded.test(loads.get(index)))
+  /** Returns the indexes of the positive {@code counts}, the highest first. */
+  private static List<Integer> sortDescending(int[] counts) {
+    return IntStream.range(0, counts.length)
+        .filter(index -> counts[index] > 0)
         .boxed()
-        .sorted(Comparator.comparingInt(index -> loads.get(index).getDelayMs()))
+        .sorted(Comparator.comparingInt(index -> -counts[index]))
         .toList();
-  }
-
-  private static boolean isMuchLonger(int delayMillis, int otherMillis) {
-    return delayMillis > 1.25 * otherMillis + DELAY_TOLERANCE_MILLIS;
   }
 
   private static boolean exceedsRatio(int first, int second, double ratio) {

@@ -47,6 +47,7 @@ final class PartitionMachine {
   private final MessageMover mover;
   private final QueueSizer sizer;
   private final Coordinator coordinator;
+  private final HeldPollCounts heldPolls = new HeldPollCounts();
   private boolean isEvicted;
 
   PartitionMachine(
@@ -133,6 +134,10 @@ final class PartitionMachine {
       case AWAIT_LOAD -> load.awaitLoad(call);
       case WAKE_COORDINATOR -> {
         coordinator.wakeFor(command.getWakeCoordinator());
+        call.sendReply(Reply.getDefaultInstance());
+      }
+      case REPORT_HELD_POLLS -> {
+        heldPolls.recordReport(command.getReportHeldPolls(), root.getClockMillis());
         call.sendReply(Reply.getDefaultInstance());
       }
       case CLOSE_PARTITION -> closeIfEmpty(call);
@@ -241,7 +246,7 @@ final class PartitionMachine {
         .setDelayedCount(lanes.countDelayed())
         .setDeadCount(lanes.countDead())
         .setOutgoingCount(outbox.countOutgoing(getDigest().high()))
-        .setConsumerCount(consumers.getWaiterCount())
+        .setConsumerCount(consumers.getWaiterCount() + heldPolls.countPolls(root.getClockMillis()))
         .setOldestAgeMs(Math.max(0, partition.getWallMillis() - readyWallMillis))
         .build();
   }

@@ -26,71 +26,67 @@ class MatchingRulesTest {
   }
 
   @Test
-  void onlyConsumerGoesToTheOldestMessages() {
-    List<Move> moves =
-        MatchingRules.moveIdleConsumers(
-            List.of(createIdle(1), createUnserved(5, 100), createUnserved(1, 900)), 3);
-
-    assertThat(describeMoves(moves)).containsExactly("1 from 0 to 2");
+  void onlyConsumerGoesToTheLargestBacklog() {
+    assertThat(moveIdleConsumers(createIdle(1), createUnserved(1), createUnserved(5)))
+        .containsExactly("1 from 0 to 2");
   }
 
   @Test
-  void deepBacklogsShareTheIdleConsumers() {
-    List<Move> moves =
-        MatchingRules.moveIdleConsumers(
-            List.of(createIdle(10), createUnserved(1_000_000, 900), createUnserved(1_000_000, 100)),
-            3);
-
-    assertThat(describeMoves(moves)).containsExactly("5 from 0 to 1", "5 from 0 to 2");
+  void deepBacklogsShareTheSpareConsumers() {
+    assertThat(
+            moveIdleConsumers(createIdle(12), createUnserved(1_000_000), createUnserved(1_000_000)))
+        .containsExactly("4 from 0 to 1", "4 from 0 to 2");
   }
 
   @Test
   void batchSizeLimitsTheTransfer() {
-    PartitionLoad idle = createIdle(50).toBuilder().setBatchSize(10).build();
+    PartitionLoad idle = createIdle(8).toBuilder().setBatchSize(10).build();
 
-    assertThat(
-            describeMoves(MatchingRules.moveIdleConsumers(List.of(idle, createUnserved(25, 0)), 2)))
+    assertThat(moveIdleConsumers(idle, createUnserved(25), createIdle(0), createIdle(0)))
         .containsExactly("3 from 0 to 1");
   }
 
   @Test
-  void idleConsumersSpreadOnlyOverTheActivePartitionsOfABusyQueue() {
-    PartitionLoad busy = createIdle(0).toBuilder().setWorkPerSecond(1).build();
-
-    assertThat(
-            MatchingRules.moveIdleConsumers(
-                List.of(createIdle(20), createIdle(0), createIdle(0)), 2))
-        .isEmpty();
-    assertThat(
-            describeMoves(
-                MatchingRules.moveIdleConsumers(List.of(createIdle(20), busy, createIdle(0)), 2)))
+  void onlyAnUnservedPartitionGetsAnEvenShare() {
+    assertThat(moveIdleConsumers(createIdle(20), createIdle(0))).isEmpty();
+    assertThat(moveIdleConsumers(createIdle(20), createUnserved(1)))
         .containsExactly("10 from 0 to 1");
   }
 
   @Test
   void busyConsumerVisitsTheStarvedPartitionThatDeliveredLeastRecently() {
     PartitionLoad served =
-        createUnserved(100, 1000).toBuilder()
-            .setDequeuesPerSecond(8)
-            .setHasDeliveries(true)
-            .build();
-    PartitionLoad starved = createUnserved(1, 1000);
+        createUnserved(100).toBuilder().setDequeuesPerSecond(8).setBatchSize(1).setHasDeliveries(true).build();
+    PartitionLoad starved = createUnserved(1);
     RandomGenerator random = new SplittableRandom(1);
 
-    assertThat(MatchingRules.moveBusyConsumer(List.of(served, served), List.of(9L, 5L), random))
+    assertThat(MatchingRules.moveBusyConsumers(List.of(served, served), List.of(9L, 5L), random))
         .isEmpty();
     assertThat(
             describeMoves(
-                MatchingRules.moveBusyConsumer(
+                MatchingRules.moveBusyConsumers(
                     List.of(served, starved, starved), List.of(9L, 5L, 3L), random)))
         .containsExactly("1 from 0 to 2");
   }
 
   @Test
-  void untouchedBacklogIsNotReportedAgain() {
-    PartitionLoad assumed = MatchingRules.extrapolateLoad(createUnserved(7, 100), 50_000);
+  void busyConsumersMoveOnlyToAMuchLongerBacklog() {
+    PartitionLoad.Builder busy = PartitionLoad.newBuilder().setDequeuesPerSecond(160).setBatchSize(1).setHasDeliveries(true);
+    PartitionLoad oneSecond = busy.setUnservedCount(160).build();
+    PartitionLoad twoSeconds = busy.setUnservedCount(320).build();
+    PartitionLoad fourSeconds = busy.setUnservedCount(640).build();
+    RandomGenerator random = new SplittableRandom(1);
 
-    assertThat(MatchingRules.isDifferent(assumed, createUnserved(7, 50_100))).isFalse();
+    assertThat(MatchingRules.moveBusyConsumers(List.of(oneSecond, twoSeconds), List.of(0L, 0L), random)).isEmpty();
+    assertThat(describeMoves(MatchingRules.moveBusyConsumers(List.of(oneSecond, fourSeconds), List.of(0L, 0L), random)))
+        .containsExactly("11 from 0 to 1");
+  }
+
+@Test
+  void untouchedBacklogIsNotReportedAgain() {
+    PartitionLoad assumed = createUnserved(7);
+
+    assertThat(MatchingRules.isDifferent(assumed, createUnserved(8))).isFalse();
     assertThat(MatchingRules.isDifferent(assumed, createIdle(0))).isTrue();
   }
 
@@ -98,11 +94,12 @@ class MatchingRulesTest {
     return PartitionLoad.newBuilder().setIdleConsumerCount(consumerCount).setBatchSize(1).build();
   }
 
-  private static PartitionLoad createUnserved(int messageCount, int delayMillis) {
-    return PartitionLoad.newBuilder()
-        .setUnservedCount(messageCount)
-        .setDelayMs(delayMillis)
-        .build();
+  private static PartitionLoad createUnserved(int messageCount) {
+    return PartitionLoad.newBuilder().setUnservedCount(messageCount).build();
+  }
+
+  private static List<String> moveIdleConsumers(PartitionLoad... loads) {
+    return describeMoves(MatchingRules.moveIdleConsumers(List.of(loads), loads.length));
   }
 
   private static List<String> describeMoves(List<Move> moves) {

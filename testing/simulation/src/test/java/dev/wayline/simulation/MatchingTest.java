@@ -88,6 +88,21 @@ final class MatchingTest {
         .containsExactly(bodies.getLast());
   }
 
+  @Test
+  void consumerCountIncludesThePollsThatServersHoldBack() {
+    script.clients.flagAllFirstAttempts();
+    int pollCount = 9_000;
+    for (int count = 0; count < pollCount; count++) {
+      script.scheduler.scheduleMillis(
+          count / 3, () -> script.clients.createCall(newDequeue(QUEUE)).start(_ -> {}));
+    }
+    script.scheduler.runForMillis(6_000);
+
+    assertThat(script.getStatistics().getConsumerCount()).isEqualTo(pollCount);
+    script.scheduler.runForMillis(20_000);
+    assertThat(script.getStatistics().getConsumerCount()).isZero();
+  }
+
   private ByteString enqueueToPartition(int index) {
     NewMessage message = script.createMessage("");
     var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(index);

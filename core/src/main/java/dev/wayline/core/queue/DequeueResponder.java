@@ -1,0 +1,67 @@
+package dev.wayline.core.queue;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.task.KeyClient;
+
+/**
+ * Answers a dequeue that claims nothing. If another attempt of its request can exist, the answer is
+ * recorded first, so that no attempt takes messages afterwards.
+ */
+final class DequeueResponder {
+  private final Partition partition;
+  private final Root root;
+  private final DequeueReplayer replayer;
+
+  DequeueResponder(Partition partition, KeyClient keys) {
+    this.partition = partition;
+    this.root = partition.root;
+    this.replayer = new DequeueReplayer(partition, keys);
+  }
+
+  void refuseCall(Call call, String limit) {
+    String message = "The " + call.describeSubject() + " has reached " + limit + "; retry";
+    failCall(call, Failures.create(FailureCode.OVERLOADED, message));
+  }
+
+  /** A failed {@code next} could hide the success of its call, so it gets no messages instead. */
+  void failCall(Call call, Failure failure) {
+    if (call.getCommand().getDequeue().getIsNext()) {
+      replyEmpty(call, Outcomes.ACCEPTED);
+    } else {
+      call.sendFailure(failure);
+    }
+  }
+
+  void redirectCall(Call call, int targetIndex) {
+    root.getStorage().counters().incrementCounter(Counter.DEQUEUE_REDIRECTS);
+    replyEmpty(call, Outcome.newBuilder().setRedirectPartition(targetIndex).build());
+  }
+
+  void replyEmpty(Call call, Outcome outcome) {
+    boolean continuesElsewhere =
+        outcome.hasRedirectPartition() && call.getCommand().getDequeue().getFollowsRedirects();
+    if (call.isOnlyAttempt() && !continuesElsewhere && root.getDeduplicator().isNew(call)) {
+      call.sendReply(partition.newReply(call).setOutcome(outcome).build());
+    } else {
+      replyOnce(call, outcome);
+    }
+  }
+
+  /** Answers with the request's recorded outcome, or else records {@code emptyOutcome}. */
+  void replyOnce(Call call, Outcome emptyOutcome) {
+    call.clearWaitListener();
+    Outcome outcome = root.getDeduplicator().applyOnce(call, () -> emptyOutcome);
+    if (outcome != null && outcome.getDeliveriesCount() > 0) {
+      replayer.replayDequeue(call, outcome);
+    } else if (outcome != null) {
+      root.confirmReply(call, partition.newReply(call).setOutcome(outcome).build());
+    }
+  }
+}
