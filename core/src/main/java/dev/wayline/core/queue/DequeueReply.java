@@ -122,7 +122,10 @@ final class DequeueReply {
 
   private void addGrant(Delivery.Builder delivery, Entry task, KeyReply grant) {
     // A revoked or overdue lease is reported as such only if a consumer may already have it.
-    boolean isReportedAsEnded = grant.localKey() == null && grant.reply().getValidForMs() == 0 && !partition.unsent.containsDelivery(task);
+    boolean isReportedAsEnded =
+        grant.localKey() == null
+            && grant.reply().getValidForMs() == 0
+            && !partition.unsent.containsDelivery(task);
     delivery.setValidForMs(isReportedAsEnded ? 0 : reportValidity(grant.endMillis()));
     pendingCount++;
     addReplyBytes(keys.getStateBytes(grant));
@@ -193,7 +196,7 @@ final class DequeueReply {
       call.sendFailure(FailureCode.OUTCOME_UNKNOWN, "was committed too late for its deliveries");
       return;
     }
-entries.forEach(partition.unsent::recordReply);
+    entries.forEach(partition.unsent::recordReply);
     DequeueResponse.Builder response = DequeueResponse.newBuilder();
     deliveries.forEach(response::addMessages);
     call.sendReply(partition.newReply(call).setDeliveries(response).build());

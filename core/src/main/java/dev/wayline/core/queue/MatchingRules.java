@@ -22,7 +22,7 @@ final class MatchingRules {
   /** A transfer of busy consumers takes the source's dequeues of this fraction of a second. */
   private static final int FORCED_DIVISOR = 16;
 
-private MatchingRules() {}
+  private MatchingRules() {}
 
   /** A transfer, and the partition that performs it. */
   record Move(int sourceIndex, Transfer transfer) {}
@@ -47,16 +47,19 @@ private MatchingRules() {}
         loads.stream().mapToInt(PartitionLoad::getIdleConsumerCount).sum() / activeCount;
     int batchSize = getBatchSize(loads);
     boolean isAllServed = loads.stream().allMatch(load -> load.getUnservedCount() == 0);
-int[] neededCounts = new int[loads.size()];
+    int[] neededCounts = new int[loads.size()];
     int[] spareCounts = new int[loads.size()];
     for (int index = 0; index < loads.size(); index++) {
       PartitionLoad load = loads.get(index);
       int idleCount = load.getIdleConsumerCount();
       if (load.getUnservedCount() > 0) {
         neededCounts[index] = Math.max(evenCount, Math.ceilDiv(load.getUnservedCount(), batchSize));
-      } else if (isAllServed && index < activeCount && load.getWorkPerSecond() > 0 && idleCount < evenCount / 2) {
+      } else if (isAllServed
+          && index < activeCount
+          && load.getWorkPerSecond() > 0
+          && idleCount < evenCount / 2) {
         neededCounts[index] = evenCount - idleCount;
-} else {
+      } else {
         spareCounts[index] = idleCount - Math.min(evenCount, idleCount / 2);
       }
     }
@@ -94,7 +97,8 @@ int[] neededCounts = new int[loads.size()];
    */
   static List<Move> moveBusyConsumers(
       List<PartitionLoad> loads, List<Long> lastDeliveryMillis, RandomGenerator random) {
-    double[] drainSeconds = loads.stream().mapToDouble(MatchingRules::computeDrainSeconds).toArray();
+    double[] drainSeconds =
+        loads.stream().mapToDouble(MatchingRules::computeDrainSeconds).toArray();
     int target =
         IntStream.range(0, loads.size())
             .filter(index -> drainSeconds[index] > DRAIN_TOLERANCE_SECONDS)
@@ -132,7 +136,7 @@ int[] neededCounts = new int[loads.size()];
     return load.getUnservedCount() == 0 ? 0 : load.getUnservedCount() / messagesPerSecond;
   }
 
-/** Returns the number of messages that one of the idle consumers takes at least. */
+  /** Returns the number of messages that one of the idle consumers takes at least. */
   private static int getBatchSize(List<PartitionLoad> loads) {
     return Math.max(
         1,

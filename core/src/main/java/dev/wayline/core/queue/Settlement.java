@@ -263,7 +263,7 @@ final class Settlement {
   }
 
   private void onDeliveryEnded(Entry delivery) {
-partition.unsent.recordEnd(delivery);
+    partition.unsent.recordEnd(delivery);
     backlog.blocked.unlockKey(delivery);
     root.requestCommit();
   }

@@ -5,6 +5,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
@@ -65,8 +66,8 @@ final class ClaimVerifier {
         .scheduleTask(DELAY_MILLIS, () -> runIfHeld(rowKey, token, this::queryPartition));
   }
 
-  private void queryPartition(KeyRow row) {
-    KeyState key = row.getState();
+  /** Asks now whether the task lease of {@code key} was claimed. If not, it never will be. */
+  void queryClaim(KeyState key, Consumer<Reply> callback) {
     Command.VerifyClaim.Builder query =
         Command.VerifyClaim.newBuilder()
             .setHolder(
@@ -76,15 +77,20 @@ final class ClaimVerifier {
     sender.sendCommand(
         getPartitionRoot(key),
         Command.newBuilder().setVerifyClaim(query),
-        root.getScope()
-            .guardCallback(
-                reply -> {
-                  if (reply.hasFailure()) {
-                    scheduleQuery(row.getRowKey(), key.getToken());
-                  } else if (reply.getToken() == 0) {
-                    runIfHeld(row.getRowKey(), key.getToken(), onUnclaimed);
-                  }
-                }));
+        root.getScope().guardCallback(callback));
+  }
+
+  private void queryPartition(KeyRow row) {
+    long token = row.getState().getToken();
+    queryClaim(
+        row.getState(),
+        reply -> {
+          if (reply.hasFailure()) {
+            scheduleQuery(row.getRowKey(), token);
+          } else if (reply.getToken() == 0) {
+            runIfHeld(row.getRowKey(), token, onUnclaimed);
+          }
+        });
   }
 
   private void runIfHeld(RowKey rowKey, long token, Consumer<KeyRow> action) {
@@ -94,7 +100,7 @@ final class ClaimVerifier {
     }
   }
 
-  private RootId getPartitionRoot(KeyState key) {
+  RootId getPartitionRoot(KeyState key) {
     return RootId.forPartition(root.getFormat(), key.getLease().getTask().getPartition());
   }
 }

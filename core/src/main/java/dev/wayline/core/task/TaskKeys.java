@@ -94,6 +94,7 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
         }
         call.sendReply(Reply.getDefaultInstance());
       }
+      case REVOKE -> revokeLease(key, call);
       case AWAIT_RELEASE -> {
         onKeyRequested(key);
         keys.awaitTurn(key, call);
@@ -157,6 +158,31 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
   void cancelLease(KeyRow key) {
     verifier.forgetLease(key.getRowKey());
     keys.cancelLease(key);
+  }
+
+  /** The partition of a task first gives up a prefetched lease, or it would deliver it as valid. */
+  private void revokeLease(KeyRow key, Call call) {
+    KeyState state = key.getState();
+    if (!KeyRules.isHolder(state, call.getCommand().getRevoke(), false)
+        || !state.getLease().hasTask()
+        || verifier.getPartitionRoot(state).equals(root.getId())) {
+      keys.applyCall(key, call);
+      return;
+    }
+    verifier.queryClaim(
+        state,
+        reply -> {
+          if (reply.hasFailure()) {
+            call.sendFailure(reply.getFailure());
+          } else {
+            KeyRow.loadRow(
+                root,
+                key.getRowKey(),
+                state.getName(),
+                row -> keys.applyCall(row, call),
+                call::sendFailure);
+          }
+        });
   }
 
   private void checkTask(KeyRow key, Call call, Holder holder) {

@@ -56,7 +56,11 @@ class MatchingRulesTest {
   @Test
   void busyConsumerVisitsTheStarvedPartitionThatDeliveredLeastRecently() {
     PartitionLoad served =
-        createUnserved(100).toBuilder().setDequeuesPerSecond(8).setBatchSize(1).setHasDeliveries(true).build();
+        createUnserved(100).toBuilder()
+            .setDequeuesPerSecond(8)
+            .setBatchSize(1)
+            .setHasDeliveries(true)
+            .build();
     PartitionLoad starved = createUnserved(1);
     RandomGenerator random = new SplittableRandom(1);
 
@@ -71,18 +75,25 @@ class MatchingRulesTest {
 
   @Test
   void busyConsumersMoveOnlyToAMuchLongerBacklog() {
-    PartitionLoad.Builder busy = PartitionLoad.newBuilder().setDequeuesPerSecond(160).setBatchSize(1).setHasDeliveries(true);
+    PartitionLoad.Builder busy =
+        PartitionLoad.newBuilder().setDequeuesPerSecond(160).setBatchSize(1).setHasDeliveries(true);
     PartitionLoad oneSecond = busy.setUnservedCount(160).build();
     PartitionLoad twoSeconds = busy.setUnservedCount(320).build();
     PartitionLoad fourSeconds = busy.setUnservedCount(640).build();
     RandomGenerator random = new SplittableRandom(1);
 
-    assertThat(MatchingRules.moveBusyConsumers(List.of(oneSecond, twoSeconds), List.of(0L, 0L), random)).isEmpty();
-    assertThat(describeMoves(MatchingRules.moveBusyConsumers(List.of(oneSecond, fourSeconds), List.of(0L, 0L), random)))
+    assertThat(
+            MatchingRules.moveBusyConsumers(
+                List.of(oneSecond, twoSeconds), List.of(0L, 0L), random))
+        .isEmpty();
+    assertThat(
+            describeMoves(
+                MatchingRules.moveBusyConsumers(
+                    List.of(oneSecond, fourSeconds), List.of(0L, 0L), random)))
         .containsExactly("11 from 0 to 1");
   }
 
-@Test
+  @Test
   void untouchedBacklogIsNotReportedAgain() {
     PartitionLoad assumed = createUnserved(7);
 

@@ -13,6 +13,7 @@ import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.RevokeRequest;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
@@ -88,6 +89,20 @@ final class PrefetchTest {
     Delivery delayed = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
     assertThat(delayed.getKey()).isEqualTo(NEXT_KEY);
     assertThat(delayed.getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void revokedPrefetchedLeaseIsNotDelivered() {
+    script
+        .clients
+        .createCall(RevokeRequest.newBuilder().setKey(NEXT_KEY).setToken(1))
+        .awaitResponse();
+
+    Delivery next =
+        script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(VISIBILITY_MILLIS)).getFirst();
+
+    assertThat(next.getKey()).isEqualTo(NEXT_KEY);
+    assertThat(next.getToken()).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -69,7 +69,7 @@ final class UndeliveredAttemptTest {
     script.cluster.setStoreRequestFilter((_, _) -> true);
     script.scheduler.runUntil(() -> attemptsByBody.size() == MESSAGE_COUNT, 90_000);
 
-assertThat(bodies).filteredOn(body -> !attemptsByBody.containsKey(body)).size().isZero();
+    assertThat(bodies).filteredOn(body -> !attemptsByBody.containsKey(body)).size().isZero();
     assertThat(attemptsByBody.values()).containsOnly(1);
   }
 
