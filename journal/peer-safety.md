@@ -42,4 +42,4 @@ after the last grant or renewal. If every server crashes after a longer idle tim
 ## The feature level
 
 It was to live in `format`. A stale read of that object would let an older release start after the level had risen, and nothing would
-order the rise against a concurrent start. In `members`, one CAS decides both.
+order the rise against a concurrent start. In `members`, one CAS decides both. That alone was not enough; see [feature-level.md](feature-level.md).
