@@ -1,6 +1,7 @@
 package dev.wayline.client;
 
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestBatch;
@@ -22,6 +23,7 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -210,11 +212,13 @@ final class Connection {
       close("no response for " + silentTickCount * Dispatcher.TICK_MILLIS + " ms");
       return;
     }
-    List<Long> expiredCallIds =
-        openCalls.entrySet().stream()
-            .filter(entry -> entry.getValue().isAttemptExpired(nowNanos))
-            .map(Map.Entry::getKey)
-            .toList();
+    // A process may have thousands of clients, so their ticks avoid streams.
+    List<Long> expiredCallIds = new ArrayList<>();
+    for (Map.Entry<Long, RetryingCall> entry : openCalls.entrySet()) {
+      if (entry.getValue().isAttemptExpired(nowNanos)) {
+        expiredCallIds.add(entry.getKey());
+      }
+    }
     for (long callId : expiredCallIds) {
       cancelWait(callId);
       endAttempt(callId, createUnknownOutcome("no response before the attempt's deadline"));
@@ -231,17 +235,21 @@ final class Connection {
    * deferral.
    */
   private boolean canDeferPing() {
-    return phase == Phase.READY
-        && silentTickCount < SILENT_TICKS_BEFORE_PING
-        && pingDeferralMillis < MAX_PING_DEFERRAL_MILLIS
-        && openCalls.values().stream()
-            .map(call -> call.getRequest().getDequeue())
-            .allMatch(
-                dequeue ->
-                    dequeue.getWaitMs() > pingDeferralMillis
-                        && (dequeue.getVisibilityMs() == 0
-                            || dequeue.getVisibilityMs() / 5
-                                >= pingDeferralMillis + Dispatcher.TICK_MILLIS));
+    if (phase != Phase.READY
+        || silentTickCount >= SILENT_TICKS_BEFORE_PING
+        || pingDeferralMillis >= MAX_PING_DEFERRAL_MILLIS) {
+      return false;
+    }
+    for (RetryingCall call : openCalls.values()) {
+      DequeueRequest dequeue = call.getRequest().getDequeue();
+      int visibilityMillis =
+          dequeue.getVisibilityMs() == 0 ? Limits.DEFAULT_TTL_MILLIS : dequeue.getVisibilityMs();
+      if (dequeue.getWaitMs() <= pingDeferralMillis
+          || visibilityMillis / 5 < pingDeferralMillis + Dispatcher.TICK_MILLIS) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isUnresponsive(long nowNanos) {
