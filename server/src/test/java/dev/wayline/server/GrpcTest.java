@@ -162,15 +162,10 @@ class GrpcTest {
     RequestBatch.Builder batch = createWaitingBatch(0).toBuilder();
     LongStream.rangeClosed(0, 100_000)
         .forEach(callId -> batch.mergeFrom(createWaitingBatch(callId)));
+    var exchange = openExchange().sendLast(batch.build());
     ResponseBatch.Builder refusals = ResponseBatch.newBuilder();
-    // With a smaller heap, the connection's share of the request memory is the first limit.
-    try (TestServer largeServer = TestServer.startWithHeap(4L << 30)) {
-      var exchange =
-          new GrpcCall<>(largeServer.openChannel(), WaylineGrpc.getExchangeMethod())
-              .sendLast(batch.build());
-      while (refusals.getResponsesCount() < 2) {
-        refusals.mergeFrom(exchange.readResponse());
-      }
+    while (refusals.getResponsesCount() < 2) {
+      refusals.mergeFrom(exchange.readResponse());
     }
     assertThat(refusals.getResponsesList())
         .extracting(response -> response.getCallId() + " " + response.getFailure().getCode())

@@ -34,7 +34,7 @@ final class TestServer implements AutoCloseable {
   static final int TIMEOUT_SECONDS = 60;
   static final Duration DRAIN_DELAY = Duration.ofSeconds(2);
 
-  final TransferMemory memory;
+  final TransferMemory memory = TransferMemory.createForHeap(1 << 30);
   final List<NettyLoop> loops;
   final FakeNode node;
   final WaylineServer server;
@@ -70,18 +70,6 @@ final class TestServer implements AutoCloseable {
       int stallTimeoutMillis,
       long connectionAgeMillis)
       throws IOException {
-    this(security, port, maxConnectionCount, stallTimeoutMillis, connectionAgeMillis, 1 << 30);
-  }
-
-  private TestServer(
-      SecurityConfig security,
-      int port,
-      int maxConnectionCount,
-      int stallTimeoutMillis,
-      long connectionAgeMillis,
-      long heapBytes)
-      throws IOException {
-    memory = TransferMemory.createForHeap(heapBytes);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     this.loops = NettyLoop.wrapGroup(group);
     this.node = new FakeNode(loops);
@@ -102,16 +90,6 @@ final class TestServer implements AutoCloseable {
             node);
     server.start(() -> {}, _ -> {});
     this.port = server.getPort();
-  }
-
-  static TestServer startWithHeap(long heapBytes) throws IOException {
-    return new TestServer(
-        SecurityConfig.DISABLED,
-        0,
-        1000,
-        10 * TIMEOUT_SECONDS * 1000,
-        ServerConfig.DEFAULT_MEAN_CONNECTION_AGE_MILLIS,
-        heapBytes);
   }
 
   static ByteString createRandomBytes(int length) {
