@@ -43,3 +43,28 @@ logic. So 0.20 ms needs the rest, now 0.22 ms, cut by more than half. A server a
 copied between layers, and encoded: a request becomes a `Command`, an `Entry`, an `Outcome`, a `Reply` and a `Response`. That is what to attack next.
 
 A cold server spends 45% of its CPU in the compiler for the first 20 to 30 s of load. On 2 cores, that builds a backlog that takes as long again to clear.
+
+## The fleet's transports
+
+Profiles of a third of the fleet (10,000 TLS connections, two servers of 2 cores, half of the peak rate) and of one 2-core server near its highest rate. The machines' speed varies too much
+for small timings, so each change's own effect is its share of the server's profile, before and after.
+
+| Change | Share, % | |
+|---|---|---|
+| A client with only long polls pings every 3.75 s, not every 0.75 s | 8.4 → 2.2 | The answers alone. TCP segments a cycle: 22.2 → 15.3. Such a client leaves a frozen server up to 3 s later |
+| Small `Exchange` frames bypass the flow controller, and are encoded into an array | 14.6 → 12.7 | Sending responses, without TLS. With TLS there was no gain |
+| No flush without a write | 1.6 → 0.6 | The TLS handler encrypted an empty buffer after each read |
+| The status takes memory figures from counters, and skips idle key roots | 1.6 → 0.2 | At one scrape a second; it was 6.5% in an overload. The figure `roots` can now lag by a quarter |
+| No check of names for a token that covers all | 0.8 → 0 | |
+| The store's signer reuses its digests and buffers | 1.5 → 1.6 | No gain in time, although it made 8% of the allocations in `objects` |
+| One SHA-256 instance for each thread | 1.0 → 0.5 | Removed: the core has no thread-local state |
+| All together | | Fleet, `objects`: 1.66 → 1.45 ms a cycle. Shared connections, `packed`: 0.507 → 0.484. One run each |
+
+**Wrong guess: HTTP's cost is JSON.** Parsing and printing are 6 to 9% of a server, and a warm HTTP cycle cost no more than a gRPC one before these changes (1.16 against 1.25 ms).
+Its cost is handshakes. A renewal that overlaps a completion needs a second socket, and the slower the completions, the more overlap: handshakes took 12% of the servers in the full fleet after a cold start.
+Both libraries now postpone that renewal until half of the TTL. Its gain has not been measured.
+
+Fingerprints stay as they are. They take 1 to 2%, and a cheaper function would change stored values.
+
+**What remains.** No frame above 3% is ours. Near the highest rate, the kernel takes 18% (`packed`) and 25% (`objects`), commits and flushes about 20%, rules 14%, the frontend and decoding 14%, and the collector and
+compiler 10 to 15%. A call costs one `recv` and one `send`, and a cycle in `objects` three store requests more; only fewer calls lower that.
