@@ -31,7 +31,7 @@ final class RateSearch {
   private double growth;
   private double highestPassed;
   private double lowestFailed = Double.POSITIVE_INFINITY;
-  private int passCountSinceFailure;
+  private boolean hasFailedTwice;
   private double decrease = RESOLUTION;
 
   /** The warm probes start in small steps at {@code expectedFactor}, unless it is 0. */
@@ -59,12 +59,14 @@ final class RateSearch {
       return new Step(Kind.PROBE, expectedFactor);
     } else if (hasPassed) {
       highestPassed = step.factor;
-      passCountSinceFailure++;
+      if (step.factor >= lowestFailed) {
+        lowestFailed = Double.POSITIVE_INFINITY;
+      }
     } else if (step.kind == Kind.COLD_PROBE) {
       return new Step(Kind.PROBE, step.factor);
     } else {
+      hasFailedTwice = step.factor >= lowestFailed;
       lowestFailed = step.factor;
-      passCountSinceFailure = 0;
     }
     return step.factor <= MIN_FACTOR || step.factor >= MAX_FACTOR
         ? new Step(Kind.FULL, step.factor)
@@ -78,13 +80,11 @@ final class RateSearch {
       return new Step(Kind.PROBE, highestPassed * advanceGrowth());
     } else if (lowestFailed > highestPassed * RESOLUTION) {
       return new Step(Kind.PROBE, Math.sqrt(highestPassed * lowestFailed));
-    } else if (passCountSinceFailure < 3) {
+    } else if (hasFailedTwice) {
       return new Step(Kind.FULL, highestPassed);
     }
-    // Every bisection passed, so the one failure may have been a stall of the machine.
-    Step repetition = new Step(Kind.PROBE, lowestFailed);
-    lowestFailed = Double.POSITIVE_INFINITY;
-    return repetition;
+    // A single failure may have been a stall of the machine.
+    return new Step(Kind.PROBE, lowestFailed);
   }
 
   private double advanceGrowth() {

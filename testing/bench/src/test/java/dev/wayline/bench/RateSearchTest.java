@@ -25,6 +25,12 @@ class RateSearchTest {
   }
 
   @Test
+  void recoversFromOneFailureAtTheExpectedFactor() {
+    assertThat(runSearch(new RateSearch(2), (step, index) -> index != 1 && step.factor() <= 3))
+        .isBetween(3 / RateSearch.RESOLUTION, 3.0);
+  }
+
+  @Test
   void lowersARateThatOnlyProbesSustain() {
     assertThat(runSearch((step, _) -> step.factor() <= (step.kind() == Kind.FULL ? 2.5 : 3)))
         .isBetween(2.2, 2.5);
