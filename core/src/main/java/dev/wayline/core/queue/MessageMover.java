@@ -78,6 +78,10 @@ final class MessageMover {
   }
 
   void recordArrival(NewRun run) {
+    // A recovery or a restore has reset the sender's total, so this one must omit the run too.
+    if (run.getMove().getGeneration() < root.getFormat().getGeneration()) {
+      return;
+    }
     MoveTotals.Builder totals = getTotals(run.getMove());
     List<Long> received =
         MoveRules.addToTotal(
@@ -240,7 +244,9 @@ final class MessageMover {
   private void sendRuns(Map<Integer, NewRun> runsByPartition) {
     runsByPartition.forEach(
         (index, run) -> {
-          outbox.addMove(partition.getRoutes(), index, run);
+          Move.Builder move = run.getMove().toBuilder();
+          move.setGeneration(root.getFormat().getGeneration());
+          outbox.addMove(partition.getRoutes(), index, run.toBuilder().setMove(move).build());
           MoveTotals.Builder totals = getTotals(run.getMove());
           List<Long> sent =
               MoveRules.addToTotal(
