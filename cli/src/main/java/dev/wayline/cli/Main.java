@@ -30,7 +30,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "wayline",
     mixinStandardHelpOptions = true,
-    description = "Leases, versioned state and work queues on an object store.")
+    description = "Leases, versioned state and work queues on an object store.",
+    // The launcher implements this command.
+    footer = "  record-cache     Records the cache that shortens a server's start.")
 public final class Main {
   private static final List<String> COMMAND_NAMES =
       List.of(
