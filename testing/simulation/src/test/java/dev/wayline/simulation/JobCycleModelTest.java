@@ -2,10 +2,15 @@ package dev.wayline.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The counts of a job cycle, which bound its CPU time and its packets. */
 final class JobCycleModelTest {
@@ -41,6 +46,42 @@ final class JobCycleModelTest {
     model.measureFigures(5);
 
     assertThat(model.measureFigures(5).get("gap_p50")).isBetween(60.0, 180.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OBJECTS, '', 500",
+    "OBJECTS, --fan-out, 700",
+    "PACKED, '', 400",
+    "PACKED, --fan-out, 600"
+  })
+  void batchesOfNewClientsAndFanOutsAreServedAtTheirRate(
+      Layout layout, String flag, int maxCycleMillis) {
+    JobCycleModel model =
+        startModel(layout, "--shards 12 --rate 1500 --slowdown 3 --enqueue-batch 250 " + flag);
+    model.measureFigures(4);
+
+    Map<String, Double> figures = model.measureFigures(2);
+
+    assertThat(figures.get("partitions")).isGreaterThan(1);
+    assertThat(figures.get("cycle_p50")).isBetween(100.0, (double) maxCycleMillis);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void backlogMakesAQueueGrowBeforeItHasAWorker(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.cluster.getBucket().disableChecks();
+    // Each batch is too small, and too far from the next, for its rate to add a partition.
+    for (int batch = 0; batch < 30; batch++) {
+      script.enqueueMessages(
+          IntStream.range(500 * batch, 500 * (batch + 1)).mapToObj(Integer::toString).toList());
+      script.scheduler.runForMillis(1500);
+    }
+
+    assertThat(script.getStatistics().getPartitionCount())
+        .isEqualTo(layout == Layout.PACKED ? 64 : 2);
+    assertThat(script.cluster.sumCounter(Counter.MOVED_MESSAGES)).isGreaterThan(5000);
   }
 
   private static Map<String, Double> measureCluster(int serverCount) {
