@@ -56,6 +56,12 @@ class BenchSmokeTest {
     assertThat(report.get("cycles_per_second").asDouble()).as(output).isPositive();
     assertThat(report.get("usd_per_million_cycles").asDouble()).as(output).isPositive();
     assertThat(report.get("cycle_latency_p50_ms").asDouble()).as(output).isPositive();
+    if (workload.equals("smoke-outage")) {
+      // Leases lapse in the outage, and their jobs resume after it.
+      assertThat(report.get("interrupted_jobs").asLong())
+          .as(output)
+          .isLessThan(report.get("lost_leases").asLong());
+    }
     // At least 900 tasks, each with an enqueue, a delivery and an acknowledgement, on about 1,000
     // keys.
     assertThat(report.get("checked_events").asLong()).isGreaterThan(2700);
