@@ -126,6 +126,8 @@ final class ConsumerQueue implements Claimer.Listener {
       responder.redirectCall(call, forcedTransfer.getTargetPartition());
     } else if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
       responder.refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
+    } else if (isNextWithoutMessages(call)) {
+      endNext(call, mayDeliver());
     } else if (replaceEarlierAttempt(call)) {
       addWaiter(call);
     }
@@ -216,6 +218,16 @@ final class ConsumerQueue implements Claimer.Listener {
     responder.replyEmpty(call, Outcomes.ACCEPTED);
   }
 
+  /** Most calls of a queue without a backlog are such, and need no dispatch. */
+  private boolean isNextWithoutMessages(Call call) {
+    Command.Dequeue dequeue = call.getCommand().getDequeue();
+    return dequeue.getIsNext()
+        && !dequeue.hasAfterRequest()
+        && root.isConfirmed()
+        && (claimer.isThrottled() || !backlog.hasReady())
+        && !waiters.containsKey(getRequestHash(call));
+  }
+
   /** Returns false if {@code call} is itself the earlier attempt. */
   private boolean replaceEarlierAttempt(Call call) {
     Call other = waiters.get(getRequestHash(call));
@@ -275,9 +287,9 @@ final class ConsumerQueue implements Claimer.Listener {
     if (waiters.isEmpty()) {
       claimer.prefetchTasks();
     }
-    boolean isLoading = backlog.isLoading() || claimer.countPending() > 0;
+    boolean isLoading = isLoading();
     if (!endedWaits.isEmpty()) {
-      boolean mayDeliver = isLoading || backlog.blocked.hasUncheckedKeys() || backlog.hasReady();
+      boolean mayDeliver = mayDeliver();
       endedWaits.removeIf(call -> tryEndWait(call, mayDeliver));
     }
     while (!isLoading && partition.isRetired() && !waiters.isEmpty()) {
@@ -291,6 +303,15 @@ final class ConsumerQueue implements Claimer.Listener {
                   call.getCommand().getDequeue().getSelector(),
                   ""));
     }
+  }
+
+  private boolean isLoading() {
+    return backlog.isLoading() || claimer.countPending() > 0;
+  }
+
+  /** Returns whether a message is ready here, or may soon turn out to be. */
+  private boolean mayDeliver() {
+    return isLoading() || backlog.blocked.hasUncheckedKeys() || backlog.hasReady();
   }
 
   private boolean tryEndWait(Call call, boolean mayDeliver) {
@@ -310,15 +331,23 @@ final class ConsumerQueue implements Claimer.Listener {
       search.findMessages(reply -> finishSearch(call, reply));
     } else {
       waiters.remove(getRequestHash(call));
-      int partitionCount = partition.getQueue().getPartitionCount();
-      if (command.getDequeue().getIsNext() && !mayDeliver && partitionCount > 1) {
-        // A random choice spreads idle consumers without feedback, so it cannot oscillate.
-        responder.redirectCall(call, root.getLoop().getRandom().nextInt(partitionCount));
+      if (command.getDequeue().getIsNext()) {
+        endNext(call, mayDeliver);
       } else {
         responder.replyEmpty(call, Outcomes.ACCEPTED);
       }
     }
     return true;
+  }
+
+  private void endNext(Call call, boolean mayDeliver) {
+    int partitionCount = partition.getQueue().getPartitionCount();
+    if (mayDeliver || partitionCount <= 1) {
+      responder.replyEmpty(call, Outcomes.ACCEPTED);
+    } else {
+      // A random choice spreads idle consumers without feedback, so it cannot oscillate.
+      responder.redirectCall(call, root.getLoop().getRandom().nextInt(partitionCount));
+    }
   }
 
   private void finishSearch(Call call, Reply result) {

@@ -42,6 +42,13 @@ final class Coordinator {
     long lastDeliveryMillis;
     long pollNumber;
     boolean isPolled;
+
+    /** Consumers have been sent to it since it reported {@code load}. */
+    boolean isSupplied;
+
+    PartitionLoad getLoadToMatch() {
+      return isSupplied ? PartitionLoad.getDefaultInstance() : load;
+    }
   }
 
   Coordinator(Partition partition, QueueSizer sizer, Consumer<QueueEntry> onQueueEntry) {
@@ -97,7 +104,7 @@ final class Coordinator {
     sizer.resizeQueue(loads);
     List<Move> moves =
         MatchingRules.moveBusyConsumers(
-            loads,
+            Lists.transform(members, Member::getLoadToMatch),
             Lists.transform(members, member -> member.lastDeliveryMillis),
             root.getLoop().getRandom());
     applyMoves(moves);
@@ -116,6 +123,11 @@ final class Coordinator {
   }
 
   private List<PartitionLoad> listLoads() {
+    resizeMembers();
+    return members.stream().map(member -> member.load).toList();
+  }
+
+  private void resizeMembers() {
     QueueEntry queue = partition.getQueue();
     // A deleted queue with one partition has nothing to match.
     int memberCount = queue.getDeleted() && queue.getSpan() == 1 ? 0 : queue.getSpan();
@@ -123,7 +135,6 @@ final class Coordinator {
       members.add(new Member());
     }
     members.subList(memberCount, members.size()).clear();
-    return members.stream().map(member -> member.load).toList();
   }
 
   private void pollMembers() {
@@ -142,11 +153,14 @@ final class Coordinator {
         Command.AwaitLoad.newBuilder().setAssumed(member.load).addAllTransfers(transfers);
     partition.sendCommand(
         partition.getRoutes().getRoot(index),
-        Command.newBuilder().setAwaitLoad(poll).setWaitMs(Limits.MAX_WAIT_MILLIS),
+        Command.newBuilder()
+            .setAwaitLoad(poll)
+            .setWaitMs(member.isSupplied ? 0 : Limits.MAX_WAIT_MILLIS),
         reply -> {
           if (pollNumber == member.pollNumber) {
             member.isPolled = false;
             member.load = reply.getLoad();
+            member.isSupplied = false;
 
             if (member.load.getHasDeliveries() && member.load.getDequeuesPerSecond() > 0) {
               member.lastDeliveryMillis = root.getClockMillis();
@@ -186,7 +200,8 @@ final class Coordinator {
 
   private void matchConsumers() {
     isMatchScheduled = false;
-    List<PartitionLoad> loads = listLoads();
+    resizeMembers();
+    List<PartitionLoad> loads = Lists.transform(members, Member::getLoadToMatch);
     // The polls of an unused queue run out, and its next user's partition wakes this coordinator.
     if (isInUse()) {
       startTicks();
@@ -206,7 +221,7 @@ final class Coordinator {
         Member target = members.get(transfer.getTargetPartition());
         int idleCount = source.load.getIdleConsumerCount() - transfer.getConsumerCount();
         source.load = source.load.toBuilder().setIdleConsumerCount(idleCount).build();
-        target.load = target.load.toBuilder().clearUnservedCount().build();
+        target.isSupplied = true;
         pollLater(transfer.getTargetPartition(), target, TRANSFER_MILLIS);
       }
     }

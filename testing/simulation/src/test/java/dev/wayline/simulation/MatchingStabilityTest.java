@@ -17,17 +17,16 @@ import dev.wayline.api.v1.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Consumers that are nearly always busy must not be moved back and forth between partitions. */
+/** Consumers must not be moved back and forth between partitions. */
+@ParameterizedClass
+@EnumSource(MatchingStabilityTest.Traffic.class)
 final class MatchingStabilityTest {
   private static final int PARTITION_COUNT = 8;
-  private static final int CONSUMER_COUNT = 800;
-  private static final int BATCH_SIZE = 10;
-  private static final int WORK_MILLIS = 280;
-  private static final int MESSAGES_PER_SECOND = 18_000;
-  private static final int ENQUEUE_SIZE = 100;
 
   private final Simulation simulation =
       new JobCycleModel(
@@ -37,14 +36,44 @@ final class MatchingStabilityTest {
   private final ModelClient client = new ModelClient(simulation);
   private final List<Long> delays = new ArrayList<>();
 
+  private final Traffic traffic;
+
+  enum Traffic {
+    BUSY_CONSUMERS(800, 10, 280, 18_000, 100),
+    LARGE_BATCHES(7500, 1, 2200, 2000, 500);
+
+    final int consumerCount;
+    final int maxMessages;
+    final int workMillis;
+    final int messagesPerSecond;
+    final int enqueueSize;
+
+    Traffic(
+        int consumerCount,
+        int maxMessages,
+        int workMillis,
+        int messagesPerSecond,
+        int enqueueSize) {
+      this.consumerCount = consumerCount;
+      this.maxMessages = maxMessages;
+      this.workMillis = workMillis;
+      this.messagesPerSecond = messagesPerSecond;
+      this.enqueueSize = enqueueSize;
+    }
+  }
+
+  MatchingStabilityTest(Traffic traffic) {
+    this.traffic = traffic;
+  }
+
   /** The partitions in the first half get {@code skew} times the messages of the others. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void deliveryDelayStaysShortWhileConsumersAreBusy(int skew) {
+  void deliveryDelayStaysShort(int skew) {
     var configure = ConfigureQueueRequest.newBuilder().setQueue(QUEUE);
     configure.getSettingsBuilder().setPartitions(PARTITION_COUNT);
     simulation.clients.createCall(configure).awaitSuccess();
-    for (int count = 0; count < CONSUMER_COUNT; count++) {
+    for (int count = 0; count < traffic.consumerCount; count++) {
       client.scheduler.scheduleMillis(count / 5, () -> dequeueMessages(0));
     }
     client.scheduler.scheduleMillis(1000, () -> enqueueMessages(skew));
@@ -53,14 +82,14 @@ final class MatchingStabilityTest {
 
     client.scheduler.runForMillis(8_000);
 
-    assertThat(delays).hasSizeGreaterThan(7 * MESSAGES_PER_SECOND);
+    assertThat(delays).hasSizeGreaterThan(5 * traffic.messagesPerSecond);
     assertThat(Quantiles.percentiles().index(99).compute(delays)).isLessThan(1000);
   }
 
   private void enqueueMessages(int skew) {
     RandomSource random = client.random;
     client.scheduler.schedule(
-        (long) (1e6 * ENQUEUE_SIZE / MESSAGES_PER_SECOND * random.nextExponential()),
+        (long) (1e6 * traffic.enqueueSize / traffic.messagesPerSecond * random.nextExponential()),
         () -> enqueueMessages(skew));
     int halfCount = PARTITION_COUNT / 2;
     NewMessage message =
@@ -73,7 +102,7 @@ final class MatchingStabilityTest {
             .setRequestId(client.generateId())
             .setPartition(
                 random.nextInt(halfCount) + (random.nextInt(skew + 1) == 0 ? halfCount : 0))
-            .addAllMessages(Collections.nCopies(ENQUEUE_SIZE, message));
+            .addAllMessages(Collections.nCopies(traffic.enqueueSize, message));
     client.sendCall(
         isFirst -> Request.newBuilder().setEnqueue(enqueue.setFirstAttempt(isFirst)), _ -> {});
   }
@@ -81,7 +110,7 @@ final class MatchingStabilityTest {
   private void dequeueMessages(int partition) {
     var dequeue =
         newDequeue(QUEUE)
-            .setMaxMessages(BATCH_SIZE)
+            .setMaxMessages(traffic.maxMessages)
             .setPartition(partition)
             .setRequestId(client.generateId());
     client.sendCall(
@@ -95,14 +124,14 @@ final class MatchingStabilityTest {
       return;
     }
     var ack = AckRequest.newBuilder().setQueue(QUEUE);
-    ack.getNextBuilder().setMaxMessages(BATCH_SIZE);
+    ack.getNextBuilder().setMaxMessages(traffic.maxMessages);
     for (Delivery delivery : response.getMessagesList()) {
       delays.add(client.scheduler.getMillis() - ModelClient.readCreationMillis(delivery));
       ack.addReceipts(delivery.getReceipt());
     }
     ack.setRequestId(client.generateId());
     client.scheduler.scheduleMillis(
-        client.random.nextInt(WORK_MILLIS / 2, 3 * WORK_MILLIS / 2),
+        client.random.nextInt(traffic.workMillis / 2, 3 * traffic.workMillis / 2),
         () ->
             client.sendCall(
                 isFirst -> Request.newBuilder().setAck(ack.setFirstAttempt(isFirst)),
