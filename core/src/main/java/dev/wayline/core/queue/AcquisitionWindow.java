@@ -8,7 +8,7 @@ package dev.wayline.core.queue;
 final class AcquisitionWindow {
   private static final long TARGET_LATENCY_MILLIS = 600;
   private static final int MIN_SIZE = 16;
-  private static final int INITIAL_SIZE = 128;
+  private static final int INITIAL_SIZE = 256;
   private static final int MAX_SIZE = 1024;
   private static final double INCREMENT = 0.2;
 
