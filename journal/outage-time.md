@@ -35,3 +35,14 @@ A pause of every server gives the grace period, but does not stop the clocks. A 
 
 The history checker needed little: a resumption after another grant was already a stale token. It missed a resumption after `FENCED` once the
 refusal had been checked and dropped, which is now `RESUMED_AFTER_FENCING`.
+
+## Real servers
+
+Three servers of 2 cores, the store and the bench on one 8-core virtual machine, at `--scale 0.125`, on d6d8bf9 and 0aecb38. No run interrupted a job or violated a promise.
+
+| Workload | Figure, s | `packed` | `objects` |
+|---|---|---|---|
+| A store outage of 25 s, with a TTL of 15 s; three runs | Unhealthy after its end | 1.8, 2.2, 1.9 | 5.1, 6.9, 12.1 (with 7% of steal time) |
+| Three total crashes; one run | Recovery | 9.5, 9.5, 9.6 | 12.1, 9.1, 9.1 |
+
+The total crashes were shorter than the TTL, so only `OutageTest` shows a resumption after one. A lease below 1.5 s can still expire when a single root's commit is stuck.

@@ -1,7 +1,43 @@
 # Scale and long runs
 
-[Performance](../docs/performance.md) has the current curve. The runs here are from builds before steps 12 to 16 of
+[Performance](../docs/performance.md) has the current curve. Except for the first section, the runs here are from builds before steps 12 to 16 of
 [server speed](server-speed.md). They were too expensive to repeat.
+
+## Ten and twenty times the peak, from a cold start
+
+**No run was within the limits.** The workload is `peak-small.json` with `--scale`, and `packed` has 16 shards for each server. Each server had 4 cores of its own virtual
+machine and no ahead-of-time cache. Store and generator machines had 6 or 8 cores. The network is tunnelled (MTU 60,000), the machines differ in speed, and steal time reached 17%.
+
+Only the two runs in bold reached their final check. The others were stopped after the measurement: their rate is the mean, and their wait the range, of one sample in each 5 s,
+and their failed calls are those samples' sum. No run reported a violation.
+
+| Layout, offered cycles/s | Server, store, generator machines | Commit | Cycles/s | Wait p99, s | Delivery p99, s | Failed calls |
+|---|---|---|--:|---|--:|--:|
+| `packed`, 80,000 | 12, 3, 10 | d6d8bf9 | 43,300 | 11 to 40 | 74 | 24,567 |
+| | | d6d8bf9 | 59,700 | from 7.7 | 65 | 1,142 |
+| | | d6d8bf9 | 22,500 | from 18 | 80 | 219,075 |
+| | | 7ed5091 (release 0.2.0) | 78,200 | 6.8 to 25 | 75 | 772 |
+| | | d6d8bf9, with clients that avoid no slow link | 61,000 | 11 to 52 | 76 | 11,686 |
+| | 12, 8, 13 | 3c18efe; the stores were stopped in its last seconds | 58,400 | from 5.3 | 59 | 17,521 |
+| The same with faults | 16, 3, 10 | 0aecb38, with the client of 3c18efe | 42,000 | from 6.4 | 71 | 182,361 |
+| `packed`, 160,000 | 30, 8, 18 | d6d8bf9 | **164,823** | **8.5** | **73** | **2,074** |
+| `objects`, 20,000 | 8, 4, 9 | d6d8bf9 | **20,696** | **6.4** | **20** | **0** |
+| | 8, 8, 13 | 3c18efe | 19,000 | 3.0 to 9.5 | 8 | 0 |
+
+"From" means that over 1% of some sample's cycles failed. The run of 30 servers lost 1,204 leases and interrupted 137 jobs; at least one of its generator machines had no idle time.
+The faults were a destroyed machine, a delay of 250 ms for 15 s, and two servers cut off for 15 s. That run missed the limits before its first fault, so it shows nothing about recovery.
+
+**Release 0.2.0 missed the limits too, but kept its rate of tasks, and these builds lose it after about a minute.** That is one run against five, and the cause was not isolated:
+
+- Every `packed` run falls behind on follow-ups during the cold start, by millions of messages, and never catches up under load.
+- The tunnels took 1 to 1.5 cores on each server. A small write took 160 to 240 ms on average in place of 60, and roots grow with the time between their commits: the mean write had 860 KB, against 430 KB in 0.2.0.
+- Clients avoided every link that was slower than their fastest, so one server forwarded 0.58 commands for each that it applied, against 0.20. I guessed that this was the
+  whole cause. Without it the decline was only slower. Clients now avoid at most one link (accd8e1).
+- I then guessed that three store machines were too few. With eight, the median wait was 240 to 470 ms for half a minute, but the p99 stayed above 5 s and the decline followed.
+- In the worst run, each server that was inspected had two or three full collections, of 0.6 to 1.8 s on average, and one had 134,000 open calls in 1.5 GB of live heap. Such a pause can exceed the failure timeout. Each
+  server saw 45 to 95 views, but so did those of 0.2.0.
+
+Not tried: the ahead-of-time cache, a ramp of the load, and warm servers.
 
 ## More servers
 
