@@ -46,3 +46,9 @@ Three servers of 2 cores, the store and the bench on one 8-core virtual machine,
 | Three total crashes; one run | Recovery | 9.5, 9.5, 9.6 | 12.1, 9.1, 9.1 |
 
 The total crashes were shorter than the TTL, so only `OutageTest` shows a resumption after one. A lease below 1.5 s can still expire when a single root's commit is stuck.
+
+## Open: a root that moves while only its writes fail
+
+Seed 303038 of 1b71cdd interrupts a job. Only the writes of roots fail, so there is no outage, and a returning server's share rises meanwhile. `CommitStalls` lives in
+the old owner's memory: the new owner finds the lease overdue, and expires it before its own first write can stall. No answer is wrong. Discarding the expiries of every
+stalled write would close the gap, but then nothing would expire on a store whose writes all take over 1 s.
