@@ -24,8 +24,10 @@ Acquiring keys ahead does not change that. With it, for three seeds and the seco
 |---|---|---|---|---|
 | `packed` | Stays whole | 670, 695, 705 | 1,384, 1,284, 1,336 | 61 to 66% |
 | `packed` | **Is split** | 380, 390, 376 | 622, 643, 717 | 42 to 43% |
-| `objects` | **Stays whole** | 473, 458, 451 | 896, 967, 960 | 72 to 86% |
+| `objects` | Stays whole, and only an overloaded partition redirects it | 473, 458, 451 | 896, 967, 960 | 72 to 86% |
 | `objects` | Is split | 588, 603, 588 | 889, 981, 899 | 57 to 69% |
+| `objects` | **Stays whole, and is always redirected by its hash** | 454, 476, 457 | 818, 943, 997 | 65 to 73% |
+| `objects` | Stays whole, with 17 to 21 partitions in place of about 10 | 483, 530, 484 | 973, 1,026, 995 | 64 to 83% |
 
 With 400,000 stored tasks in `packed`, seconds 0 to 5 had 7,290 cycles/s and a median gap of 626 ms between a worker's tasks without moves, and 10,580 and 244 ms with them. Seconds 5 to 10 had 13,560 and 125 ms.
 The same commit made a lane read ahead before it runs dry, which I did not measure by itself.
@@ -76,7 +78,7 @@ messages, plus all it has sent, minus all it has received, is constant under mov
 ## What the tests found
 
 - A move to a deleted queue in `objects` restarted for ever after writing its item, and the deletion never ended. Two places decided whether a partition may store; now one rule does.
-- The five planted bugs of moves each fail within the first four seeds.
+- The five planted bugs of moves each failed within the first 30 seeds.
 
 ## Left
 

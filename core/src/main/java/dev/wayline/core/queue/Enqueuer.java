@@ -67,13 +67,19 @@ final class Enqueuer {
         partition.getRoutes(),
         partition.getIndex(),
         partition.state.getClosedVersion(),
-        load.isOverloaded(),
+        load.isOverloaded() || isLargeUnsplitBatch(call.getCommand().getEnqueue().getRuns(0)),
         call.getCommand().getEnqueue())) {
       case EnqueueRules.Redirect(int targetIndex) -> redirectCall(call, targetIndex);
       case EnqueueRules.Open() ->
           openPartition(partition.getQueue().getName(), true, call, () -> enqueueMessages(call));
       case EnqueueRules.Append() -> appendMessages(call);
     }
+  }
+
+  /** Such a batch would overload this partition before its load had been measured. */
+  private boolean isLargeUnsplitBatch(NewRun run) {
+    return SizingRules.countTasks(run) >= SizingRules.getLargeBatchCount(partition.getLimits())
+        && !mover.isSplitOnArrival(run);
   }
 
   private void redirectCall(Call call, int targetIndex) {
