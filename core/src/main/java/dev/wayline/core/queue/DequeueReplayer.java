@@ -79,9 +79,10 @@ final class DequeueReplayer {
         isEmpty = false;
       }
     }
-    // A server has repeated this first attempt. The client knows of no earlier one, and would take
-    // an empty reply for a call without effect.
-    if (isEmpty && call.getCommand().getRequest().getFirstAttempt()) {
+    // If a server has repeated this attempt, the client may know of no earlier one, and would take
+    // an
+    // empty reply for a call without effect.
+    if (isEmpty && (call.isRepeated() || call.getCommand().getRequest().getFirstAttempt())) {
       call.sendFailure(
           FailureCode.OUTCOME_UNKNOWN, "took messages whose visibility ended before the reply");
     } else {

@@ -74,8 +74,8 @@ final class KeyAcquirer {
       return;
     }
     RetainedLease retained = removeRetained(message.getSequence());
-    if (retained == null || retained.dequeue.getVisibilityMs() != dequeue.getVisibilityMs()) {
-      // The higher claim number supersedes a retained lease with another TTL.
+    if (retained == null || !isUsable(retained, dequeue)) {
+      // The higher claim number supersedes a retained lease.
       requestLease(dequeue, message, 0, callback);
       return;
     }
@@ -138,6 +138,13 @@ final class KeyAcquirer {
     } else {
       root.confirmReply(call, Reply.getDefaultInstance());
     }
+  }
+
+  /** A grant can arrive late, when its lease has ended and the key has a newer token and state. */
+  private boolean isUsable(RetainedLease retained, Command.Dequeue dequeue) {
+    long remainingMillis = retained.grant.endMillis() - root.getLoop().getMonotonicMillis();
+    return retained.dequeue.getVisibilityMs() == dequeue.getVisibilityMs()
+        && remainingMillis >= dequeue.getVisibilityMs() / 2;
   }
 
   private void requestLease(

@@ -105,6 +105,11 @@ public final class Call {
     return Priorities.getPriority(command);
   }
 
+  /** Returns whether a server has repeated this call, after it may have been applied. */
+  public boolean isRepeated() {
+    return isAmbiguous;
+  }
+
   /** Returns whether no other attempt of the request can exist. */
   public boolean isOnlyAttempt() {
     return command.getRequest().getFirstAttempt() && !isAmbiguous;

@@ -12,6 +12,7 @@ import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Faults;
 import java.util.ArrayList;
@@ -101,6 +102,33 @@ final class MatchingTest {
     assertThat(script.getStatistics().getConsumerCount()).isEqualTo(pollCount);
     script.scheduler.runForMillis(20_000);
     assertThat(script.getStatistics().getConsumerCount()).isZero();
+  }
+
+  @Test
+  void dequeueThatAServerRepeatsDoesNotHideItsEndedDelivery() {
+    for (int round = 0; round < 600; round++) {
+      String queue = QUEUE + round;
+      script.createEnqueue(queue, List.of(script.createMessage(""))).awaitSuccess();
+      var link =
+          new Network.Link(
+              script.cluster.drawProcess().getAddress(), script.cluster.drawProcess().getAddress());
+      script.cluster.getNetwork().blockLink(link, 150);
+
+      Response response =
+          script
+              .clients
+              .createCall(newDequeue(queue).setWaitMs(0).setVisibilityMs(100))
+              .withTimeoutMillis(1_000)
+              .withRetries(false)
+              .awaitResponse();
+
+      if (!response.hasFailure() && response.getDequeue().getMessagesCount() == 0) {
+        assertThat(script.dequeueMessages(newDequeue(queue)).getFirst().getAttempt())
+            .as("round %d", round)
+            .isEqualTo(1);
+      }
+      script.scheduler.runForMillis(500);
+    }
   }
 
   private ByteString enqueueToPartition(int index) {

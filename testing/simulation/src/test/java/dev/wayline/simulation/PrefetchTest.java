@@ -20,6 +20,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,21 @@ final class PrefetchTest {
     script.cluster.setStoreRequestFilter((_, _) -> true);
     List<ByteString> bodies = script.startConsumer();
     script.measureMillisUntil(() -> bodies.size() == 2);
+  }
+
+  @Test
+  void leaseWhoseGrantArrivedAfterItsExpiryIsNotClaimed() {
+    String slowRoot = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), "key7"));
+    AtomicBoolean isDelayed = new AtomicBoolean();
+    script.cluster.setStoreRequestFilter(
+        (_, request) ->
+            !request.isWrite() || !request.names().contains(slowRoot) || isDelayed.getAndSet(true));
+    assertThat(ackWithNext(100)).hasSize(1);
+
+    Delivery late = script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(100)).getFirst();
+
+    assertThat(late.getKey()).isEqualTo("key7");
+    assertThat(late.getToken()).isEqualTo(2);
   }
 
   private List<Delivery> ackWithNext(int visibilityMillis) {
