@@ -59,15 +59,19 @@ class ForgedHistory:
         message |= {"key": "", "token": 0, "attempt": 1, "valid_for_ms": 500} | fields
         self.add_call("dequeue", {"queue": QUEUE}, {"messages": [message]})
 
-    def take_next_message(self, receipt: str) -> None:
+    def take_next_message(self, receipt: str, valid_for_ms: int = 500) -> None:
         """Delivers `body` in the `next` of another message's ack."""
-        self.dequeue_message(receipt)
+        self.dequeue_message(receipt, valid_for_ms=valid_for_ms)
         response = {"results": [{"ok": True}], "next": self.attempts.pop().response}
         self.add_call("ack", {"queue": QUEUE, "receipts": ["other"], "next": {}}, response)
 
     def use_receipt(self, operation: str, receipt: str, ok: bool = True, **result: object) -> None:
         result |= {"ok": True} if ok else {"ok": False, "error": {"code": "FENCED"}}
         self.add_call(operation, {"queue": QUEUE, "receipts": [receipt]}, {"results": [result]})
+
+    def nack_message(self, receipt: str, **fields: object) -> None:
+        request = {"queue": QUEUE, "receipts": [receipt], **fields}
+        self.add_call("nack", request, {"results": [{"ok": True}]})
 
     def run_task(self, token: int, code: str = "OK") -> None:
         """Completes the task `body` with the checkpoint `token` and the follow-up `next-token`."""

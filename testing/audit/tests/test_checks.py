@@ -475,3 +475,71 @@ def forge_early_dead_letter(history: ForgedHistory, is_violated: bool) -> None:
     code = "UNAVAILABLE" if is_violated else "OUTCOME_UNKNOWN"
     history.add_call("dequeue", {"queue": QUEUE}, {}, code)
     history.add_call("get_queue", {"queue": QUEUE}, {"dead_count": 1})
+
+
+@register_scenario(leases.check_outage_survival)
+def forge_grant_after_outage(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1, 500 if is_violated else 150)
+    history.faults.append({"stops_commits": True, "start": 0.2, "end": 1.9})
+    history.use_token("renew", 1, "UNAVAILABLE")
+    history.acquire_key(2)
+
+
+@register_scenario(leases.check_outage_survival)
+def forge_refused_renewal_after_outage(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    history.faults.append({"stops_commits": True, "start": 0.2, "end": 1.9})
+    for _ in range(3 if is_violated else 4):
+        history.use_token("renew", 1, "UNAVAILABLE")
+    history.use_token("renew", 1, "FENCED")
+
+
+@register_scenario(outcomes.check_replayed_deliveries)
+def forge_replay_with_empty_next(history: ForgedHistory, is_violated: bool) -> None:
+    history.take_next_message("first", valid_for_ms=5000 if is_violated else 500)
+    history.add_call("ack", history.attempts[-1].request, {"results": [{"ok": True}]})
+    history.make_last_a_retry()
+
+
+@register_scenario(queues.check_unseen_attempts)
+def forge_attempt_without_delivery(history: ForgedHistory, is_violated: bool) -> None:
+    code = "UNAVAILABLE" if is_violated else "OUTCOME_UNKNOWN"
+    history.add_call("dequeue", {"queue": QUEUE}, {}, code)
+    history.dequeue_message("second", attempt=2)
+
+
+@register_scenario(queues.check_last_errors)
+def forge_outdated_last_error(history: ForgedHistory, is_violated: bool) -> None:
+    history.dequeue_message("first")
+    history.nack_message("first", error="older")
+    history.dequeue_message("second", attempt=2, last_error="older")
+    history.nack_message("second", error="newer")
+    history.dequeue_message("third", attempt=3, last_error="older" if is_violated else "newer")
+
+
+@register_scenario(queues.check_dead_letters)
+def forge_dead_letter_after_refund(history: ForgedHistory, is_violated: bool) -> None:
+    history.add_call("configure_queue", {"queue": QUEUE, "settings": {"max_attempts": 1}}, {})
+    history.dequeue_message("first")
+    history.nack_message("first", refund_attempt=is_violated)
+    history.add_call("get_queue", {"queue": QUEUE}, {"dead_count": 1})
+
+
+@register_scenario(queues.check_dead_letters)
+def forge_extra_attempt_without_refund(history: ForgedHistory, is_violated: bool) -> None:
+    history.add_call("configure_queue", {"queue": QUEUE, "settings": {"max_attempts": 1}}, {})
+    history.dequeue_message("first")
+    history.nack_message("first", refund_attempt=not is_violated)
+    history.dequeue_message("second", attempt=2)
+
+
+@register_scenario(queues.check_message_counts)
+def forge_uncounted_message(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message(code="OK" if is_violated else "OUTCOME_UNKNOWN")
+    history.add_call("get_queue", {"queue": QUEUE}, {"ready_count": 0})
+
+
+@register_scenario(queues.check_message_counts)
+def forge_message_counted_twice(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message()
+    history.add_call("get_queue", {"queue": QUEUE}, {"ready_count": 2 if is_violated else 1})

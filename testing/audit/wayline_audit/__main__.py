@@ -13,7 +13,8 @@ from pathlib import Path
 
 from .checks import check_directory
 from .cluster import Cluster
-from .faults import MILD_STORE_FAULTS, inject_faults
+from .counters import sum_counters
+from .faults import MILD_STORE_FAULTS, inject_faults, restore_backup
 from .load import run_load
 
 REPOSITORY = Path(__file__).resolve().parents[3]
@@ -44,8 +45,15 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
                 executor.submit(inject_faults, cluster, seed, stop, directory / "faults.jsonl")
                 for seed in range(first_seed, first_seed + CONCURRENT_FAULT_COUNT)
             ]
+            load_ended = threading.Event()
+            addresses = [server.address for server in cluster.servers]
+            counters = executor.submit(sum_counters, addresses, load_ended)
             try:
-                time.sleep(options.seconds)
+                end = time.monotonic() + options.seconds
+                if options.restore:
+                    time.sleep(options.seconds / 3)
+                    restore_backup(cluster)
+                time.sleep(max(0, end - time.monotonic()))
                 stop.set()
                 for injector in injectors:
                     injector.result()
@@ -53,7 +61,9 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
                     raise RuntimeError(f"the load exited with status {load.returncode}")
             finally:
                 stop.set()
+                load_ended.set()
                 load.kill()
+        print(f"The servers counted at least {dict(counters.result())}")
         cluster.wait_until_listening()
 
 
@@ -76,6 +86,9 @@ def parse_options() -> argparse.Namespace:
     local.add_argument("--tags", choices=["md5", "opaque"], default="md5", help="the store's tags")
     local.add_argument("--profile", default="s3-express", help="the store's latency profile")
     local.add_argument("--seed", type=int, default=1, help="selects the sequence of faults")
+    local.add_argument(
+        "--restore", action="store_true", help="moves to a restored backup during the load"
+    )
     local.add_argument(
         "--launcher",
         type=parse_existing_file,

@@ -16,6 +16,8 @@ from .proxy import HOST, Proxy
 
 SERVER_COUNT = 3
 STORE_FLAG = "--store=s3://wayline/local"
+RESTORED_STORE_FLAG = "--store=s3://wayline/restored"
+BACKUP_URL = "s3://wayline/backup"
 START_TIMEOUT_SECONDS = 180
 ENVIRONMENT = {
     "AWS_ACCESS_KEY_ID": "audit",
@@ -113,7 +115,8 @@ class Cluster:
             Server(launcher, directory / f"server-{index}.log", self.store, libfaketime)
             for index in range(SERVER_COUNT)
         ]
-        self._init_command = [str(launcher), "init", f"--layout={layout}", "--shards=4"]
+        self._launcher = launcher
+        self._layout = layout
         # One server evicts constantly, so that it reads from the stale store more often.
         self.servers[0].command.append("--cache-bytes=1048576")
         self.processes = [*self.servers, self.store]
@@ -132,7 +135,17 @@ class Cluster:
                 raise RuntimeError(f"set_faults({faults}) failed: {response.read()!r}")
 
     def initialize_bucket(self) -> None:
-        command = [*self._init_command, STORE_FLAG, f"--store-endpoint=http://{self.store.address}"]
+        self._run_command("init", f"--layout={self._layout}", "--shards=4", STORE_FLAG)
+
+    def replace_bucket_with_backup(self) -> None:
+        """The servers must be stopped. They use the restored bucket from their next start."""
+        self._run_command("backup", STORE_FLAG, f"--to={BACKUP_URL}")
+        self._run_command("restore", RESTORED_STORE_FLAG, f"--from={BACKUP_URL}")
+        for server in self.servers:
+            server.command[server.command.index(STORE_FLAG)] = RESTORED_STORE_FLAG
+
+    def _run_command(self, *arguments: str) -> None:
+        command = [str(self._launcher), *arguments, f"--store-endpoint=http://{self.store.address}"]
         subprocess.run(command, env=self.store.environment, stdout=subprocess.DEVNULL, check=True)
 
     def start_servers(self) -> None:

@@ -33,6 +33,7 @@ SEVERE_STORE_FAULTS: list[Json] = [
     {"conflict_fraction": 0.05, "throttle_fraction": 0.1},
     {"read_error_fraction": 0.2, "read_not_found_fraction": 0.2},
 ]
+STORE_OUTAGE: Json = {"outage": True}
 # Servers can make little or no progress under these, so they must end before the drain.
 TEMPORARY_STORE_FAULTS: list[Json] = [
     {"stale_read_fraction": 1, "unbounded_read_lag": True},
@@ -41,7 +42,7 @@ TEMPORARY_STORE_FAULTS: list[Json] = [
     {"error_fraction": 0.3},
     {"slow_fraction": 0.3, "slow_millis": 3500},
     {"read_not_found_fraction": 1, "listings_disabled": True},
-    {"outage": True},
+    STORE_OUTAGE,
 ]
 CLOCK_OFFSETS_SECONDS = [-31_536_000, -3600, -400, -5, 5, 400, 3600, 31_536_000]
 
@@ -135,6 +136,12 @@ def degrade_store(cluster: Cluster, random: Random) -> Iterator[str]:
         cluster.set_store_faults(MILD_STORE_FAULTS)
 
 
+def restore_backup(cluster: Cluster) -> None:
+    with restart_servers(cluster.servers, signal.SIGKILL), cluster.store.lock:
+        cluster.set_store_faults(MILD_STORE_FAULTS)
+        cluster.replace_bucket_with_backup()
+
+
 FAULTS = [
     kill_server,
     terminate_server,
@@ -163,6 +170,8 @@ def inject_faults(cluster: Cluster, seed: int, stop: threading.Event, log_path: 
                 "start": start,
                 "end": end,
                 "is_store_outage": fault is kill_store,
+                "stops_commits": fault in (kill_store, kill_all_servers)
+                or description == str(STORE_OUTAGE),
             }
             with log_path.open("a") as log:
                 log.write(json.dumps(entry) + "\n")

@@ -5,10 +5,12 @@ import math
 from collections.abc import Iterator
 
 from ..history import group_by
-from .model import Model, RunningMaximum, Violation, is_release
+from .model import DRIFT_FACTOR, Model, RunningMaximum, Violation, is_release
 
 # The documented 30 s, less time for the second call to reach the key's owner.
 WAITER_POSITION_SECONDS = 25
+MIN_OUTAGE_SECONDS = 1.5
+OUTAGE_GRACE_SECONDS = 3 * DRIFT_FACTOR
 
 
 def check_exclusion(model: Model) -> Iterator[Violation]:
@@ -69,14 +71,32 @@ def check_ended_grants(model: Model) -> Iterator[Violation]:
 
 def check_validity(model: Model) -> Iterator[Violation]:
     for grant in model.grants:
-        revokes = [use for use in grant.uses if use.operation == "revoke" and use.may_be_applied]
-        valid_until = min([grant.valid_until, *(revoke.start for revoke in revokes)])
+        valid_until = min(grant.deadline, grant.ended_at)
         for use in grant.uses:
             if use.result.code == "FENCED" and use.end < valid_until:
                 yield Violation(
                     f"{use.operation} was fenced {valid_until - use.end:.3f} s before the deadline",
                     [grant.call, *grant.uses],
                 )
+
+
+def check_outage_survival(model: Model) -> Iterator[Violation]:
+    """What was valid when commits stopped is neither fenced nor granted again in the grace time."""
+    for outage in model.faults:
+        if not outage.get("stops_commits") or outage["end"] - outage["start"] < MIN_OUTAGE_SECONDS:
+            continue
+        for grant in model.grants:
+            if not grant.received_at < outage["start"] < grant.deadline:
+                continue
+            held_until = min(outage["end"] + OUTAGE_GRACE_SECONDS, grant.ended_at)
+            ends = [(use.end, use) for use in grant.uses if use.result.code == "FENCED"] + [
+                (other.received_at, other.call)
+                for other in model.leases_by_key.get(grant.key, [])
+                if other.token > grant.token
+            ]
+            if calls := [call for end, call in ends if end < held_until]:
+                evidence = [grant.call, *grant.uses, calls[0]]
+                yield Violation(f"a grant did not survive {outage}", evidence)
 
 
 def check_lease_reads(model: Model) -> Iterator[Violation]:

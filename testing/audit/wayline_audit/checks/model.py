@@ -41,6 +41,12 @@ class Grant:
         releases = [use.start for use in self.uses if is_release(use) and use.may_be_applied]
         return min([self.deadline, *releases])
 
+    @property
+    def ended_at(self) -> float:
+        """The start of the first call that may have released or revoked the grant."""
+        ends = [use for use in self.uses if is_release(use) or use.operation == "revoke"]
+        return min((use.start for use in ends if use.may_be_applied), default=math.inf)
+
     def extend_deadline(self, attempt: Attempt, valid_for_ms: int) -> None:
         if valid_for_ms > 0:
             self.deadline = max(self.deadline, attempt.start + DRIFT_FACTOR * valid_for_ms / 1000)

@@ -56,6 +56,19 @@ def check_replays(model: Model) -> Iterator[Violation]:
                 )
 
 
+def check_replayed_deliveries(model: Model) -> Iterator[Violation]:
+    """A retry of a dequeue or `next` may omit only the deliveries that have ended."""
+    for body, deliveries in model.deliveries_by_body.items():
+        for delivery in deliveries:
+            for attempt in delivery.call.successes:
+                if (
+                    delivery.received_at < attempt.start
+                    and attempt.end < min(delivery.deadline, delivery.ended_at)
+                    and delivery.fields["receipt"] not in get_receipts(attempt)
+                ):
+                    yield Violation(f"a retry omitted the delivery of body {body}", [delivery.call])
+
+
 def check_request_id_conflicts(model: Model) -> Iterator[Violation]:
     mutations = [call for call in model.http_calls if "request_id" in call.request]
     for first, *others in group_by(mutations, lambda call: call.request["request_id"]).values():

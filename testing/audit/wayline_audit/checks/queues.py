@@ -2,11 +2,11 @@
 
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from ..history import UNKNOWN_CODES, Call, group_by
 from ..load.queues import count_messages
-from .model import Model, Violation
+from .model import Grant, Model, Violation
 
 REMOVING_OPERATIONS = ("ack", "complete")
 WALL_CLOCK_TOLERANCE_SECONDS = 0.05
@@ -124,6 +124,52 @@ def check_attempt_numbers(model: Model) -> Iterator[Violation]:
             yield Violation(f"body {body} has the attempts {numbers}", evidence)
 
 
+def check_unseen_attempts(model: Model) -> Iterator[Violation]:
+    """Only a dequeue with an unknown outcome can use an attempt that no client received."""
+    dequeues = group_by(model.get_calls("dequeue"), lambda call: call.request["queue"])
+    by_queue = group_by(
+        model.deliveries_by_body.values(), lambda each: each[0].call.request["queue"]
+    )
+    for queue, messages in by_queue.items():
+        unseen_count = sum(
+            max(delivery.fields["attempt"] for delivery in deliveries) - len(deliveries)
+            for deliveries in messages
+        )
+        limit = sum(
+            call.request.get("max_messages", 1)
+            for call in dequeues[queue]
+            if any(attempt.code in UNKNOWN_CODES for attempt in call.attempts)
+        )
+        if unseen_count > limit:
+            yield Violation(f"queue {queue} has {unseen_count} unseen attempts, over {limit}", [])
+
+
+def list_earlier_nacks(model: Model, delivery: Grant) -> list[Call]:
+    """Returns the message's nacks that may have been applied before `delivery`, oldest first."""
+    deliveries = model.deliveries_by_body[delivery.fields["body"]["sha256"]]
+    return [
+        use
+        for other in sorted(deliveries, key=lambda each: each.fields["attempt"])
+        if other.fields["attempt"] < delivery.fields["attempt"]
+        for use in other.uses
+        if use.operation == "nack" and use.may_be_applied
+    ]
+
+
+def count_refunds(nacks: Iterable[Call]) -> int:
+    return sum(nack.request.get("refund_attempt", False) for nack in nacks)
+
+
+def check_last_errors(model: Model) -> Iterator[Violation]:
+    for delivery in itertools.chain.from_iterable(model.deliveries_by_body.values()):
+        nacks = [nack for nack in list_earlier_nacks(model, delivery) if "error" in nack.request]
+        expected = [None]
+        for nack in nacks:
+            expected = [nack.request["error"], *([] if nack.is_applied else expected)]
+        if (error := delivery.fields.get("last_error")) not in expected:
+            yield Violation(f"last_error {error} is not in {expected}", [*nacks, delivery.call])
+
+
 def may_have_delivered(dequeue: Call) -> bool:
     """An empty retry proves nothing, since it omits deliveries that have ended."""
     return any(
@@ -138,14 +184,20 @@ def check_dead_letters(model: Model) -> Iterator[Violation]:
     for queue, limit in get_attempt_limits(model).items():
         redrive_time = min((call.start for call in calls["redrive", queue]), default=math.inf)
         for delivery in deliveries[queue]:
-            if delivery.fields["attempt"] > limit and delivery.received_at < redrive_time:
+            refund_count = count_refunds(list_earlier_nacks(model, delivery))
+            used_count = delivery.fields["attempt"] - refund_count
+            if used_count > limit and delivery.received_at < redrive_time:
                 yield Violation(f"max_attempts {limit} was exceeded", [delivery.call])
-        dequeues = list(filter(may_have_delivered, calls["dequeue", queue]))[:limit]
+        dequeues = list(filter(may_have_delivered, calls["dequeue", queue]))
+        # With several messages, `dead_count` does not tell whose refunds count.
+        has_one_message = len({each.fields["message_id"] for each in deliveries[queue]}) == 1
+        nacks = [nack for nack in calls["nack", queue] if has_one_message and nack.is_applied]
         for read in calls["get_queue", queue]:
-            earlier = [dequeue for dequeue in dequeues if dequeue.start < read.end]
-            if read.result.response.get("dead_count") and len(earlier) < limit:
+            expected_count = limit + count_refunds(nack for nack in nacks if nack.end < read.start)
+            earlier = [each for each in dequeues[:expected_count] if each.start < read.end]
+            if read.result.response.get("dead_count") and len(earlier) < expected_count:
                 yield Violation(
-                    f"a dead letter had {len(earlier)} deliveries, but max_attempts is {limit}",
+                    f"a dead letter had {len(earlier)} deliveries, expected {expected_count}",
                     [*earlier, read],
                 )
 
@@ -181,6 +233,23 @@ def check_no_loss(model: Model) -> Iterator[Violation]:
         if (sender.is_applied or deliveries) and not may_be_removed:
             calls = [call for each in deliveries for call in (each.call, *each.uses)]
             yield Violation(f"body {body} was not delivered until its ack", [sender, *calls])
+
+
+def check_message_counts(model: Model) -> Iterator[Violation]:
+    """Until its first dequeue or purge, a queue counts each message once, even one that moves."""
+    removals = group_by(
+        model.get_calls("dequeue", "purge", "delete_queue"), lambda call: call.request["queue"]
+    )
+    senders = group_by(model.senders_by_body.values(), lambda pair: pair[1]["queue"])
+    for read in model.get_calls("get_queue"):
+        queue = read.request["queue"]
+        if not read.is_applied or (removals[queue] and removals[queue][0].start < read.end):
+            continue
+        calls = [call for call, _ in senders[queue] if call.may_be_applied]
+        minimum = sum(call.operation == "enqueue" and call.end < read.start for call in calls)
+        maximum = sum(call.start < read.end for call in calls)
+        if not minimum <= (count := count_messages(read.result.response)) <= maximum:
+            yield Violation(f"queue {queue} counts {count}, not {minimum} to {maximum}", [read])
 
 
 def check_drained(model: Model) -> Iterator[Violation]:

@@ -8,7 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from ..client import Client
-from . import leases, queues
+from . import backlogs, leases, queues
 from .context import Context
 
 Worker = Callable[[Context], None]
@@ -20,6 +20,7 @@ PRODUCER_THREAD_COUNTS: dict[Worker, int] = {
     queues.produce_messages: 5,
     queues.clear_queue: 2,
     queues.exhaust_attempts: 2,
+    backlogs.run_backlog: 1,
     lambda context: context.client.send_due_replay(): 10,
 }
 CONSUMER_THREAD_COUNTS: dict[Worker, int] = {

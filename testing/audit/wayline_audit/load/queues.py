@@ -20,11 +20,14 @@ def create_message(context: Context, queue: str) -> Json:
 
 
 def end_deliveries(context: Context, operation: str, queue: str, receipts: list[str]) -> None:
-    fields = context.choose_delay_field() if operation == "nack" else {}
-    if operation == "ack":
-        fields |= choose_next_field(context)
+    fields = choose_nack_fields(context) if operation == "nack" else choose_next_field(context)
     reply = context.client.run_operation(operation, queue=queue, receipts=receipts, **fields)
     finish_next_messages(context, reply)
+
+
+def choose_nack_fields(context: Context) -> Json:
+    fields = context.choose_delay_field() | {"refund_attempt": context.should_misbehave(0.3)}
+    return fields | {"error": f"é {uuid.uuid4().hex}"} if random.random() < 0.7 else fields
 
 
 def choose_next_field(context: Context) -> Json:

@@ -1,0 +1,37 @@
+"""Samples the servers' counters, to show which paths a load has reached."""
+
+import contextlib
+import http.client
+import re
+import threading
+from collections import Counter
+
+COUNTER_PATTERN = re.compile(
+    r"^wayline_(moved_messages|spread_runs|prefetched_leases|same_root_tasks|cas_conflicts)"
+    r"_total (\S+)$",
+    re.MULTILINE,
+)
+
+
+def read_counters(address: str) -> dict[str, int]:
+    """Returns no counters if the server does not answer."""
+    try:
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=0.5)) as connection:
+            connection.request("GET", "/metrics")
+            text = connection.getresponse().read().decode()
+    except (OSError, http.client.HTTPException):
+        return {}
+    return {name: int(float(value)) for name, value in COUNTER_PATTERN.findall(text)}
+
+
+def sum_counters(addresses: list[str], stop: threading.Event) -> Counter[str]:
+    """The sums are lower bounds: a restart loses what was counted after the last sample."""
+    totals: Counter[str] = Counter()
+    samples: Counter[tuple[str, str]] = Counter()
+    while not stop.wait(1):
+        for address in addresses:
+            for name, value in read_counters(address).items():
+                previous = samples[address, name]
+                totals[name] += value - previous if value >= previous else value
+                samples[address, name] = value
+    return totals
