@@ -30,3 +30,16 @@ would add over 3 minutes to each run of `stored-night.json`.
 
 Every trial of `--find-max` began with a step from idle to nearly the capacity, and the backlog of its first seconds failed it. The rate now rises
 during half of the warm-up. That corrects the figure and gains nothing: compare only with servers that were measured the same way.
+
+## Loads that had not been run
+
+On one 8-core virtual machine with `s3-standard`; one run each unless several are listed.
+
+| Load | 7ed5091 | a9a3d14 |
+|---|---|---|
+| 300 Python processes, `packed`: median gap with batches / a fan-out | 311 / 303 ms | 106 / 107 ms |
+| The same in `objects` | 319 / 323 ms | 204 and 307 / 181 and 195 ms |
+| `many-queues.json`, `packed`, per million cycles; with 5,000 task queues instead | $5.39, $5.29; $5.56 | $5.31; $5.43 |
+| A quarter of `sudden-queue.json` on one server, `packed`: delivery p99 | 230 ms | 239 ms; 325 ms in `objects` |
+
+An eighth of `idle-after-peak.json` cost $0.023 (`packed`) and $0.015 (`objects`) an hour both before the load and ten minutes after it, and used no more CPU time afterwards.

@@ -13,6 +13,7 @@ final class RateSearch {
   /** Three bisections narrow this to {@link #RESOLUTION}. */
   private static final double MAX_GROWTH = 1.58;
 
+  private static final double MIN_GROWTH = Math.pow(MAX_GROWTH, 1.0 / 8);
   private static final double MIN_FACTOR = 1.0 / 64;
 
   /** The part of their warm capacity that servers sustain while their code is compiled. */
@@ -37,7 +38,7 @@ final class RateSearch {
   /** The warm probes start in small steps at {@code expectedFactor}, unless it is 0. */
   RateSearch(double expectedFactor) {
     this.expectedFactor = expectedFactor;
-    growth = expectedFactor > 0 ? Math.pow(MAX_GROWTH, 1.0 / 8) : MAX_GROWTH;
+    growth = expectedFactor > 0 ? MIN_GROWTH : MAX_GROWTH;
   }
 
   Step getFirstStep() {
@@ -61,6 +62,7 @@ final class RateSearch {
       highestPassed = step.factor;
       if (step.factor >= lowestFailed) {
         lowestFailed = Double.POSITIVE_INFINITY;
+        growth = MIN_GROWTH;
       }
     } else if (step.kind == Kind.COLD_PROBE) {
       return new Step(Kind.PROBE, step.factor);
