@@ -18,6 +18,7 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -146,10 +147,24 @@ final class PrefetchTest {
     script.cluster.setStoreRequestFilter(
         (_, request) ->
             !request.isWrite() || !request.names().contains(slowRoot) || isDelayed.getAndSet(true));
-    assertThat(ackWithNext(100)).hasSize(1);
+    long prefetchCount = script.cluster.sumCounter(Counter.PREFETCHED_LEASES);
+    var ack = AckRequest.newBuilder().setQueue(QUEUE).addReceipts(task.getReceipt());
+    ack.getNextBuilder().setVisibilityMs(100);
+    script.clients.createCall(ack).withDeliveries(List.of(task)).start(_ -> {});
+    script.measureMillisUntil(
+        () -> script.cluster.sumCounter(Counter.PREFETCHED_LEASES) > prefetchCount);
 
-    Delivery late = script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(100)).getFirst();
+    // Several consumers, since one that must first look the queue up would miss the grant.
+    List<Delivery> deliveries = new ArrayList<>();
+    for (int count = 0; count < 10; count++) {
+      script
+          .clients
+          .createCall(newDequeue(QUEUE).setVisibilityMs(100))
+          .start(response -> deliveries.addAll(response.getDequeue().getMessagesList()));
+    }
+    script.measureMillisUntil(() -> !deliveries.isEmpty());
 
+    Delivery late = deliveries.getFirst();
     assertThat(late.getKey()).isEqualTo("key7");
     assertThat(late.getToken()).isEqualTo(2);
   }
