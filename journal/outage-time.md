@@ -47,8 +47,20 @@ Three servers of 2 cores, the store and the bench on one 8-core virtual machine,
 
 The total crashes were shorter than the TTL, so only `OutageTest` shows a resumption after one. A lease below 1.5 s can still expire when a single root's commit is stuck.
 
-## Open: a root that moves while only its writes fail
+## A root that moves while only its writes fail
 
-Seed 303038 of 1b71cdd interrupts a job. Only the writes of roots fail, so there is no outage, and a returning server's share rises meanwhile. `CommitStalls` lives in
-the old owner's memory: the new owner finds the lease overdue, and expires it before its own first write can stall. No answer is wrong. Discarding the expiries of every
-stalled write would close the gap, but then nothing would expire on a store whose writes all take over 1 s.
+Seed 303038 of 1b71cdd interrupted a job, as did 58944 and 74051 of a1e116a. Only the writes of roots failed, so there was no outage, and a root moved meanwhile.
+`CommitStalls` lives in the old owner's memory: the new owner found the lease overdue, and expired it before its own first write could stall. No answer was wrong.
+
+| Option | Result |
+|---|---|
+| Discard the expiries of every stalled write | Not built. Nothing would expire on a store whose writes all take over 1 s |
+| Expire nothing until the new owner's first write succeeds | Not built. A root can move just after the fault, while the old owner's write still waits for its timeout |
+| A grace period after every load | Not built. An acquire that does not wait would be refused on an uncached key whose lease ended hours ago |
+| The full 3 s after a change of owner | Not built. With the time to detect a crash, work would be over 3 s late |
+| **1 s after the first load of a root that moved in the last 3 s** | Chosen. If a write of that second stalls, every deadline waits for it and for 3 s more |
+
+The directed test hands a server over during the fault, 200 ms before its end and 50 ms after it: all 18 cases failed before the change. With it, 6,000 runs of
+this fault with a random crash, hand-over or added server interrupted no job. The cost is that a dead holder keeps a moved key for up to 1 s more. In 240 runs
+that stopped a server just before a deadline, a polling client got the key at most 1.3 s late after a crash, and 1.9 s after a pause. All of these ran on the virtual clock.
+A holder whose next renewal takes over 1 s to reach a new owner that can write still loses an overdue lease.

@@ -69,6 +69,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private @Nullable HandOffTimer handOffs;
   private boolean isCommitRequested;
   private boolean isRetiring;
+  private boolean isTakeoverPending;
   private long knownSequence;
   private long minSequence;
   private int failureCount;
@@ -96,7 +97,9 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     this.eviction = new EvictionTimer(id, loop, this);
   }
 
-  void start(Priority priority) {
+  /** {@code hasMoved} tells whether the root has just changed its owner. */
+  void start(Priority priority, boolean hasMoved) {
+    isTakeoverPending = hasMoved;
     loadRoot(priority);
     eviction.start();
   }
@@ -234,6 +237,11 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private void onLoaded(Root loaded, Precondition loadedPrecondition) {
     root = loaded;
     stalls.recordSuccess(loop.getMonotonicMillis());
+    if (isTakeoverPending && !loaded.getTable().getExpiries().isEmpty()) {
+      stalls.recordTakeover(loop.getMonotonicMillis());
+    }
+    // Only the first load counts, so leases expire even if two servers write alternately.
+    isTakeoverPending = false;
     precondition = loadedPrecondition;
     recordSequence(loaded.getTerm() - 1);
     loaded.start(discardedRoot);

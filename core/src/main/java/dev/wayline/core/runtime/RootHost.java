@@ -2,6 +2,7 @@ package dev.wayline.core.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
@@ -15,6 +16,8 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.table.BlockCache;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +46,10 @@ public final class RootHost {
 
   private final Map<RootId, Committer> committers = new HashMap<>();
   private final SequencedSet<Committer> recentKeys = new LinkedHashSet<>();
+
+  /** Matches the roots that changed their owner in the last {@link Outage#GRACE_MILLIS}. */
+  private final Deque<Predicate<RootId>> recentMoves = new ArrayDeque<>();
+
   private long openBytes;
   private long nextEvictionMillis = Long.MIN_VALUE;
 
@@ -78,7 +85,7 @@ public final class RootHost {
       RootId id = call.getRootId();
       committer = new Committer(id, context, (closed, calls) -> onClosed(id, closed, calls));
       committers.put(call.getRootId(), committer);
-      committer.start(call.getPriority());
+      committer.start(call.getPriority(), Iterables.any(recentMoves, move -> move.test(id)));
     }
     Committer target = committer;
     openBytes += dataBytes + CALL_OVERHEAD_BYTES;
@@ -113,6 +120,8 @@ public final class RootHost {
   }
 
   public void onOwnersChanged(Predicate<RootId> hasMoved) {
+    recentMoves.addLast(hasMoved);
+    storage.loop().schedule(Outage.GRACE_MILLIS, recentMoves::removeFirst);
     committers.values().forEach(committer -> committer.onOwnersChanged(hasMoved));
   }
 

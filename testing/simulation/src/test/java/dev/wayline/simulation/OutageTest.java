@@ -16,10 +16,13 @@ import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Time in which no server could commit does not count toward expiry, and other time does. */
 @ParameterizedClass
@@ -59,6 +62,28 @@ final class OutageTest {
   void jobsWithAShortTtlResume(Outage outage) {
     assertThat(run.runJobs(outage, OUTAGE_MILLIS, 1_500))
         .allMatch(job -> job.getResumptionCount() > 0);
+    script.clients.checkFinalHistory();
+  }
+
+  /** After the outage, a write that was sent during it still waits for its timeout. */
+  @ParameterizedTest
+  @MethodSource("listHandOvers")
+  void jobsResumeIfTheirRootsMoveWhileWritesAreStalled(int serverIndex, int handOverMillis) {
+    ServerProcess server = script.cluster.getProcesses().get(serverIndex);
+    List<SuspendingJob> jobs = new ArrayList<>();
+    for (String key : KEYS.subList(0, 6)) {
+      jobs.add(SuspendingJob.acquireKey(script.simulation, key, 4_000));
+    }
+    for (String key : List.of("task", "")) {
+      script.enqueueMessage(key);
+      jobs.add(SuspendingJob.dequeueMessage(script.simulation, QUEUE, 4_000));
+    }
+    script.scheduler.scheduleMillis(handOverMillis, () -> server.getNode().handOver(server::kill));
+
+    run.injectOutage(Outage.ROOT_WRITES, OUTAGE_MILLIS);
+    script.scheduler.runForMillis(8_000);
+
+    assertThat(jobs).allMatch(SuspendingJob::tryFinish);
     script.clients.checkFinalHistory();
   }
 
@@ -135,6 +160,11 @@ final class OutageTest {
     assertThat(dequeue.awaitSuccess().getDequeue().getMessagesList())
         .extracting(Delivery::getReceipt)
         .containsExactly(receipt);
+  }
+
+  static Stream<Arguments> listHandOvers() {
+    return Stream.of(OUTAGE_MILLIS / 2, OUTAGE_MILLIS - 200, OUTAGE_MILLIS + 50)
+        .flatMap(millis -> Stream.of(0, 1, 2).map(index -> Arguments.of(index, millis)));
   }
 
   private void acquireKeys() {
