@@ -38,14 +38,16 @@ Runs on one machine differ by up to 40%.
 
 | | PostgreSQL, six runs | 7ed5091 | d6e9c9c | Against PostgreSQL's best |
 |---|---|---|---|---|
-| `packed` | 2,433 to 3,361 | 10,096 | 11,086; 9,208 on another machine | 3.3 |
-| `packed`, `--enqueue-batch 100 --task-batch 100` | 10,820 to 13,351 | 9,588; 9,222 on another | 11,863; 13,567 on that one | 0.89 |
-| `objects` | 3,127 to 3,722 | 3,202 | No full trial within 7 minutes; probes passed at 6,300 and, on another machine, 7,070 | At most 1.7 |
+| `packed` | 2,433 to 3,361 | 10,905 (11,713) | 11,086 (9,208, with 5% of steal time) | 3.3 |
+| `packed`, `--enqueue-batch 100 --task-batch 100` | 10,820 to 13,351 | 9,588 (9,222) | 11,863 and 14,369 (13,567) | 0.89 and 1.08 |
+| `objects`, the highest probe that passed; no full trial passed within 7 minutes | 3,127 to 3,722 | 4,740 (5,620) | 6,300 (7,070) | At most 1.7 |
+
+Figures in parentheses are from a second machine, which did not run PostgreSQL.
 
 - With batches, a cycle fell from 3.1 commands and 19 KB of writes to 1.4 and 11 KB, because tasks reach their key's shard and [commits are paced](batch-pacing.md).
-  Without batches, the gain is within the noise.
-- **The search was wrong at first.** One failed probe ended it: a9a3d14 got 9,102 in `packed`, 9,885 and 8,807 with batches, and 3,199 in `objects`. The figures of 7ed5091 without batches are
-  from that search too, so they are too low. A bound must now fail twice.
+  Without batches, `packed` shows no gain, and on one machine a loss. It makes 2.6 to 2.7 calls a cycle, where 7ed5091 makes 2.4.
+- **The search was wrong at first.** One failed probe ended it: a9a3d14 got 9,102 in `packed`, 9,885 and 8,807 with batches, and 3,199 in `objects`.
+  7ed5091 got 10,096, 8,865 and 3,202. A bound must now fail twice.
 - In `objects`, the third trial stalled for seconds in all six searches, on both releases, and passed when it was repeated. The cause is unknown.
 - **No batched `complete` was built.** A batch's completions already share a frame and a commit. Decoding, validating and answering them is about 15% of the server, and only a part of that would go.
 - **The bottleneck.** A batched cycle takes 0.16 ms in the server and 0.05 ms in the store, and PostgreSQL's takes 0.17 to 0.21. The aim needs at most 0.18 in all, with the three cores fully used. No part of the profile dominates. In `objects`, the
