@@ -67,3 +67,10 @@ machine. 100,000 seeds in 10 minutes on 32 cores allow 192 ms.
   clock, and applied an enqueue twice. The real transport passes its own reading to the core; the model now does too.
 - Leases that outlast the idle period made the audit report "no progress", because downtime does not count toward expiry. The audit
   now waits for them.
+
+## An acknowledged enqueue that stored nothing
+
+Seeds 57467 and 90482 of 100,100 on a1e116a ended with `MESSAGE_LOST`. Both enqueues had been answered with the message ID `0-0`. `Enqueuer` asks whether a request is new, and otherwise passes a placeholder
+rule to `applyOnce`, which should only replay or refuse. An ID that was ahead of the cluster time made the first check say "not new", the clock then passed the limit, and the second check ran the placeholder.
+Release 7ed5091 has the same two checks. Keys, dequeues and the catalog also check twice, so the fix is in `Deduplicator`: a call that was once found ahead stays refused.
+`RequestIdTest` pauses the server at each of the first 40 clock reads.

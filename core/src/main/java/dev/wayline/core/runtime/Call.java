@@ -39,6 +39,10 @@ public final class Call {
   private boolean isWaitCancelled;
   private boolean isAbandoned;
   private boolean isFinished;
+
+  /** Set once {@link Deduplicator} has found the request ID's time ahead of the cluster time. */
+  boolean hasFutureId;
+
   private @Nullable Cancellable deadlineTimer;
   private MemoryPool.@Nullable Reservation replyMemory;
   private Cancellable waitTimer = Cancellable.NONE;

@@ -45,7 +45,7 @@ public final class Deduplicator {
     return outcome != null && !Outcomes.isRefusal(outcome);
   }
 
-  /** Returns whether {@link #applyOnce} would now run its rule. */
+  /** Returns whether {@link #applyOnce} would now run its rule. After false, it runs none. */
   public boolean isNew(Call call) {
     return call.isLive() && !hasRecord(call) && findTimeFailure(call) == null;
   }
@@ -110,7 +110,9 @@ public final class Deduplicator {
 
   private @Nullable Failure findTimeFailure(Call call) {
     RequestKey request = call.getCommand().getRequest();
-    if (request.getTimeMs() > getClusterTimeMillis() + RequestIds.MAX_LEAD_MILLIS) {
+    // The verdict stays, because the clock can pass the limit between isNew and applyOnce.
+    call.hasFutureId |= request.getTimeMs() > getClusterTimeMillis() + RequestIds.MAX_LEAD_MILLIS;
+    if (call.hasFutureId) {
       return createTimeFailure(FailureCode.UNAVAILABLE, "is ahead of the cluster time");
     }
     return records.isBelowHorizon(request) && !call.isSelfOrdering() ? createLateFailure() : null;

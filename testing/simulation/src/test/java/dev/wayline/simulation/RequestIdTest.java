@@ -5,11 +5,13 @@ import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
@@ -18,6 +20,7 @@ import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.RecordLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +69,34 @@ final class RequestIdTest {
     assertThat(listDequeuedIds(script, dequeue.setPartition(6)))
         .isEqualTo(enqueued.getMessageIdsList());
     assertThat(script.getStatistics().getReadyCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void enqueueWhoseIdStopsBeingAheadDuringItsTaskIsRefusedOrStored(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.enqueueMessage("");
+    List<Response> responses = new ArrayList<>();
+    for (int readCount = 1; readCount <= 40; readCount++) {
+      Response time = script.clients.createCall(GetClusterTimeRequest.newBuilder()).awaitSuccess();
+      long idMillis = time.getGetClusterTime().getTimeMs() + RequestIds.MAX_LEAD_MILLIS + 100;
+      for (ServerProcess process : script.cluster.getProcesses()) {
+        AtomicInteger remainingCount = new AtomicInteger(readCount);
+        process.setClockReadListener(
+            () -> {
+              if (remainingCount.decrementAndGet() == 0) {
+                process.pauseForMillis(200);
+              }
+            });
+      }
+      String requestId = RequestIds.generateId(idMillis, script.scheduler.getRandom());
+      responses.add(sendEnqueue(script, newEnqueue("").setRequestId(requestId)));
+      script.scheduler.runForMillis(2_000);
+    }
+
+    long acceptedCount = responses.stream().filter(Response::hasEnqueue).count();
+    assertThat(acceptedCount).isStrictlyBetween(0L, 40L);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1 + acceptedCount);
   }
 
   private static ScriptedCluster createCluster(Layout layout) {
