@@ -26,6 +26,8 @@ visibility supersedes it. The owner follows in a command without a write. Only `
 which dequeues one task does not find other keys held.
 
 The first version missed a revocation: one seed revoked a prefetched lease, and the partition then delivered it as valid. A revocation now asks the partition first.
+The independent audit found another: the retention counted from the grant's arrival, so a grant that arrived after its expiry was delivered with an old token and state.
+A retained lease with under half of its visibility left is now acquired again.
 
 A `next` on a quiet queue still acquires its key on demand, because released programs expect the second of two tasks from it. After 300 ms it is answered as empty,
 and the lease is kept for the dequeue that follows.

@@ -18,6 +18,9 @@ clock with 300 messages and 30 workers. On 7ed5091, 8 of its 14 stall cases lost
 
 A partition answers a `next` that it cannot serve for lack of memory with an empty list. As a failure, it would have made every `ack` unknown on a full server.
 
+The independent audit found a third cause. A server repeated a forward whose reply was lost, and the replay omitted the ended delivery. That was unknown only for a request
+with `first_attempt`, which plain HTTP callers leave out; now it is for any.
+
 What remains: a reply that is lost after it left, and a partition that is reloaded between the claim and its expiry, still use the attempt unless a retry arrives within the
 visibility timeout. Storing the fact would cost a second write for each delivery.
 

@@ -142,7 +142,11 @@ final class PrefetchTest {
 
   @Test
   void leaseWhoseGrantArrivedAfterItsExpiryIsNotClaimed() {
-    String slowRoot = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), "key7"));
+    String slowRoot = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), "late"));
+    script.enqueueMessage("late");
+    // Later prefetches use this visibility, which ends before a repeated write does.
+    task = ackWithNext(100).getFirst();
+    script.scheduler.runForMillis(100);
     AtomicBoolean isDelayed = new AtomicBoolean();
     script.cluster.setStoreRequestFilter(
         (_, request) ->
@@ -165,7 +169,7 @@ final class PrefetchTest {
     script.measureMillisUntil(() -> !deliveries.isEmpty());
 
     Delivery late = deliveries.getFirst();
-    assertThat(late.getKey()).isEqualTo("key7");
+    assertThat(late.getKey()).isEqualTo("late");
     assertThat(late.getToken()).isEqualTo(2);
   }
 
