@@ -43,3 +43,13 @@ checks its witnesses again when the confirmed format differs from the one it fir
 ## Receipts
 
 A floor under `attempt` would show users attempt 2^20+1. A generation in the receipt stores nothing. Receipts of 0.2.0 lack it, and are accepted, because the upgrade rolls.
+
+At first the frontend refused an earlier receipt itself, before any root could look up the request's record. So after `recover` or `restore`, the retry of an applied
+ack, nack or extend got `FENCED` and "not applied". Complete was not affected, because its key checks the token after the record.
+
+| Option | Verdict |
+|---|---|
+| The partition compares generations after the lookup | An owner of 0.2.0 ignores the generation, and would settle a newer delivery |
+| **The frontend sends the receipt with attempt 0 and token 0** | Chosen. No delivery matches, so any owner replays the record or answers `FENCED` |
+
+A replayed extend reports `valid_for_ms` 0, as for any delivery that has ended.

@@ -173,10 +173,6 @@ final class ReceiptOperations {
     for (int index = 0; index < texts.size(); index++) {
       try {
         Receipt receipt = parseReceipt(queue, texts.get(index));
-        if (receipt.hasGeneration() && receipt.getGeneration() < routes.format().getGeneration()) {
-          results[index] = FENCED_BY_RECOVERY;
-          continue;
-        }
         receipts[index] = receipt;
         Target target =
             new Target(
@@ -209,7 +205,9 @@ final class ReceiptOperations {
                     return;
                   }
                   for (int position = 0; position < indexes.size(); position++) {
-                    results[indexes.get(position)] = getResult(reply, position);
+                    int index = indexes.get(position);
+                    results[index] =
+                        explainFencing(routes, receipts[index], getResult(reply, position));
                   }
                   onReply.accept(reply);
                 }),
@@ -236,6 +234,8 @@ final class ReceiptOperations {
       Operation operation,
       Consumer<Reply> onReply) {
     Receipt first = receipts.getFirst();
+    List<Receipt> sent =
+        Lists.transform(receipts, receipt -> invalidateIfBeforeRecovery(queue, receipt));
     RootId root;
     RequestKey record;
     if (first.getKey().isEmpty()) {
@@ -246,7 +246,7 @@ final class ReceiptOperations {
               attempt,
               queue,
               partition,
-              operation.forPartition.apply(Command.Settle.newBuilder().addAllReceipts(receipts)),
+              operation.forPartition.apply(Command.Settle.newBuilder().addAllReceipts(sent)),
               onReply);
     } else {
       root = RootId.forKey(queue.format(), first.getKey());
@@ -255,13 +255,34 @@ final class ReceiptOperations {
       record =
           attempt.sendCommand(
               root,
-              operation.forTask.apply(getHolder(queue, first)).setKey(first.getKey()),
+              operation.forTask.apply(getHolder(queue, sent.getFirst())).setKey(first.getKey()),
               salt,
               onReply);
     }
     if (next != null) {
       next.onCommandSent(root, record);
     }
+  }
+
+  private static boolean isBeforeRecovery(QueueRoutes queue, Receipt receipt) {
+    return receipt.hasGeneration() && receipt.getGeneration() < queue.format().getGeneration();
+  }
+
+  /**
+   * Gives a receipt from before a recovery attempt 0 and token 0, which no delivery has. The root
+   * then replays the request's record if it has one, and otherwise answers {@code FENCED}.
+   */
+  private static Receipt invalidateIfBeforeRecovery(QueueRoutes queue, Receipt receipt) {
+    return isBeforeRecovery(queue, receipt)
+        ? receipt.toBuilder().clearAttempt().clearToken().build()
+        : receipt;
+  }
+
+  private static ReceiptResult explainFencing(
+      QueueRoutes queue, Receipt receipt, ReceiptResult result) {
+    return isBeforeRecovery(queue, receipt) && result.getError().getCode() == FailureCode.FENCED
+        ? FENCED_BY_RECOVERY
+        : result;
   }
 
   private static ReceiptResult getResult(Reply reply, int position) {

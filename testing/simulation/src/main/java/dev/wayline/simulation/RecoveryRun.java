@@ -169,7 +169,7 @@ final class RecoveryRun {
     return awaitResult(Request.newBuilder().setNack(nack)).getNack().getResults(0);
   }
 
-  private Response awaitResult(Request.Builder request) {
+  Response awaitResult(Request.Builder request) {
     for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
       List<Response> responses = new ArrayList<>();
       sendRequest(request, responses::add);

@@ -1,12 +1,21 @@
 package dev.wayline.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of {@link RecoveryRun} throw if a token repeats or an earlier holder is accepted. */
 final class RecoveryTest {
+  private static final String QUEUE = "retries";
+
   private final RecoveryRun run = new RecoveryRun(Simulations.createSimulation(1));
 
   @BeforeEach
@@ -40,5 +49,58 @@ final class RecoveryTest {
     run.recoverBucket(RollbackRun.HEALTHY);
     run.restartServers();
     run.verifyRestoredLeaseIsFenced();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ack,''", "nack,''", "extend,''", "ack,k", "nack,k", "extend,k", "complete,k"})
+  void retryAfterRecoveryReplaysItsRecord(String operation, String key) {
+    run.restartServers();
+    Request.Builder enqueue = Request.newBuilder();
+    enqueue.getEnqueueBuilder().setQueue(QUEUE).addMessagesBuilder().setKey(key);
+    run.awaitResult(enqueue);
+    Request.Builder dequeue = Request.newBuilder();
+    dequeue.getDequeueBuilder().setQueue(QUEUE).setWaitMs(20_000);
+    String receipt = run.awaitResult(dequeue).getDequeue().getMessages(0).getReceipt();
+    assertThat(sendReceipt(operation, receipt, "applied").getOk()).isTrue();
+
+    run.recoverBucket(RollbackRun.HEALTHY);
+    run.restartServers();
+
+    // A replayed extend has valid_for_ms 0, because the recovery has fenced its delivery.
+    assertThat(sendReceipt(operation, receipt, "applied"))
+        .isEqualTo(ReceiptResult.newBuilder().setOk(true).build());
+    for (String unrecorded : new String[] {operation, "ack", "nack"}) {
+      assertThat(sendReceipt(unrecorded, receipt, "new-" + unrecorded).getError().getCode())
+          .isEqualTo(FailureCode.FENCED);
+    }
+  }
+
+  private ReceiptResult sendReceipt(String operation, String receipt, String requestId) {
+    Request.Builder request = Request.newBuilder();
+    switch (operation) {
+      case "ack" ->
+          request.getAckBuilder().setQueue(QUEUE).setRequestId(requestId).addReceipts(receipt);
+      case "nack" ->
+          request.getNackBuilder().setQueue(QUEUE).setRequestId(requestId).addReceipts(receipt);
+      case "extend" ->
+          request
+              .getExtendBuilder()
+              .setQueue(QUEUE)
+              .setRequestId(requestId)
+              .addReceipts(receipt)
+              .setVisibilityMs(ScriptedCluster.LONG_TTL_MILLIS);
+      default ->
+          request.getCompleteBuilder().setQueue(QUEUE).setRequestId(requestId).setReceipt(receipt);
+    }
+    Response response = run.awaitResult(request);
+    if (response.hasFailure()) {
+      return ReceiptResult.newBuilder().setError(response.getFailure()).build();
+    }
+    return switch (operation) {
+      case "ack" -> response.getAck().getResults(0);
+      case "nack" -> response.getNack().getResults(0);
+      case "extend" -> response.getExtend().getResults(0);
+      default -> ReceiptResult.newBuilder().setOk(response.hasComplete()).build();
+    };
   }
 }
