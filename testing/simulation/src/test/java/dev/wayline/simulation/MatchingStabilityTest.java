@@ -82,7 +82,9 @@ final class MatchingStabilityTest {
 
     client.scheduler.runForMillis(8_000);
 
-    assertThat(delays).hasSizeGreaterThan(5 * traffic.messagesPerSecond);
+    // Only about 32 large batches arrive, so their count varies more.
+    int minSecondCount = traffic == Traffic.LARGE_BATCHES ? 5 : 7;
+    assertThat(delays).hasSizeGreaterThan(minSecondCount * traffic.messagesPerSecond);
     assertThat(Quantiles.percentiles().index(99).compute(delays)).isLessThan(1000);
   }
 
