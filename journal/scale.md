@@ -37,7 +37,7 @@ The faults were a destroyed machine, a delay of 250 ms for 15 s, and two servers
 - In the worst run, each server that was inspected had two or three full collections, of 0.6 to 1.8 s on average, and one had 134,000 open calls in 1.5 GB of live heap. Such a pause can exceed the failure timeout. Each
   server saw 45 to 95 views, but so did those of 0.2.0.
 
-Not tried: the ahead-of-time cache, a ramp of the load, and warm servers.
+Not tried: the ahead-of-time cache, a ramp of the load, and warm servers. The decline [did not reproduce on two or three servers](overload-decline.md).
 
 ## More servers
 
