@@ -168,3 +168,76 @@ under 41 KiB, still made none after their request records had expired. A partiti
 probably cannot hold the workload's partitions. Whether a real budget can reach that state was not tested.
 
 Restoring the long pause changed the random draws, and the 400 seeds then never had an ID ahead of the cluster time. Clients now send a few on purpose.
+
+## A third check, for 0.3.0
+
+A model that wrote none of the product listed the promises from the documents, ran `testing/audit` against them, and reviewed the changed
+fault tests. It read product code only to size the load and to interpret findings and test changes.
+
+### Method
+
+The audit's load kept backlogs near 60 messages, too few for any to move, and no check covered what 0.3.0 adds. Commit fb524d5 extends both:
+
+| Promise | Load | Check |
+|---|---|---|
+| Messages that move keep their IDs, arrive once, and are counted and purged | Batches and fan-outs of 1,250; 250 stored before the queue grows | `message_identity`, `no_loss`, `removal`, `purges`; new `message_counts` |
+| A key acquired early is fenced, has fresh state, and uses no attempt | 16 consumers with `next`; others acquire and revoke three of the keys | `exclusion`, `token_order`, `freshness`; new `unseen_attempts` |
+| `refund_attempt` and `error` | 30% and 70% of nacks | `dead_letters`; new `last_errors` |
+| A retried `next` returns the same deliveries | 20% replayed at once | `replays`; new `replayed_deliveries` |
+| No dead letter without a delivery | Queues of one message | `dead_letters`, `unseen_attempts` |
+| Nothing expires until 3 s after an outage | Store outages and kills; kills of all servers | New `outage_survival` |
+| A restore keeps state, messages and request records | `--restore`: all servers are killed under load, and restart on a restored backup | All |
+
+Each round has eight runs, both layouts on each of four 8-core virtual machines: wrong wall clocks; the same with opaque tags; the `s3-standard`
+profile; and `--restore`. No failed run was discarded. The servers' counters are lower bounds.
+
+| Commit | Runs | Seeds | Calls | Faults | Moved messages | Prefetched leases | Runs with a finding |
+|---|---|---|---|---|---|---|---|
+| 1b71cdd, previous audit | 4 of 120 s | 130 to 133 | 136,772 | 94 | Not read | Not read | A: 1 |
+| 1b71cdd | 16 of 180 s | 10 to 17, 20 to 27 | 651,543 | 610 | 40,348 | 38,403 | A: 8, B: 1, C: 2, D: 4 |
+| 79e3060 | 8 of 180 s | 30 to 37 | 344,022 | 301 | 12,279 | 18,456 | A: 1, C: 1, D: 2 |
+| 1a72313 | 8 of 180 s | 10 to 17 | 324,839 | 312 | 17,016 | 19,195 | C: 1, D: 2 |
+| 8655427 | 8 of 180 s | 20 to 27 | 297,353 | 294 | 17,219 | 15,846 | None |
+| f7f34c9 | 8 of 240 s | 40 to 47 | 390,169 | 379 | 18,872 | 16,224 | None |
+
+The last two rows use the distribution of 1a72313, with `core` and `server` recompiled from the named commit; no other product module differs.
+CI's 20 s configuration also passed 16 times of 16 on f7f34c9. Repeated violations were attributed by their check; not every one was read.
+
+### Findings
+
+None lost data or let two valid leases overlap.
+
+| | Observation | Status |
+|---|---|---|
+| A | While replies between servers were held or reset, a dequeue returned 200 without messages, yet used an attempt. That could make a dead letter. | Fixed in 7abaadb |
+| B | Under stale reads, a new dequeue returned token 112 with old state and `valid_for_ms` 0, although token 113 had completed 2 s before it started. | Fixed in 7abaadb. It occurred only once, so the later runs say little; `PrefetchTest` has the case |
+| C | Leases expired in, or just after, a store outage of 2 s. None did with outages of 4 or 12 s. | **Open.** Documented as a limit. `outage_survival` stays strict, so a long run can report it |
+| D | After every restore, retries of applied acks, nacks and extends got `FENCED`. The `no_loss` reports that were read were such acks. | Fixed in 8655427 |
+
+The last two rounds missed C by chance. Eight directed runs of 60 s on f7f34c9 (115,745 calls) injected only store outages of 1.6 or 2 s, 4 to 6 s apart, by
+editing the lists in `faults.py`. All eight failed `outage_survival`, and no other check: 110 grants ended within the promised 3 s, in 29 of 66 outages.
+Six of them had more than the documented 1.5 s of validity left when the outage began, up to 3.65 s. The likely cause is that such an outage
+ends before the servers detect it, so that it counts toward expiry and brings no grace period.
+
+### Changed tests, from 7ed5091 to f7f34c9
+
+| Change | Verdict |
+|---|---|
+| The simulation's `verifyRootsLoad` is gone | Stricter: the whole final audit now keeps the small memory budget |
+| Small-memory seeds: 25% at 6 to 64 KiB, from 10% at 24 to 128 KiB | Stricter. They skip the new `OutageRun`, so no seed checks resumption with little memory |
+| `TransferLimitsTest` holds the store for 1 s | The timing changed, but the bounds and the 5,000 reads did not, and the hold makes the reads simultaneous. Accepted |
+| `GrpcTest`'s call limit got a 4 GiB heap | Loosened in a9a3d14, restored in a22b7b2 |
+| `MatchingStabilityTest`'s throughput bound fell from 7 to 5 | Loosened in cd31051, restored for the existing case in f7f34c9 |
+| The new case in `MemoryTest` allows 75%, from 70% | Follows the product's larger share; it still requires that another queue is served |
+| `CliJobsTest` passes `--resume-timeout 0` with SIGSTOP | Keeps the earlier assertions; suspension has its own tests |
+| `UpgradeTest` lost its feature level case | Replaced by `FeatureLevelTest` |
+| `LargeSegmentTest`, `StoredBucketTest`, the checker | Stricter; the checker has no new exemption |
+| `CongestionControlTest`, `MembershipTest`, `SuddenLoadTest` | The same assertions |
+| `FairSchedulingTest`, `ResumptionTest` | Unchanged |
+| Planted bugs | Follow refactorings, with the same defects. A directed test replaced the new `outage-keeps-expiries`. They were read, not run |
+
+### Not covered
+
+gRPC, the libraries and the CLI's workers, including suspension; TLS and authentication; upgrades; a restore into another layout; `recover` and
+rollback; overload and full memory; growth that load alone triggers; more than three servers or four shards; a real store. The load is about 200 calls
+a second. `unseen_attempts` is weak on queues where many dequeues time out.
