@@ -76,6 +76,18 @@ Both builds were still draining about 80 s after the measurement. That resembles
 
 My first pair of these runs had 822 cycles/s for 70c3d6d and 2,913 for 7ed5091, which looked like the regression. With the machines exchanged they had 3,285 and 1,809.
 
+## Release 0.2.0 declines too
+
+Twelve servers again, on one set of machines, with a ramp of 60 s to 80,000 cycles/s. One run each, in this order, stopped after the measured minute; figures are from one sample in each 5 s.
+
+| Servers | Mean cycles/s | In the last sample | Wait p50, ms | Failed calls |
+|---|--:|--:|---|--:|
+| 437cf48 | 78,700 | 71,821 | 231 to 503 | 355 |
+| 7ed5091 | 49,100 | 18,931 | 262, rising to 6,287 | 13,291 |
+
+That reverses the first comparison, so the decline is not new, and it needs no moves. Both builds fell behind on follow-ups. 437cf48 left the limits at about 60,000 cycles/s, with
+only 28 of 48 cores in use, which suggests a few saturated loops or machines. The loops' lags were not sampled.
+
 ## The next experiment
 
 Run twelve servers with and without `MessageMover`, alternately with 7ed5091, whose result there is a single run. Sample `wayline_moved_messages_total`, full collections and the generators' idle time.
