@@ -30,6 +30,6 @@ One run each, 7ed5091 and then 85c552f, on an otherwise idle machine. That commi
 |---|---|---|
 | `--find-max`, 2 cores, `objects` | 7,777 cycles/s | 7,345 |
 | The same in `packed` | 11,525 | No result within 720 s |
-| `scarce-workers.json`, `objects`: delivery p99 | 5.0 s | 20 s; [matching](matching.md) has changed since |
+| `scarce-workers.json`, `objects`: delivery p99 | 5.0 s | 20 s; [matching](consumer-matching.md) has changed since |
 
 The fleet over HTTP keeps the rate in `packed` at 437cf48, on 9.1 cores, but with a wait p99 of 3.1 s. The cause was not found.
