@@ -9,13 +9,19 @@ public final class Limits {
 
   public static final int MAX_MESSAGE_BYTES = 1 << 20;
 
+  /** Applies to the {@code attributes} of one message. */
+  public static final int MAX_ATTRIBUTE_COUNT = 32;
+
+  /** Applies to the names and values of one message's {@code attributes} together. */
+  public static final int MAX_ATTRIBUTE_BYTES = 16 << 10;
+
   /** Applies to the {@code error} of a nack. */
   public static final int MAX_ERROR_BYTES = 4096;
 
   /** Applies to the messages, receipts or follow-ups of one request. */
   public static final int MAX_BATCH_COUNT = 10_000;
 
-  /** Applies to the bodies and keys of one request's messages or follow-ups. */
+  /** Applies to the bodies, keys and attributes of one request's messages or follow-ups. */
   public static final int MAX_BATCH_BYTES = 8 << 20;
 
   public static final long MAX_STATE_BYTES = 1L << 30;

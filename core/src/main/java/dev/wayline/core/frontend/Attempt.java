@@ -10,6 +10,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -32,6 +33,7 @@ final class Attempt implements Cancellable {
 
   private final Loop loop;
   private final ClusterClock clusterClock;
+  private final FeatureLevel featureLevel;
   private final CommandSender sender;
   private final Consumer<Response> callback;
   private final Request request;
@@ -47,6 +49,7 @@ final class Attempt implements Cancellable {
   Attempt(Storage storage, CommandSender sender, Request request, Consumer<Response> callback) {
     this.loop = storage.loop();
     this.clusterClock = storage.clusterClock();
+    this.featureLevel = storage.featureLevel();
     this.sender = sender;
     this.callback = callback;
     this.requestedTimeoutMillis =
@@ -83,6 +86,19 @@ final class Attempt implements Cancellable {
   /** Returns whether the request has an ID that no client library or server generated. */
   boolean hasChosenId() {
     return requestKey != null && requestKey.getTimeMs() == 0;
+  }
+
+  /**
+   * Refuses a request that uses {@code feature} during a rolling upgrade. The failure is transient,
+   * because another server may know the new level already, and may have applied an earlier attempt.
+   */
+  void requireLatestLevel(String feature) {
+    if (!featureLevel.isActive(FeatureLevel.LATEST)) {
+      throw new InvalidRequestException(
+          FailureCode.UNAVAILABLE,
+          "The use of %s needs feature level %d, and the bucket has level %d; upgrade every server, and retry"
+              .formatted(feature, FeatureLevel.LATEST, featureLevel.getActiveLevel()));
+    }
   }
 
   void setWait(int requestedMillis) {

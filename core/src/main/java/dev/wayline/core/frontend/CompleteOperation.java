@@ -41,7 +41,8 @@ final class CompleteOperation {
       throw Validation.createInvalid(
           "receipt belongs to a message without a key, which is not a task; use ack");
     }
-    ListMultimap<String, NewMessage> followUps = groupFollowUps(request.getFollowUpsList());
+    ListMultimap<String, NewMessage> followUps =
+        groupFollowUps(attempt, request.getFollowUpsList());
     QueueRoutes queue = directory.getRoutes(request.getQueue());
     Command.Complete.Builder complete =
         Command.Complete.newBuilder().setHolder(ReceiptOperations.getHolder(queue, receipt));
@@ -99,19 +100,23 @@ final class CompleteOperation {
     }
   }
 
-  private static ListMultimap<String, NewMessage> groupFollowUps(List<FollowUp> followUps) {
+  private static ListMultimap<String, NewMessage> groupFollowUps(
+      Attempt attempt, List<FollowUp> followUps) {
     ListMultimap<String, NewMessage> messagesByQueue = ArrayListMultimap.create();
     for (FollowUp followUp : followUps) {
-      messagesByQueue.put(
-          Validation.checkQueue(followUp.getQueue()),
+      NewMessage.Builder message =
           NewMessage.newBuilder()
               .setBody(followUp.getBody())
               .setDelayMs(followUp.getDelayMs())
               .setKey(followUp.getKey())
-              .build());
+              .setPriority(followUp.getPriority());
+      if (followUp.getAttributesCount() > 0) {
+        message.putAllAttributes(followUp.getAttributesMap());
+      }
+      messagesByQueue.put(Validation.checkQueue(followUp.getQueue()), message.build());
     }
     if (!followUps.isEmpty()) {
-      Validation.checkMessages("follow_ups", messagesByQueue.values());
+      Validation.checkMessages(attempt, "follow_ups", messagesByQueue.values());
     }
     return messagesByQueue;
   }

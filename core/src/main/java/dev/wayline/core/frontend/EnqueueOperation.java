@@ -28,7 +28,7 @@ final class EnqueueOperation {
     int requestHash =
         attempt.identifyQueueRequest(
             request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    Validation.checkMessages("messages", request.getMessagesList());
+    Validation.checkMessages(attempt, "messages", request.getMessagesList());
     EnqueueCall call = new EnqueueCall(attempt, request, requestHash);
     caller.openQueue(attempt, request.getQueue(), call::routeRequest);
   }

@@ -4,9 +4,12 @@ import com.google.common.base.Utf8;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.lane.MessageTraits;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.MessagePriority;
 import java.util.Collection;
+import java.util.Map;
 
 /** Checks request fields against {@link Limits}, and supplies their defaults. */
 final class Validation {
@@ -83,7 +86,7 @@ final class Validation {
     checkSize("number of " + field, count, Limits.MAX_BATCH_COUNT);
   }
 
-  static void checkMessages(String field, Collection<NewMessage> messages) {
+  static void checkMessages(Attempt attempt, String field, Collection<NewMessage> messages) {
     checkBatchCount(field, messages.size());
     long byteCount = 0;
     for (NewMessage message : messages) {
@@ -92,8 +95,42 @@ final class Validation {
       byteCount +=
           message.getBody().size()
               + Utf8.encodedLength(checkText("key", message.getKey(), Limits.MAX_KEY_BYTES));
+      if (message.getAttributesCount() > 0) {
+        byteCount += checkAttributes(message.getAttributesMap());
+        attempt.requireLatestLevel("attributes");
+      }
+      if (!message.getPriority().isEmpty()
+          && checkChoice("priority", message.getPriority(), MessageTraits.PRIORITIES_BY_NAME)
+              != MessagePriority.NORMAL) {
+        attempt.requireLatestLevel("priority");
+      }
     }
     checkSize("byte count of the batch", byteCount, Limits.MAX_BATCH_BYTES);
+  }
+
+  static <T> T checkChoice(String field, String name, Map<String, T> choices) {
+    T choice = choices.get(checkName(field, name));
+    if (choice == null) {
+      throw createInvalid(
+          "%s is \"%s\"; it must be one of %s"
+              .formatted(field, name, String.join(", ", choices.keySet())));
+    }
+    return choice;
+  }
+
+  /** Returns the byte count of the names and values. */
+  private static long checkAttributes(Map<String, String> attributes) {
+    checkSize("number of a message's attributes", attributes.size(), Limits.MAX_ATTRIBUTE_COUNT);
+    long byteCount = 0;
+    for (Map.Entry<String, String> attribute : attributes.entrySet()) {
+      String name =
+          checkName("an attribute's name", checkPresent("An attribute's name", attribute.getKey()));
+      String value =
+          checkText("an attribute's value", attribute.getValue(), Limits.MAX_ATTRIBUTE_BYTES);
+      byteCount += Utf8.encodedLength(name) + Utf8.encodedLength(value);
+    }
+    checkSize("byte count of a message's attributes", byteCount, Limits.MAX_ATTRIBUTE_BYTES);
+    return byteCount;
   }
 
   static InvalidRequestException createInvalid(String message) {

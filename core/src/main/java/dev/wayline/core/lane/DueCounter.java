@@ -11,7 +11,7 @@ import java.util.List;
  * Counts the due messages of the delayed lane. They stay where they are, so the count advances by
  * reading each row once, after its delay has ended.
  */
-public final class DueCounter {
+final class DueCounter {
   private static final long MAX_WAIT_MILLIS = 2000;
 
   private final LaneContext partition;
@@ -25,10 +25,10 @@ public final class DueCounter {
   private long count;
   private boolean isScanning;
 
-  DueCounter(LaneContext partition, Lane lane) {
+  DueCounter(LaneContext partition, Lane lane, RowKey lanePrefix) {
     this.partition = partition;
     this.lane = lane;
-    lanePrefix = partition.getLanePrefix();
+    this.lanePrefix = lanePrefix;
     end = lanePrefix;
     // An earlier release stored counts that can be too high, so the first scan counts again.
     partition.state.clearDueEnd().clearDueCount();
@@ -38,7 +38,7 @@ public final class DueCounter {
     return count;
   }
 
-  public boolean isScanning() {
+  boolean isScanning() {
     return isScanning;
   }
 
@@ -47,7 +47,7 @@ public final class DueCounter {
   }
 
   /** Runs {@code listener} once the count is up to date, or that has failed or takes too long. */
-  public void updateCount(Runnable listener) {
+  void updateCount(Runnable listener) {
     listeners.add(listener);
     startScan();
     if (listeners.size() == 1) {
@@ -55,10 +55,10 @@ public final class DueCounter {
     }
   }
 
-  public void startScan() {
+  void startScan() {
     if (!isScanning) {
       isScanning = true;
-      scanRows(lanePrefix.withByte(LaneKind.DELAYED.code).withLong(partition.getWallMillis() + 1));
+      scanRows(lanePrefix.withLong(partition.getWallMillis() + 1));
     }
   }
 

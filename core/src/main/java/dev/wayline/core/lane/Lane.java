@@ -86,6 +86,10 @@ public final class Lane {
     return start;
   }
 
+  RowKey getEnd() {
+    return end;
+  }
+
   /** Returns {@link Long#MAX_VALUE} for an empty lane. */
   public long getFirstReadyWallMillis() {
     return messageCount == 0 ? Long.MAX_VALUE : firstReadyWallMillis;

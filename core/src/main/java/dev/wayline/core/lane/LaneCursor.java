@@ -174,14 +174,19 @@ public final class LaneCursor {
   private static TakenMessage createBatch(
       Entry run, List<Runs.DecodedMessage> messages, ByteString data) {
     QueuedMessage.Builder batch =
-        QueuedMessage.newBuilder()
-            .setSequence(run.getRun().getNextSequence())
-            .setReadyWallMs(MessageRules.getReadyWallMillis(run));
-    messages.forEach(
-        message ->
-            batch
-                .addBodyLengths(message.body().size())
-                .addBodyCrc32C(Digests.computeCrc32c(message.body())));
+        MessageTraits.newMessage(
+            run.getRun().getNextSequence(),
+            MessageRules.getReadyWallMillis(run),
+            run.getRun().getTraits());
+    boolean hasAttributes = false;
+    for (Runs.DecodedMessage message : messages) {
+      ByteString content = message.content().data();
+      batch.addBodyLengths(content.size()).addBodyCrc32C(Digests.computeCrc32c(content));
+      hasAttributes |= message.content().attributeBytes() > 0;
+    }
+    if (hasAttributes) {
+      messages.forEach(message -> batch.addAttributeLengths(message.content().attributeBytes()));
+    }
     Payload whole = run.getPayload();
     Payload payload =
         whole.hasObject()
@@ -222,7 +227,8 @@ public final class LaneCursor {
                 .toTaken(
                     payload,
                     run.getNextSequence() + index,
-                    MessageRules.getReadyWallMillis(entry)));
+                    MessageRules.getReadyWallMillis(entry),
+                    run.getTraits()));
       }
     }
     if (run.hasOrigin()) {

@@ -1,6 +1,9 @@
 package dev.wayline.core.lane;
 
-/** The kinds of a partition's paged rows. A row's key continues as each constant says. */
+/**
+ * The kinds of a partition's paged rows. A row's key continues as each constant says, after the
+ * byte with which a {@link LaneSet} marks a priority other than the normal one.
+ */
 public enum LaneKind {
   /** The last sequence number. */
   FRESH(1),

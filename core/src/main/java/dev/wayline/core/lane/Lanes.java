@@ -1,53 +1,89 @@
 package dev.wayline.core.lane;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.LaneState;
-import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.MessagePriority;
+import dev.wayline.core.proto.PriorityCredits;
+import dev.wayline.core.proto.PriorityLanes;
 import dev.wayline.core.table.RowKey;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's stored messages, apart from its deliveries and blocked tasks. */
+/**
+ * A partition's stored messages, apart from its deliveries and blocked tasks. It has a {@link
+ * LaneSet} for the normal priority, and one for each other priority that is in use.
+ */
 public final class Lanes {
-  private static final int BLOCK_BYTES_PER_HEAD_ROW = 256;
   private static final int UNREADABLE_DELAY_MILLIS = 1000;
 
   /** Bounds the effect of a jump of the wall clock. */
   private static final long MAX_TIMER_MILLIS = 10_000;
 
-  public final DueCounter dueCounter;
   private final LaneContext partition;
   private final Lane.Listener listener;
-  private final RowKey prefix;
-  private final LaneCursor fresh;
-  private final LaneCursor retried;
-  private final LaneCursor delayed;
-  private LaneCursor redriven;
-  private Lane dead;
+
+  /** The normal priority is the first. */
+  private final List<LaneSet> laneSets = new ArrayList<>(1);
+
+  private List<LaneCursor> cursors = List.of();
   private Cancellable dueTimer = Cancellable.NONE;
   private long dueTimerWallMillis = Long.MAX_VALUE;
   private boolean arePostponedRunsPaused;
   private boolean hasTasks;
 
+  /** Takes messages for one dequeue. */
+  public interface Taker {
+    /** Takes up to {@code maxCount} messages from {@code cursors}, and returns their number. */
+    int takeMessages(MessagePriority priority, List<LaneCursor> cursors, int maxCount);
+  }
+
   public Lanes(LaneContext partition, Lane.Listener listener) {
     this.partition = partition;
     this.listener = listener;
-    prefix = partition.getLanePrefix();
-    PartitionState.Builder state = partition.state;
-    fresh = openCursor(state.getFresh(), getPrefix(LaneKind.FRESH).getPrefixEnd());
-    retried = openCursor(state.getRetried(), getPrefix(LaneKind.RETRIED).getPrefixEnd());
-    delayed = openCursor(state.getDelayed(), getPrefix(LaneKind.DELAYED).getPrefixEnd());
-    redriven = openCursor(state.getRedriven(), getDeadPrefix());
-    dead = openDeadLane(state.getDead());
-    dueCounter = new DueCounter(partition, delayed.lane);
+    openLaneSet(LaneSet.getNormalLanes(partition.state));
+    partition.state.getPriorityLanesList().forEach(this::openLaneSet);
   }
 
+  /** Returns the cursors of all priorities. */
   public List<LaneCursor> listCursors() {
-    return List.of(retried, delayed, redriven, fresh);
+    return cursors;
+  }
+
+  /** Offers the cursors of each priority to {@code taker}, as {@link PriorityRules} orders them. */
+  public void takeByPriority(Taker taker) {
+    if (laneSets.size() == 1) {
+      taker.takeMessages(MessagePriority.NORMAL, cursors, PriorityRules.UNLIMITED);
+      return;
+    }
+    Set<MessagePriority> waiting = EnumSet.noneOf(MessagePriority.class);
+    for (LaneSet lanes : laneSets) {
+      if (Iterables.any(lanes.listCursors(), cursor -> peekReady(cursor) != null)
+          || lanes.isLoading()) {
+        waiting.add(lanes.priority);
+      }
+    }
+    if (waiting.isEmpty()) {
+      // The taker also has the tasks of woken keys.
+      waiting.add(MessagePriority.NORMAL);
+    }
+    PriorityCredits credits = partition.state.getPriorityCredits();
+    for (PriorityRules.Turn turn : PriorityRules.planTurns(waiting, credits)) {
+      LaneSet lanes = getLaneSet(turn.priority());
+      int count = taker.takeMessages(turn.priority(), lanes.listCursors(), turn.maxCount());
+      credits = PriorityRules.recordTurn(credits, waiting, turn.priority(), count);
+      if (turn.maxCount() == PriorityRules.UNLIMITED && lanes.isLoading()) {
+        break;
+      }
+    }
+    partition.state.setPriorityCredits(credits);
   }
 
   /** Stores a run, or a message that is not in flight, and returns the key of its row. */
@@ -56,37 +92,29 @@ public final class Lanes {
   }
 
   private RowKey addEntry(Entry entry, LaneKind kind) {
-    long sequence = MessageRules.getLastSequence(entry);
-    RowKey key =
-        switch (kind) {
-          case DEAD -> getDeadPrefix().withLong(sequence);
-          case DELAYED ->
-              getPrefix(kind).withLong(MessageRules.getDueWallMillis(entry)).withLong(sequence);
-          case RETRIED -> getPrefix(kind).withLong(partition.allocateRetryNumber());
-          default -> getPrefix(kind).withLong(sequence);
-        };
-    (kind == LaneKind.DEAD ? dead : getCursor(key).lane).addRow(key, entry);
-    if (kind == LaneKind.DELAYED) {
-      dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
-    }
+    RowKey key = getLaneSet(entry).addEntry(entry, kind);
     listener.onMessagesReady();
     return key;
   }
 
   /** Replaces a run at any position of its lane with the part that stays, or with nothing. */
   public void replaceRun(RowKey key, Entry run, @Nullable Entry remainder) {
-    LaneCursor cursor = getCursor(key);
+    LaneSet lanes = getLaneSet(run);
+    LaneCursor cursor = lanes.getCursor(key);
     long previousCount = cursor.lane.getMessageCount();
     cursor.lane.replaceRow(key, run, remainder);
     long movedCount = previousCount - cursor.lane.getMessageCount();
-    countRemoval(cursor, key, movedCount);
+    lanes.countRemoval(cursor, key, movedCount);
     listener.onMessagesReady();
   }
 
   /** Returns a lane's first entry if it is in memory and due. The listener is told when it is. */
   public @Nullable Entry peekReady(LaneCursor cursor) {
     Entry first = cursor.lane.peekEntry();
-    if (arePostponedRunsPaused && cursor.equals(retried) && first != null && first.hasRun()) {
+    if (arePostponedRunsPaused
+        && first != null
+        && first.hasRun()
+        && cursor.equals(getLaneSet(first).retried)) {
       return null;
     }
     long dueWallMillis = first == null ? 0 : MessageRules.getDueWallMillis(first);
@@ -111,7 +139,7 @@ public final class Lanes {
     RowKey key = cursor.lane.getStart();
     long previousCount = cursor.lane.getMessageCount();
     List<TakenMessage> messages = cursor.takeMessages(first, maxCount);
-    countRemoval(cursor, key, previousCount - cursor.lane.getMessageCount());
+    getLaneSet(first).countRemoval(cursor, key, previousCount - cursor.lane.getMessageCount());
     if (first.hasRun() && !messages.isEmpty()) {
       hasTasks = !messages.getFirst().getKey().isEmpty() && first.getRun().getCommonKey().isEmpty();
     }
@@ -119,7 +147,8 @@ public final class Lanes {
   }
 
   public void removeFirst(LaneCursor cursor, Entry first) {
-    countRemoval(cursor, cursor.lane.getStart(), MessageRules.countMessages(first));
+    getLaneSet(first)
+        .countRemoval(cursor, cursor.lane.getStart(), MessageRules.countMessages(first));
     cursor.releaseData();
     cursor.lane.replaceFirst(first, null);
   }
@@ -145,28 +174,19 @@ public final class Lanes {
 
   /** Makes the dead letters ready without touching their rows, and returns their number. */
   public long redriveDeadLetters() {
-    long count = dead.getMessageCount();
+    long count = countDead();
     if (count > 0) {
-      LaneState earlier = redriven.lane.toStored();
-      LaneState first = earlier.getMessageCount() > 0 ? earlier : dead.toStored();
-      redriven.close();
       partition.state.setRedriveCount(partition.state.getRedriveCount() + 1);
       partition.markChanged();
-      redriven =
-          openCursor(
-              first.toBuilder().setMessageCount(earlier.getMessageCount() + count).build(),
-              getDeadPrefix());
-      dead = openDeadLane(LaneState.getDefaultInstance());
+      laneSets.forEach(LaneSet::redriveDeadLetters);
+      collectCursors();
       listener.onMessagesReady();
     }
     return count;
   }
 
   public long countReady() {
-    return fresh.lane.getMessageCount()
-        + retried.lane.getMessageCount()
-        + redriven.lane.getMessageCount()
-        + dueCounter.getCount();
+    return sumCounts(LaneSet::countReady);
   }
 
   /** Counts the ready and the delayed messages. */
@@ -184,76 +204,74 @@ public final class Lanes {
   }
 
   public long countDelayed() {
-    return delayed.lane.getMessageCount() - dueCounter.getCount();
+    return sumCounts(LaneSet::countDelayed);
   }
 
   public long countDead() {
-    return dead.getMessageCount();
-  }
-
-  public long getFirstFreshWallMillis() {
-    return fresh.lane.getFirstReadyWallMillis();
+    return sumCounts(LaneSet::countDead);
   }
 
   public long getFirstReadyWallMillis() {
-    return listCursors().stream()
-        .filter(cursor -> !cursor.equals(delayed) || dueCounter.getCount() > 0)
-        .mapToLong(cursor -> cursor.lane.getFirstReadyWallMillis())
-        .min()
-        .orElseThrow();
+    return laneSets.stream().mapToLong(LaneSet::getFirstReadyWallMillis).min().orElseThrow();
+  }
+
+  /** Runs {@code onCounted} once the due messages are counted, or that has failed or timed out. */
+  public void updateDueCounts(Runnable onCounted) {
+    Join.<LaneSet, LaneSet>runAll(
+        List.copyOf(laneSets),
+        (lanes, onDone, _) -> lanes.dueCounter.updateCount(() -> onDone.accept(lanes)),
+        _ -> onCounted.run(),
+        _ -> {});
+  }
+
+  public void startDueScans() {
+    laneSets.forEach(lanes -> lanes.dueCounter.startScan());
+  }
+
+  public boolean isScanningDue() {
+    return Iterables.any(laneSets, lanes -> lanes.dueCounter.isScanning());
   }
 
   public void saveState() {
-    partition
-        .state
-        .setFresh(fresh.lane.toStored())
-        .setRetried(retried.lane.toStored())
-        .setDelayed(delayed.lane.toStored())
-        .setRedriven(redriven.lane.toStored())
-        .setDead(dead.toStored());
-    checkState(
-        dueCounter.getCount() >= 0 && countDelayed() >= 0,
-        "%s of the %s messages in the delayed lane are counted as due",
-        dueCounter.getCount(),
-        delayed.lane.getMessageCount());
+    if (laneSets.size() > 1) {
+      partition.state.clearPriorityLanes();
+    }
+    laneSets.forEach(LaneSet::saveState);
   }
 
   public void close() {
-    listCursors().forEach(LaneCursor::close);
+    cursors.forEach(LaneCursor::close);
     dueTimer.cancel();
   }
 
-  private void countRemoval(LaneCursor cursor, RowKey key, long count) {
-    if (cursor.equals(delayed)) {
-      dueCounter.onRowChanged(key, -count);
+  private long sumCounts(ToLongFunction<LaneSet> getCount) {
+    long count = 0;
+    for (LaneSet lanes : laneSets) {
+      count += getCount.applyAsLong(lanes);
     }
+    return count;
   }
 
-  private LaneCursor getCursor(RowKey key) {
-    if (key.isBefore(getPrefix(LaneKind.RETRIED))) {
-      return fresh;
+  private LaneSet getLaneSet(Entry entry) {
+    return getLaneSet(MessageTraits.getTraits(entry).getPriority());
+  }
+
+  private LaneSet getLaneSet(MessagePriority priority) {
+    for (LaneSet lanes : laneSets) {
+      if (lanes.priority == priority) {
+        return lanes;
+      }
     }
-    return key.isBefore(getPrefix(LaneKind.DELAYED)) ? retried : delayed;
+    openLaneSet(PriorityLanes.newBuilder().setPriority(priority).build());
+    return laneSets.getLast();
   }
 
-  private LaneCursor openCursor(LaneState stored, RowKey end) {
-    int headCount = Math.ceilDiv(partition.getLimits().blockBytes(), BLOCK_BYTES_PER_HEAD_ROW);
-    return new LaneCursor(
-        partition,
-        new Lane(partition, listener, stored, end, headCount),
-        listener,
-        this::postponeUnreadable);
+  private void openLaneSet(PriorityLanes stored) {
+    laneSets.add(new LaneSet(partition, listener, this::postponeUnreadable, stored));
+    collectCursors();
   }
 
-  private Lane openDeadLane(LaneState stored) {
-    return new Lane(partition, listener, stored, getDeadPrefix().getPrefixEnd(), 0);
-  }
-
-  private RowKey getDeadPrefix() {
-    return getPrefix(LaneKind.DEAD).withInt(partition.state.getRedriveCount());
-  }
-
-  private RowKey getPrefix(LaneKind kind) {
-    return prefix.withByte(kind.code);
+  private void collectCursors() {
+    cursors = laneSets.stream().flatMap(lanes -> lanes.listCursors().stream()).toList();
   }
 }

@@ -84,7 +84,9 @@ public final class MessageRules {
     int offset = 0;
     for (int index = 0; index < shared.getBodyLengthsCount(); index++) {
       int length = shared.getBodyLengths(index);
-      offset += Runs.computePlainHeaderBytes(length);
+      int attributeBytes =
+          shared.getAttributeLengthsCount() == 0 ? 0 : shared.getAttributeLengths(index);
+      offset += Runs.computeHeaderBytes(0, attributeBytes, length);
       Payload body =
           payload.hasObject() && length > 0
               ? payload.toBuilder()
@@ -97,11 +99,13 @@ public final class MessageRules {
                       ? ByteString.EMPTY
                       : payload.getData().substring(offset, offset + length));
       QueuedMessage.Builder message =
-          QueuedMessage.newBuilder()
+          MessageTraits.newMessage(
+                  shared.getSequence() + index, shared.getReadyWallMs(), shared.getTraits())
               .setStatus(shared.getStatus())
-              .setAttempt(shared.getAttempt())
-              .setReadyWallMs(shared.getReadyWallMs())
-              .setSequence(shared.getSequence() + index);
+              .setAttempt(shared.getAttempt());
+      if (attributeBytes > 0) {
+        message.addAttributeLengths(attributeBytes);
+      }
       if (shared.hasOrigin()) {
         message.setOrigin(
             MessageIds.sliceOrigin(

@@ -1,5 +1,8 @@
 package dev.wayline.core.lane;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -12,32 +15,40 @@ import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.NewRuns;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.proto.Traits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Encodes and decodes runs: consecutive messages that are stored and moved as one byte string. */
+/**
+ * Encodes and decodes runs: consecutive messages that are stored and moved as one byte string. Each
+ * message is two varints and two byte strings:
+ *
+ * <pre>key length + 2048 * attribute length | key | content length | {@link MessageContent}</pre>
+ */
 public final class Runs {
   /** A run is read whole, so it is closed once it has this size. */
   public static final int MAX_RUN_BYTES = 512 << 10;
 
   private static final int MAX_COPIED_BYTES = 128;
+  private static final int KEY_LENGTH_BITS = 11;
 
   private Runs() {}
 
-  /** Groups consecutive messages that have the same delay. */
+  /** Groups consecutive messages that have the same delay and traits. */
   public static List<NewRun> encodeMessages(List<NewMessage> messages) {
     List<NewRun> runs = new ArrayList<>(1);
     int start = 0;
     while (start < messages.size()) {
       int end = start;
       int byteCount = 0;
+      NewMessage first = messages.get(start);
       while (end < messages.size()
           && byteCount < MAX_RUN_BYTES
-          && messages.get(end).getDelayMs() == messages.get(start).getDelayMs()) {
-        byteCount += CodedOutputStream.computeStringSizeNoTag(messages.get(end).getKey());
-        byteCount += CodedOutputStream.computeBytesSizeNoTag(messages.get(end++).getBody());
+          && messages.get(end).getDelayMs() == first.getDelayMs()
+          && MessageTraits.haveSameTraits(messages.get(end), first)) {
+        byteCount += computeEncodedBytes(messages.get(end++));
       }
       runs.add(encodeRun(messages.subList(start, end), byteCount));
       start = end;
@@ -64,20 +75,26 @@ public final class Runs {
       Reader reader = new Reader(run.getData(), 0);
       for (int index = 0; index < run.getMessageCount(); index++) {
         DecodedMessage message = reader.readMessage();
-        messages.add(
+        NewMessage.Builder decoded =
             NewMessage.newBuilder()
                 .setKey(message.key)
-                .setBody(message.body)
-                .setDelayMs(run.getDelayMs())
-                .build());
+                .setBody(message.content.getBody())
+                .setDelayMs(run.getDelayMs());
+        if (message.content.attributeBytes() > 0) {
+          decoded.putAllAttributes(message.content.decodeAttributes());
+        }
+        MessageTraits.copyTraits(run.getTraits(), decoded);
+        messages.add(decoded.build());
       }
     }
     return messages;
   }
 
-  /** Returns the size of a plain message's empty key and of its body's length. */
-  static int computePlainHeaderBytes(int bodyBytes) {
-    return 1 + CodedOutputStream.computeUInt32SizeNoTag(bodyBytes);
+  /** Returns the size of what precedes a message's content. */
+  static int computeHeaderBytes(int keyBytes, int attributeBytes, int contentBytes) {
+    return CodedOutputStream.computeUInt32SizeNoTag(keyBytes | (attributeBytes << KEY_LENGTH_BITS))
+        + keyBytes
+        + CodedOutputStream.computeUInt32SizeNoTag(contentBytes);
   }
 
   /** A small payload stays in its row, where a slice would keep the whole run in memory. */
@@ -117,44 +134,67 @@ public final class Runs {
     return runs;
   }
 
+  private static int computeEncodedBytes(NewMessage message) {
+    int attributeBytes = MessageContent.encodeAttributes(message).size();
+    int contentBytes = attributeBytes + message.getBody().size();
+    return computeHeaderBytes(Utf8.encodedLength(message.getKey()), attributeBytes, contentBytes)
+        + contentBytes;
+  }
+
+  private static void writeMessage(NewMessage message, CodedOutputStream output)
+      throws IOException {
+    if (message.getAttributesCount() == 0) {
+      output.writeStringNoTag(message.getKey());
+      output.writeBytesNoTag(message.getBody());
+      return;
+    }
+    ByteString key = ByteString.copyFromUtf8(message.getKey());
+    ByteString attributes = MessageContent.encodeAttributes(message);
+    output.writeUInt32NoTag(key.size() | (attributes.size() << KEY_LENGTH_BITS));
+    output.writeRawBytes(key);
+    output.writeBytesNoTag(attributes.concat(message.getBody()));
+  }
+
   private static NewRun encodeRun(List<NewMessage> messages, int byteCount) {
     byte[] data = new byte[byteCount];
     CodedOutputStream output = CodedOutputStream.newInstance(data);
     boolean hasTasks = false;
     try {
       for (NewMessage message : messages) {
-        output.writeStringNoTag(message.getKey());
-        output.writeBytesNoTag(message.getBody());
+        writeMessage(message, output);
         hasTasks |= !message.getKey().isEmpty();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return NewRun.newBuilder()
-        .setMessageCount(messages.size())
-        .setDelayMs(messages.getFirst().getDelayMs())
-        .setHasTasks(hasTasks)
-        .setCommonKey(messages.size() > 1 ? findCommonKey(messages) : "")
-        .setData(UnsafeByteOperations.unsafeWrap(data))
-        .build();
+    NewRun.Builder run =
+        NewRun.newBuilder()
+            .setMessageCount(messages.size())
+            .setDelayMs(messages.getFirst().getDelayMs())
+            .setHasTasks(hasTasks)
+            .setCommonKey(messages.size() > 1 ? findCommonKey(messages) : "")
+            .setData(UnsafeByteOperations.unsafeWrap(data));
+    Traits traits = MessageTraits.toTraits(messages.getFirst());
+    return (traits.getSerializedSize() == 0 ? run : run.setTraits(traits)).build();
   }
 
-  public record DecodedMessage(String key, int bodyOffset, ByteString body) {
+  public record DecodedMessage(String key, int contentOffset, MessageContent content) {
     /** Returns this message of the run whose payload is {@code run}. */
-    public TakenMessage toTaken(Payload run, long sequence, long readyWallMillis) {
+    public TakenMessage toTaken(Payload run, long sequence, long readyWallMillis, Traits traits) {
+      ByteString data = content.data();
       Payload payload;
-      if (run.hasObject() && body.size() > MAX_COPIED_BYTES / 4) {
-        payload = Payloads.createReference(run.getObject(), run.getOffset() + bodyOffset, body);
+      if (run.hasObject() && data.size() > MAX_COPIED_BYTES / 4) {
+        payload = Payloads.createReference(run.getObject(), run.getOffset() + contentOffset, data);
       } else {
-        payload = createInline(body);
+        payload = createInline(data);
       }
       QueuedMessage.Builder message =
-          QueuedMessage.newBuilder()
-              .setKey(key)
-              .setSequence(sequence)
-              .setReadyWallMs(readyWallMillis);
+          MessageTraits.newMessage(sequence, readyWallMillis, traits).setKey(key);
+      if (content.attributeBytes() > 0) {
+        message.addAttributeLengths(content.attributeBytes());
+      }
       return new TakenMessage(
-          Entry.newBuilder().setPayload(payload).setMessage(message).build(), body);
+          Entry.newBuilder().setPayload(payload).setMessage(message).build(), data);
     }
   }
 
@@ -176,11 +216,17 @@ public final class Runs {
 
     public DecodedMessage readMessage() {
       try {
-        String key = input.readString();
-        int bodyBytes = input.readRawVarint32();
-        int bodyOffset = getOffset();
-        input.skipRawBytes(bodyBytes);
-        return new DecodedMessage(key, bodyOffset, data.substring(bodyOffset, getOffset()));
+        int lengths = input.readRawVarint32();
+        int keyBytes = lengths & ((1 << KEY_LENGTH_BITS) - 1);
+        String key = keyBytes == 0 ? "" : new String(input.readRawBytes(keyBytes), UTF_8);
+        int contentBytes = input.readRawVarint32();
+        int contentOffset = getOffset();
+        input.skipRawBytes(contentBytes);
+        return new DecodedMessage(
+            key,
+            contentOffset,
+            new MessageContent(
+                data.substring(contentOffset, getOffset()), lengths >>> KEY_LENGTH_BITS));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

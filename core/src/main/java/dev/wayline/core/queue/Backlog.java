@@ -6,9 +6,11 @@ import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayDeque;
@@ -39,8 +41,10 @@ final class Backlog {
   /** Deliveries that were prefetched or not claimed, and go first. */
   private final Deque<TakenMessage> returnedMessages = new ArrayDeque<>(0);
 
+  /** For each priority, the index of the cursor that had the last turn. */
+  private final int[] turns = new int[PriorityRules.HIGHEST_FIRST.size()];
+
   private Lanes lanes;
-  private int turn;
   private int lookAheadWindow;
   private int lookAheadCount;
   private boolean isAwaitingFlush;
@@ -136,19 +140,29 @@ final class Backlog {
   }
 
   private List<TakenMessage> fillFromLanes(Selection selection) {
-    List<LaneCursor> cursors = lanes.listCursors();
+    lanes.takeByPriority(
+        (priority, cursors, maxCount) -> takeInTurns(priority, cursors, maxCount, selection));
+    if (!isLoading()) {
+      lookAheadCount = 0;
+    }
+    return selection.messages;
+  }
+
+  /** The woken keys take turns with the lanes of whichever priority is being served. */
+  private int takeInTurns(
+      MessagePriority priority, List<LaneCursor> cursors, int maxCount, Selection selection) {
+    int initialCount = selection.messageCount;
+    selection.limitFurtherMessages(maxCount);
     for (int missCount = 0; selection.hasSpace() && missCount <= cursors.size(); ) {
-      turn = (turn + 1) % (cursors.size() + 1);
+      int turn = (turns[priority.getNumber()] + 1) % (cursors.size() + 1);
+      turns[priority.getNumber()] = turn;
       boolean hasAdvanced =
           turn == cursors.size()
               ? takeWoken(selection)
               : takeFromLane(cursors.get(turn), selection);
       missCount = hasAdvanced ? 0 : missCount + 1;
     }
-    if (!isLoading()) {
-      lookAheadCount = 0;
-    }
-    return selection.messages;
+    return selection.messageCount - initialCount;
   }
 
   long countStored() {
@@ -174,6 +188,7 @@ final class Backlog {
           .clearDelayed()
           .clearRedriven()
           .clearDead()
+          .clearPriorityLanes()
           .clearDueEnd()
           .clearDueCount();
       state.setPurgeCount(state.getPurgeCount() + 1);
@@ -246,16 +261,22 @@ final class Backlog {
   private static final class Selection {
     final List<TakenMessage> messages = new ArrayList<>();
     private final int maxCount;
+    private int limitCount;
     private int messageCount;
     private int taskCount;
     private int byteCount;
 
     Selection(int maxCount) {
       this.maxCount = maxCount;
+      this.limitCount = maxCount;
+    }
+
+    void limitFurtherMessages(int count) {
+      limitCount = messageCount + Math.min(count, maxCount - messageCount);
     }
 
     int countSpace() {
-      return Math.min(maxCount - messageCount, MAX_TASKS_PER_REPLY - taskCount);
+      return Math.min(limitCount - messageCount, MAX_TASKS_PER_REPLY - taskCount);
     }
 
     boolean hasSpace() {

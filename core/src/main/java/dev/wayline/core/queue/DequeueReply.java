@@ -8,6 +8,7 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.lane.MessageContent;
 import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class DequeueReply {
   /** A shorter visibility timeout can end during a normal commit, and is delivered regardless. */
   private static final int MIN_CHECKED_VISIBILITY_MILLIS = 1000;
+
+  /** The objects of one decoded attribute. */
+  private static final long ATTRIBUTE_MEMORY_BYTES = 150;
 
   private final Partition partition;
   private final KeyClient keys;
@@ -68,9 +72,9 @@ final class DequeueReply {
     if (MessageRules.isBatch(entry)) {
       Runs.Reader reader = new Runs.Reader(requireNonNull(body), 0);
       for (int index = 0; index < MessageRules.countMessages(entry); index++) {
-        addMessage(message, message.getSequence() + index)
-            .setValidForMs(validMillis)
-            .setBody(reader.readMessage().body());
+        setContent(
+            addMessage(message, message.getSequence() + index).setValidForMs(validMillis),
+            reader.readMessage().content());
       }
       return;
     }
@@ -80,14 +84,14 @@ final class DequeueReply {
       addGrant(delivery.setKey(message.getKey()).setToken(message.getToken()), entry, grant);
     }
     if (body != null) {
-      delivery.setBody(body);
+      setContent(delivery, MessageContent.of(message, body));
       return;
     }
     pendingCount++;
     partition.root.readPayload(
         entry.getPayload(),
         data -> {
-          delivery.setBody(data);
+          setContent(delivery, MessageContent.of(message, data));
           finishStep();
         },
         this::failStep);
@@ -118,6 +122,14 @@ final class DequeueReply {
     }
     deliveries.add(delivery);
     return delivery;
+  }
+
+  private void setContent(Delivery.Builder delivery, MessageContent content) {
+    delivery.setBody(content.getBody());
+    if (content.attributeBytes() > 0) {
+      delivery.putAllAttributes(content.decodeAttributes());
+      addReplyBytes(delivery.getAttributesCount() * ATTRIBUTE_MEMORY_BYTES);
+    }
   }
 
   private void addGrant(Delivery.Builder delivery, Entry task, KeyReply grant) {

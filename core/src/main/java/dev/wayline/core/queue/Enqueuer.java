@@ -182,7 +182,7 @@ final class Enqueuer {
     appender.closeRun();
     long sequence = partition.allocateSequences(1);
     Runs.DecodedMessage message = new Runs.Reader(run.getData(), 0).readMessage();
-    TakenMessage task = message.toTaken(Payload.getDefaultInstance(), sequence, 0);
+    TakenMessage task = message.toTaken(Payload.getDefaultInstance(), sequence, 0, run.getTraits());
     consumers.backlog.blocked.lockKey(task.entry());
     Runnable onPublished = consumers.claimer.startDelivery(consumer, List.of(task));
     locateRuns(
@@ -196,7 +196,10 @@ final class Enqueuer {
                   load.recordRun(run);
                   Payload payload = runs.getFirst().toPayload(run.getData());
                   partition.replaceDelivery(
-                      null, message.toTaken(payload, sequence, partition.getWallMillis()).entry());
+                      null,
+                      message
+                          .toTaken(payload, sequence, partition.getWallMillis(), run.getTraits())
+                          .entry());
                   return Outcome.newBuilder().setFirstSequence(sequence).build();
                 });
           }

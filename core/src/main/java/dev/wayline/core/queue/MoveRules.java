@@ -155,7 +155,8 @@ final class MoveRules {
     }
 
     NewRun toMovedRun(Run run, Origin origin) {
-      return NewRun.newBuilder()
+      NewRun.Builder moved = NewRun.newBuilder();
+      return (run.hasTraits() ? moved.setTraits(run.getTraits()) : moved)
           .setMessageCount(messages.size())
           .setHasTasks(hasTasks)
           .setCommonKey(run.getCommonKey())

@@ -128,7 +128,7 @@ final class PartitionMachine {
         root.confirmReply(call, Reply.getDefaultInstance());
       }
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
-      case GET_COUNTS -> backlog.getLanes().dueCounter.updateCount(() -> sendCounts(call));
+      case GET_COUNTS -> backlog.getLanes().updateDueCounts(() -> sendCounts(call));
       case PURGE -> applyPurge(call);
       case REDRIVE -> applyCounted(call, () -> backlog.getLanes().redriveDeadLetters());
       case AWAIT_LOAD -> load.awaitLoad(call);
@@ -181,7 +181,7 @@ final class PartitionMachine {
       backlog.getLanes().listCursors().forEach(LaneCursor::releaseData);
       backlog.blocked.releaseData();
     }
-    backlog.getLanes().dueCounter.startScan();
+    backlog.getLanes().startDueScans();
     mover.startIfNeeded();
   }
 
@@ -199,7 +199,7 @@ final class PartitionMachine {
         && consumers.isIdle()
         && enqueuer.isIdle()
         && load.isIdle()
-        && !backlog.getLanes().dueCounter.isScanning();
+        && !backlog.getLanes().isScanningDue();
   }
 
   void evict() {

@@ -90,6 +90,9 @@ final class RunAppender {
             .setEnqueuedWallMs(wallMillis)
             .setDueWallMs(MessageRules.computeDueWallMillis(wallMillis, first.run.getDelayMs()))
             .setCommonKey(first.run.getCommonKey());
+    if (first.run.hasTraits()) {
+      run.setTraits(first.run.getTraits());
+    }
     if (first.run.hasMove()) {
       Move move = first.run.getMove();
       run.setOrigin(move.getOrigin())
@@ -113,6 +116,7 @@ final class RunAppender {
         && !first.run.hasMove()
         && !next.run.hasMove()
         && first.run.getDelayMs() == next.run.getDelayMs()
+        && first.run.getTraits().equals(next.run.getTraits())
         && first.run.getCommonKey().equals(next.run.getCommonKey())
         && Objects.equals(first.object, next.object)
         && (first.object == null || first.offset + openBytes == next.offset);

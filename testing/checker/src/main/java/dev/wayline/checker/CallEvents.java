@@ -25,6 +25,7 @@ import dev.wayline.checker.proto.Event.Outcome;
 import dev.wayline.checker.proto.Violation.Check;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The events of one attempt. */
 final class CallEvents {
@@ -176,7 +177,11 @@ final class CallEvents {
     for (int index = 0; index < enqueue.getMessagesCount(); index++) {
       NewMessage message = enqueue.getMessages(index);
       addEffect(
-          newEnqueueEvent(enqueue.getQueue(), message.getKey(), message.getBody())
+          newEnqueueEvent(
+                  enqueue.getQueue(),
+                  message.getKey(),
+                  message.getBody(),
+                  message.getAttributesMap())
               .setMessageIdHash(hasResults ? (int) Digests.hashText(messageIds.get(index)) : 0));
     }
   }
@@ -193,7 +198,8 @@ final class CallEvents {
       addObservation(
           newMessageEvent(Kind.GRANT, delivery)
               .setRequestNumber(requestNumber)
-              .setDigest(Digests.hashMessage(queue, key, delivery.getBody()))
+              .setDigest(
+                  Digests.hashMessage(queue, key, delivery.getBody(), delivery.getAttributesMap()))
               .setMessageIdHash((int) messageIdHash)
               .setValidityMicros(key.isEmpty() ? validityMicros : 0));
       if (!key.isEmpty()) {
@@ -249,7 +255,11 @@ final class CallEvents {
     addEffect(newMessageEvent(Kind.ACK, task).setIsCompletion(true));
     for (FollowUp followUp : complete.getFollowUpsList()) {
       addEffect(
-          newEnqueueEvent(followUp.getQueue(), followUp.getKey(), followUp.getBody())
+          newEnqueueEvent(
+                  followUp.getQueue(),
+                  followUp.getKey(),
+                  followUp.getBody(),
+                  followUp.getAttributesMap())
               .setIsCompletion(true));
     }
     addDeliveries(complete.getQueue(), response.getComplete().getNext());
@@ -270,11 +280,12 @@ final class CallEvents {
     return resultCount == expectedCount;
   }
 
-  private Event.Builder newEnqueueEvent(String queue, String key, ByteString body) {
+  private Event.Builder newEnqueueEvent(
+      String queue, String key, ByteString body, Map<String, String> attributes) {
     return newEvent(Kind.ENQUEUE)
         .setBodyId(getBodyId(body))
         .setQueueHash((int) Digests.hashText(queue))
-        .setDigest(Digests.hashMessage(queue, key, body));
+        .setDigest(Digests.hashMessage(queue, key, body, attributes));
   }
 
   private Event.Builder newMessageEvent(Kind kind, Delivery delivery) {

@@ -3,6 +3,7 @@ package dev.wayline.checker;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
 /** The hashes by which events identify content. */
@@ -18,9 +19,11 @@ public final class Digests {
     return Hashing.farmHashFingerprint64().hashString(text, StandardCharsets.UTF_8).asLong();
   }
 
-  static long hashMessage(String queue, String key, ByteString body) {
+  static long hashMessage(
+      String queue, String key, ByteString body, Map<String, String> attributes) {
     CRC32C checksum = new CRC32C();
     checksum.update(body.toByteArray());
-    return ((31L * queue.hashCode() + key.hashCode()) << Integer.SIZE) | checksum.getValue();
+    long textHash = 31 * (31L * queue.hashCode() + key.hashCode()) + attributes.hashCode();
+    return (textHash << Integer.SIZE) | checksum.getValue();
   }
 }

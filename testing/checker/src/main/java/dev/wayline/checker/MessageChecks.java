@@ -78,7 +78,7 @@ final class MessageChecks {
       if (getFirstSendMicros(enqueue) <= getReceiveMicros(delivery)) {
         if (enqueue.getDigest() != delivery.getDigest()) {
           history.reportViolation(
-              Check.WRONG_CONTENT, "its queue, key or body changed", enqueue, delivery);
+              Check.WRONG_CONTENT, "its queue, key, body or attributes changed", enqueue, delivery);
         }
         checkPurges(enqueue, delivery);
         return;

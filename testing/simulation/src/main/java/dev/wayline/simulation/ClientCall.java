@@ -39,6 +39,7 @@ final class ClientCall {
   private List<Delivery> deliveries = List.of();
   private String stagedSha256 = "";
   private boolean isStreamed;
+  private boolean waitsForUpgrade = true;
   private long retryMillis = MAX_RETRY_MILLIS;
   private int firstTimeoutMillis;
   private long startMillis;
@@ -94,6 +95,14 @@ final class ClientCall {
   /** Sets the first attempt's {@code timeout_ms}. */
   ClientCall withTimeoutMillis(int timeoutMillis) {
     this.firstTimeoutMillis = timeoutMillis;
+    return this;
+  }
+
+  /**
+   * Ends the call at a refusal for the feature level, so that its client stays active meanwhile.
+   */
+  ClientCall withoutWaitForUpgrade() {
+    this.waitsForUpgrade = false;
     return this;
   }
 
@@ -163,7 +172,10 @@ final class ClientCall {
 
   private void handleResponse(Response response) {
     boolean isRetryable =
-        idKind != IdKind.NONE && Failures.isRetryable(response.getFailure().getCode());
+        idKind != IdKind.NONE
+            && Failures.isRetryable(response.getFailure().getCode())
+            && (waitsForUpgrade
+                || !response.getFailure().getMessage().contains("needs feature level"));
     if (isRetryable && scheduler.getMillis() - startMillis < retryMillis) {
       backoffMillis = Math.min(2 * backoffMillis, 5_000);
       scheduleAttempt(random.nextInt(backoffMillis), () -> sendWithRetry(retryRequest));

@@ -160,6 +160,8 @@ final class QueueConsumer {
           .setQueue(isForSink ? Workload.SINK_QUEUE : workload.drawQueue())
           .setKey(isForSink ? "" : workload.drawMessageKey())
           .setBody(workload.drawMessageBody())
+          .putAllAttributes(workload.drawAttributes())
+          .setPriority(workload.drawPriority())
           .setDelayMs(workload.drawDelayMillis());
     }
     drawNext().ifPresent(request::setNext);

@@ -23,14 +23,17 @@ final class QueueProducer {
       case 1, 2 -> request.setPartitionCount(partitionCountsByQueue.getOrDefault(queue, 1));
       default -> {}
     }
-    // Only messages with equal delays share a run.
+    // Only messages with equal delays and priorities share a run.
     boolean hasCommonDelay = random.nextBoolean();
     int commonDelayMillis = workload.drawDelayMillis();
+    String commonPriority = workload.drawPriority();
     for (int count = random.drawLogUniform(1, 5); count > 0; count--) {
       request
           .addMessagesBuilder()
           .setBody(workload.drawMessageBody())
           .setKey(workload.drawMessageKey())
+          .putAllAttributes(workload.drawAttributes())
+          .setPriority(hasCommonDelay ? commonPriority : workload.drawPriority())
           .setDelayMs(hasCommonDelay ? commonDelayMillis : workload.drawDelayMillis());
     }
     workload

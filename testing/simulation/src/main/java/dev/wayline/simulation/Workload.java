@@ -1,5 +1,6 @@
 package dev.wayline.simulation;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.wayline.api.Limits;
@@ -7,6 +8,7 @@ import dev.wayline.api.v1.FollowUp;
 import dev.wayline.simulation.ClientCall.IdKind;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +32,8 @@ final class Workload {
   private final int maxTtlMillis;
   private final double taskFraction;
   private final double delayFraction;
+  private final double priorityFraction;
+  private final double attributeFraction;
   private final double largePayloadFraction;
   private final double stallFraction;
   private final double singleAttemptFraction;
@@ -50,6 +54,8 @@ final class Workload {
     this.maxTtlMillis = random.drawLogUniform(1_000, 15_000);
     this.taskFraction = random.drawElement(List.of(0.0, 0.3, 0.7, 1.0, 1.0));
     this.delayFraction = random.drawOptionalFraction(0.5);
+    this.priorityFraction = random.drawOptionalFraction(1);
+    this.attributeFraction = random.drawOptionalFraction(1);
     this.largePayloadFraction = random.drawOptionalFraction(1);
     this.stallFraction = random.drawOptionalFraction(0.2);
     this.singleAttemptFraction = random.drawOptionalFraction(1);
@@ -120,6 +126,7 @@ final class Workload {
     return clients
         .createCall(operation)
         .withIdKind(random.drawElement(idKinds))
+        .withoutWaitForUpgrade()
         .withRetries(!random.drawBoolean(singleAttemptFraction));
   }
 
@@ -158,6 +165,18 @@ final class Workload {
 
   int drawDelayMillis() {
     return random.drawBoolean(delayFraction) ? random.drawLogUniform(10, 20_000) : 0;
+  }
+
+  String drawPriority() {
+    return random.drawBoolean(priorityFraction)
+        ? random.drawElement(List.of("low", "normal", "high"))
+        : "";
+  }
+
+  Map<String, String> drawAttributes() {
+    return random.drawBoolean(attributeFraction)
+        ? ImmutableMap.of("trace", "é".repeat(random.nextInt(100)), "tenant", drawKey())
+        : ImmutableMap.of();
   }
 
   ByteString drawMessageBody() {

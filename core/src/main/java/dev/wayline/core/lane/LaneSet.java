@@ -1,0 +1,189 @@
+package dev.wayline.core.lane;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.LaneState;
+import dev.wayline.core.proto.MessagePriority;
+import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.PriorityLanes;
+import dev.wayline.core.table.RowKey;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The lanes of one priority. Their row keys have a marker byte after the {@link LaneKind}, except
+ * for the normal priority, whose keys continue with a non-negative number and so sort before it.
+ */
+final class LaneSet {
+  private static final int BLOCK_BYTES_PER_HEAD_ROW = 256;
+  private static final int MARKER_BASE = 0x80;
+
+  final MessagePriority priority;
+  final LaneCursor fresh;
+  final LaneCursor retried;
+  final LaneCursor delayed;
+  final DueCounter dueCounter;
+  private final LaneContext partition;
+  private final Lane.Listener listener;
+  private final Consumer<LaneCursor> onUnreadable;
+  private final RowKey prefix;
+  private LaneCursor redriven;
+  private Lane dead;
+
+  LaneSet(
+      LaneContext partition,
+      Lane.Listener listener,
+      Consumer<LaneCursor> onUnreadable,
+      PriorityLanes stored) {
+    this.partition = partition;
+    this.listener = listener;
+    this.onUnreadable = onUnreadable;
+    priority = stored.getPriority();
+    prefix = partition.getLanePrefix();
+    fresh = openCursor(stored.getFresh(), getEnd(LaneKind.FRESH));
+    retried = openCursor(stored.getRetried(), getEnd(LaneKind.RETRIED));
+    delayed = openCursor(stored.getDelayed(), getEnd(LaneKind.DELAYED));
+    redriven = openCursor(stored.getRedriven(), getDeadPrefix());
+    dead = openDeadLane(stored.getDead());
+    dueCounter = new DueCounter(partition, delayed.lane, getPrefix(LaneKind.DELAYED));
+  }
+
+  /** Returns the lanes of the normal priority, which {@code state} has as fields of its own. */
+  static PriorityLanes getNormalLanes(PartitionState.Builder state) {
+    return PriorityLanes.newBuilder()
+        .setFresh(state.getFresh())
+        .setRetried(state.getRetried())
+        .setDelayed(state.getDelayed())
+        .setRedriven(state.getRedriven())
+        .setDead(state.getDead())
+        .build();
+  }
+
+  List<LaneCursor> listCursors() {
+    return List.of(retried, delayed, redriven, fresh);
+  }
+
+  RowKey addEntry(Entry entry, LaneKind kind) {
+    long sequence = MessageRules.getLastSequence(entry);
+    RowKey key =
+        switch (kind) {
+          case DEAD -> getDeadPrefix().withLong(sequence);
+          case DELAYED ->
+              getPrefix(kind).withLong(MessageRules.getDueWallMillis(entry)).withLong(sequence);
+          case RETRIED -> getPrefix(kind).withLong(partition.allocateRetryNumber());
+          default -> getPrefix(kind).withLong(sequence);
+        };
+    (kind == LaneKind.DEAD ? dead : getCursor(key).lane).addRow(key, entry);
+    if (kind == LaneKind.DELAYED) {
+      dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
+    }
+    return key;
+  }
+
+  /** Returns the cursor of a fresh, retried or delayed row. */
+  LaneCursor getCursor(RowKey key) {
+    if (key.isBefore(fresh.lane.getEnd())) {
+      return fresh;
+    }
+    return key.isBefore(retried.lane.getEnd()) ? retried : delayed;
+  }
+
+  void countRemoval(LaneCursor cursor, RowKey key, long count) {
+    if (cursor.equals(delayed)) {
+      dueCounter.onRowChanged(key, -count);
+    }
+  }
+
+  /** Joins the dead lane to the redriven one, after the partition's redrive count has risen. */
+  void redriveDeadLetters() {
+    LaneState earlier = redriven.lane.toStored();
+    LaneState first = earlier.getMessageCount() > 0 ? earlier : dead.toStored();
+    long count = earlier.getMessageCount() + countDead();
+    redriven.close();
+    redriven = openCursor(first.toBuilder().setMessageCount(count).build(), getDeadPrefix());
+    dead = openDeadLane(LaneState.getDefaultInstance());
+  }
+
+  /** Returns whether a read is open, other than that of a run that has been unreadable before. */
+  boolean isLoading() {
+    return fresh.isLoading()
+        || delayed.isLoading()
+        || redriven.isLoading()
+        || retried.lane.isLoading();
+  }
+
+  long countReady() {
+    return fresh.lane.getMessageCount()
+        + retried.lane.getMessageCount()
+        + redriven.lane.getMessageCount()
+        + dueCounter.getCount();
+  }
+
+  long countDelayed() {
+    return delayed.lane.getMessageCount() - dueCounter.getCount();
+  }
+
+  long countDead() {
+    return dead.getMessageCount();
+  }
+
+  long getFirstReadyWallMillis() {
+    return listCursors().stream()
+        .filter(cursor -> !cursor.equals(delayed) || dueCounter.getCount() > 0)
+        .mapToLong(cursor -> cursor.lane.getFirstReadyWallMillis())
+        .min()
+        .orElseThrow();
+  }
+
+  void saveState() {
+    checkState(
+        dueCounter.getCount() >= 0 && countDelayed() >= 0,
+        "%s of the %s messages in the delayed lane are counted as due",
+        dueCounter.getCount(),
+        delayed.lane.getMessageCount());
+    if (priority == MessagePriority.NORMAL) {
+      partition
+          .state
+          .setFresh(fresh.lane.toStored())
+          .setRetried(retried.lane.toStored())
+          .setDelayed(delayed.lane.toStored())
+          .setRedriven(redriven.lane.toStored())
+          .setDead(dead.toStored());
+    } else if (countReady() + countDelayed() + countDead() > 0) {
+      partition.state.addPriorityLanes(
+          PriorityLanes.newBuilder()
+              .setPriority(priority)
+              .setFresh(fresh.lane.toStored())
+              .setRetried(retried.lane.toStored())
+              .setDelayed(delayed.lane.toStored())
+              .setRedriven(redriven.lane.toStored())
+              .setDead(dead.toStored()));
+    }
+  }
+
+  private LaneCursor openCursor(LaneState stored, RowKey end) {
+    int headCount = Math.ceilDiv(partition.getLimits().blockBytes(), BLOCK_BYTES_PER_HEAD_ROW);
+    return new LaneCursor(
+        partition, new Lane(partition, listener, stored, end, headCount), listener, onUnreadable);
+  }
+
+  private Lane openDeadLane(LaneState stored) {
+    return new Lane(partition, listener, stored, getDeadPrefix().getPrefixEnd(), 0);
+  }
+
+  private RowKey getDeadPrefix() {
+    return getPrefix(LaneKind.DEAD).withInt(partition.state.getRedriveCount());
+  }
+
+  private RowKey getPrefix(LaneKind kind) {
+    RowKey kindPrefix = prefix.withByte(kind.code);
+    return priority == MessagePriority.NORMAL
+        ? kindPrefix
+        : kindPrefix.withByte(MARKER_BASE + priority.getNumber());
+  }
+
+  private RowKey getEnd(LaneKind kind) {
+    return prefix.withByte(kind.code).withByte(MARKER_BASE + priority.getNumber() + 1);
+  }
+}
