@@ -29,6 +29,7 @@ into the row, each root version until the flush, the segment and the cache. Only
 
 It visited 12 rows for each one that it moved with 31,000 keys in a root, and 114 with 310,000. With the scan on bytes, a cycle took 31 and 33 µs (one run each, on a busy host, all
 blocks cached), so the scan stays. A tree beyond the cache is read from the store once for each 16 MiB of evacuated objects. An index from objects to rows would avoid that, but adds a row to each checkpoint.
+[evacuation.md](evacuation.md) later bounded the ratio in another way.
 
 ## Random delays
 

@@ -37,6 +37,8 @@ public final class Counters {
     FLUSHES,
     MERGES,
     EVACUATIONS,
+    EVACUATION_SCANNED_ROWS,
+    EVACUATED_ROWS,
     SEGMENT_READS,
     COMMANDS,
     /** Calls that were refused because the memory for resident state was used up. */

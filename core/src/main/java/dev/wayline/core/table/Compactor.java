@@ -7,10 +7,12 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.table.SpaceMap.Usage;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a root is flushed, and what is merged and evacuated, all off the commit path. */
 public final class Compactor {
@@ -25,7 +27,13 @@ public final class Compactor {
 
   private static final double IDLE_SPACE_FACTOR = 1.2;
   private static final double MAX_SPARSE_FRACTION = 0.85;
-  private static final int MAX_EVACUATED_OBJECT_COUNT = 256;
+
+  /** An evacuation scans the paged tree, so it takes a part of the root and not a fixed size. */
+  private static final int EVACUATIONS_PER_ROOT = 8;
+
+  /** With objects of this many times the paged tree's size, the scan is negligible. */
+  private static final int MAX_EVACUATED_BYTES_PER_TREE_BYTE = 8;
+
   private static final int MAX_LAYER_COUNT = 200;
 
   /** A change of owner discards a merge, so a backlog of layers is reduced in short steps. */
@@ -41,7 +49,8 @@ public final class Compactor {
   private final Runnable onChange;
   private final long flushBytes;
   private final int segmentBytes;
-  private Map<Long, Usage> evacuatedObjects = Map.of();
+  private Set<Long> evacuatedNonces = Set.of();
+  private @Nullable Runnable flushListener;
   private int commitCount;
   private long committedBytes;
   private int mergeCount;
@@ -126,13 +135,22 @@ public final class Compactor {
     commitCount = 0;
     committedBytes = 0;
     storage.counters().incrementCounter(Counter.FLUSHES);
-    new Flush(content, storage.config().limits(), evacuatedObjects::containsKey)
+    new Flush(content, storage.config().limits(), evacuatedNonces::contains)
         .start(
             () -> {
               isFlushing = false;
               startMerges();
+              if (flushListener != null) {
+                scope.executeTask(flushListener);
+                flushListener = null;
+              }
               onDone.run();
             });
+  }
+
+  private void runAfterFlush(Runnable listener) {
+    flushListener = listener;
+    startFlush();
   }
 
   private void startMerges() {
@@ -175,52 +193,71 @@ public final class Compactor {
       return;
     }
     nextEvacuationMillis = nowMillis + (isFragmented ? 0 : 1000);
-    evacuatedObjects =
+    SequencedMap<Long, Usage> sources =
         selectObjects(
             isSparse
                 ? space.getUsages().stream()
                     .filter(usage -> usage.getLiveFraction() < MAX_SPARSE_FRACTION)
                     .sorted(Comparator.comparingDouble(Usage::getLiveFraction))
                 : space.getUsages().stream()
-                    .sorted(Comparator.comparingInt(usage -> usage.object.getSize())));
-    if (evacuatedObjects.isEmpty()) {
-      return;
+                    .filter(usage -> usage.object.getSize() < flushBytes)
+                    .sorted(Comparator.comparingInt(usage -> usage.object.getSize()))
+                    .limit(space.getUsages().size() / EVACUATIONS_PER_ROOT));
+    if (!sources.isEmpty()) {
+      startEvacuation(sources);
     }
-    isEvacuating = true;
-    storage.counters().incrementCounter(Counter.EVACUATIONS);
-    rewriteEvacuatedLayers(table.resident);
-    rewriteEvacuatedLayers(table.paged);
-    if (content.getRecords().hasPartIn(evacuatedObjects::containsKey)) {
-      startFlush();
-    }
-    Runnable onDone =
-        () -> {
-          isEvacuating = false;
-          onChange.run();
-        };
-    new Evacuation(content, scope, segmentBytes, evacuatedObjects, onDone).start();
   }
 
-  private Map<Long, Usage> selectObjects(Stream<Usage> candidates) {
-    Map<Long, Usage> selected = new HashMap<>();
-    long byteCount = 0;
-    for (Usage usage :
-        candidates.filter(usage -> !usage.isCorrupted).limit(MAX_EVACUATED_OBJECT_COUNT).toList()) {
-      if (byteCount < 4L * segmentBytes) {
+  private SequencedMap<Long, Usage> selectObjects(Stream<Usage> candidates) {
+    long remainingBytes =
+        Math.max(
+            4L * segmentBytes,
+            Math.min(
+                table.space.getStoredBytes() / EVACUATIONS_PER_ROOT,
+                table.paged.countLayerBytes() * MAX_EVACUATED_BYTES_PER_TREE_BYTE));
+    SequencedMap<Long, Usage> selected = new LinkedHashMap<>();
+    for (Usage usage : candidates.filter(usage -> !usage.isCorrupted).toList()) {
+      if (remainingBytes > 0) {
         selected.put(usage.object.getNonce(), usage);
-        byteCount += usage.object.getSize();
+        remainingBytes -= usage.object.getSize();
       }
     }
     return selected;
+  }
+
+  private void startEvacuation(SequencedMap<Long, Usage> sources) {
+    long referenceBytes =
+        Math.min(
+            storage.config().limits().stateBytes() / 16,
+            (table.resident.countRows() + table.paged.countRows()) * PayloadSearch.REFERENCE_BYTES);
+    long bufferBytes = referenceBytes + Math.min(table.space.getLiveBytes(), segmentBytes / 2);
+    // The next flush or idle check tries again.
+    if (!content.getMemory().tryReserveMergeBuffer(bufferBytes, bufferBytes > segmentBytes)) {
+      return;
+    }
+    isEvacuating = true;
+    evacuatedNonces = Set.copyOf(sources.keySet());
+    storage.counters().incrementCounter(Counter.EVACUATIONS);
+    Runnable onDone =
+        () -> {
+          isEvacuating = false;
+          content.getMemory().releaseMergeBuffer(bufferBytes);
+          rewriteEvacuatedLayers(table.resident);
+          rewriteEvacuatedLayers(table.paged);
+          onChange.run();
+        };
+    if (content.getRecords().hasPartIn(evacuatedNonces::contains)) {
+      startFlush();
+    }
+    new Evacuation(content, storage, scope, sources, this::runAfterFlush, onDone)
+        .start(referenceBytes / PayloadSearch.REFERENCE_BYTES);
   }
 
   private void rewriteEvacuatedLayers(Tree tree) {
     for (Layer layer : tree.layers) {
       // Only a flush's single segment shares its object with anything that can die.
       long nonce = layer.getSegments().getFirst().getIndex().getObject().getNonce();
-      if (!layer.isLocked
-          && layer.getSegments().size() == 1
-          && evacuatedObjects.containsKey(nonce)) {
+      if (!layer.isLocked && layer.getSegments().size() == 1 && evacuatedNonces.contains(nonce)) {
         startMerge(tree, List.of(layer));
       }
     }

@@ -112,6 +112,16 @@ final class Tree {
     return slots;
   }
 
+  long countLayerBytes() {
+    return layers.stream().mapToLong(Layer::getByteCount).sum();
+  }
+
+  /** Includes replaced rows and tombstones. */
+  long countRows() {
+    return inlineSlots.size()
+        + layers.stream().mapToLong(layer -> layer.stored.getRowCount()).sum();
+  }
+
   long getInlineBytes() {
     return inlineBytes;
   }

@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestReporter;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,13 +44,13 @@ class RootContentTest {
 
   private final ScriptedStore store = new ScriptedStore();
   private final Map<String, ByteString> objects = store.keepObjects();
-  private final Storage storage =
-      store.createStorage(512, new CoreLimits(1 << 20, 256, 2048, 1, 1));
+  private Storage storage = store.createStorage(512, new CoreLimits(1 << 20, 256, 2048, 1, 1));
   private final NavigableMap<RowKey, ByteString> expectedPaged = new TreeMap<>();
   private final NavigableMap<RowKey, ByteString> expectedResident = new TreeMap<>();
   private TaskScope scope;
   private RootContent content;
   private Compactor compactor;
+  private int blockCacheBytes = 20_000;
   private int requestCount;
 
   @ParameterizedTest
@@ -96,6 +97,44 @@ class RootContentTest {
     assertContentIsExpected();
     assertThat(objects.values().stream().mapToInt(ByteString::size).sum())
         .isBetween(100_000, 160_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 10_000})
+  void evacuationScansFewRowsForEachThatItMoves(int keyCount, TestReporter reporter) {
+    storage = store.createStorage(4096, new CoreLimits(64 << 20, 1024, 16 << 10, 1, 1));
+    blockCacheBytes = 16 << 20;
+    loadVersion(RootVersion.getDefaultInstance());
+    Random random = new Random(keyCount);
+    for (int index = 0; index < 5 * keyCount; index++) {
+      replacePaged(
+          RowKind.KEY.toKey().withInt(random.nextInt(keyCount)),
+          ByteString.copyFromUtf8("x".repeat(1000) + index));
+      store.runForMillis(100);
+      commitVersion();
+    }
+
+    long scannedCount = storage.counters().getTotal(Counter.EVACUATION_SCANNED_ROWS);
+    long movedCount = storage.counters().getTotal(Counter.EVACUATED_ROWS);
+    SpaceMap space = content.getTable().space;
+    System.out.println(
+        "EVAC "
+            + keyCount
+            + " scanned "
+            + scannedCount
+            + " moved "
+            + movedCount
+            + " stored "
+            + space.getStoredBytes()
+            + " live "
+            + space.getLiveBytes()
+            + " "
+            + com.google.common.collect.Maps.filterValues(
+                storage.counters().toMap(), v -> v > 0)); // TMP
+    reporter.publishEntry("rows", "scanned " + scannedCount + ", moved " + movedCount);
+    assertThat(scannedCount).isBetween(1L, 30 * movedCount);
+    assertThat(space.getStoredBytes()).isLessThan(space.getLiveBytes() * 5 / 2);
+    assertContentIsExpected();
   }
 
   @Test
@@ -240,7 +279,9 @@ class RootContentTest {
       scope.close();
     }
     scope = new TaskScope(store, Throwables::throwIfUnchecked);
-    content = new RootContent(RootId.CATALOG, storage, scope, new BlockCache(20_000), version, 0);
+    content =
+        new RootContent(
+            RootId.CATALOG, storage, scope, new BlockCache(blockCacheBytes), version, 0);
     compactor = new Compactor(content, storage, scope, () -> {});
     content.loadParts(version.getRecordLogsList(), () -> {}, RootContentTest::failTest);
     store.runForMillis(60_000);
