@@ -44,4 +44,4 @@ costs a lone queue or owner a third of its earlier capacity.
 
 ## Limit
 
-A server loads the roots that it inherits whatever their size. One that inherits more than its heap holds, such as the only survivor of ten full servers, runs out of memory.
+None of this bounds the roots that a server inherits. [inherited-roots.md](inherited-roots.md) adds that limit.

@@ -25,6 +25,7 @@ public final class StateMemory {
   private final AtomicLong mergeBytes = new AtomicLong();
   private final long budgetBytes;
   private final MemoryPool replyPool;
+  private final LoadLimit loadLimit;
   private final TenantUsage tenants;
   private final MemoryReserve renewalReserve;
   private final MemoryReserve urgentReserve;
@@ -33,6 +34,7 @@ public final class StateMemory {
   public StateMemory(long budgetBytes) {
     this.budgetBytes = budgetBytes;
     this.replyPool = new MemoryPool(Math.max(budgetBytes / 2, 4L * Limits.MAX_BATCH_BYTES));
+    this.loadLimit = new LoadLimit(2 * budgetBytes, usedBytes::get);
     this.tenants = new TenantUsage(budgetBytes);
     this.renewalReserve = new MemoryReserve(budgetBytes / 16);
     this.urgentReserve = new MemoryReserve(budgetBytes / 8);
@@ -52,6 +54,10 @@ public final class StateMemory {
   /** Returns the pool of the bodies and states that are read for replies, until those are sent. */
   public MemoryPool getReplyPool() {
     return replyPool;
+  }
+
+  public LoadLimit getLoadLimit() {
+    return loadLimit;
   }
 
   /** Returns whether a reply may start. Its size is not known yet, so one may exceed the pool. */
@@ -135,7 +141,7 @@ public final class StateMemory {
     return reserve.tryTakeBytes(RECORD_BYTES, nowMillis);
   }
 
-  private boolean isExhausted() {
+  public boolean isExhausted() {
     return usedBytes.get() > 2 * budgetBytes;
   }
 }

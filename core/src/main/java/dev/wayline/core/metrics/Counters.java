@@ -43,6 +43,8 @@ public final class Counters {
     COMMANDS,
     /** Calls that were refused because the memory for resident state was used up. */
     MEMORY_REFUSALS,
+    /** Roots that were not loaded, or were unloaded, because the server could not hold them. */
+    DEFERRED_ROOTS,
     /** Requests and commands that waited for their turn on a saturated loop. */
     ADMISSION_DELAYED_CALLS,
     ADMISSION_DELAY_MILLISECONDS,

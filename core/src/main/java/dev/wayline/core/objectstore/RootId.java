@@ -57,6 +57,10 @@ public record RootId(RootRef.Kind kind, long high, long low, int index) {
     return kind == RootRef.Kind.KEY;
   }
 
+  public boolean mayHavePartitions() {
+    return kind == RootRef.Kind.SHARD || kind == RootRef.Kind.QUEUE;
+  }
+
   /** Returns a hash that is part of the storage format. */
   public long getStableHash() {
     return Digests.mixBits(high + ((long) kind.getNumber() << 32) + index);

@@ -47,4 +47,11 @@ public record Storage(
         new PayloadReader(store, cacheBytes),
         new Deleter(loop, store));
   }
+
+  /**
+   * Returns whether the server's load limit lets {@code root} take {@code byteCount} more bytes.
+   */
+  public boolean hasMemoryFor(RootId root, long byteCount) {
+    return stateMemory.getLoadLimit().hasSpace(byteCount, !root.mayHavePartitions());
+  }
 }

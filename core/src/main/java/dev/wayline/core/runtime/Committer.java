@@ -67,6 +67,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private Cancellable activity = Cancellable.NONE;
   private Cancellable retirementTimer = Cancellable.NONE;
   private @Nullable HandOffTimer handOffs;
+  private @Nullable MemoryWait memoryWait;
   private boolean isCommitRequested;
   private boolean isRetiring;
   private boolean isTakeoverPending;
@@ -77,6 +78,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private int rootBytes;
 
   private enum Phase {
+    AWAITING_MEMORY,
     LOADING,
     READY,
     /** A commit starts after the loop's queued tasks, which may add to it. */
@@ -94,7 +96,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     this.storage = context.storage();
     this.loop = storage.loop();
     this.knownSequence = context.knownVersions().getSequence(id);
-    this.eviction = new EvictionTimer(id, loop, this);
+    this.eviction = new EvictionTimer(id, loop, storage.stateMemory().getLoadLimit(), this);
   }
 
   /** {@code hasMoved} tells whether the root has just changed its owner. */
@@ -105,6 +107,10 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   }
 
   void submitCall(Call call, int byteCount) {
+    if (phase == Phase.AWAITING_MEMORY) {
+      refuseForMemory(call);
+      return;
+    }
     openCalls.add(call);
     uncommittedBytes += byteCount;
     if (root != null) {
@@ -179,6 +185,11 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   }
 
   @Override
+  public boolean isLoaded() {
+    return root != null;
+  }
+
+  @Override
   public boolean isUnused() {
     return root != null && root.isUnused();
   }
@@ -194,6 +205,45 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
       close();
     }
     return isEvictable;
+  }
+
+  @Override
+  public void yieldMemory() {
+    awaitMemory(requireNonNull(root).getMemory().getBytes());
+  }
+
+  @Override
+  public void awaitMemory(long neededBytes) {
+    storage.counters().incrementCounter(Counter.DEFERRED_ROOTS);
+    activity.cancel();
+    discardRoot();
+    discardedRoot = null;
+    if (id.isSingleKey()) {
+      // Other keys leave memory as soon as their calls have ended.
+      reloadAfterBackoff();
+      return;
+    }
+    phase = Phase.AWAITING_MEMORY;
+    List.copyOf(openCalls).forEach(Committer::refuseForMemory);
+    stalls.recordStart(loop.getMonotonicMillis());
+    if (memoryWait == null) {
+      memoryWait =
+          new MemoryWait(
+              loop, storage.stateMemory().getLoadLimit(), () -> loadRoot(Priority.URGENT));
+    }
+    memoryWait.awaitTurn(neededBytes);
+  }
+
+  private void endMemoryWait() {
+    if (memoryWait != null) {
+      memoryWait.cancel();
+      memoryWait = null;
+    }
+  }
+
+  private static void refuseForMemory(Call call) {
+    call.sendFailure(
+        FailureCode.OVERLOADED, "needs a root that does not fit in its owner's memory now");
   }
 
   /**
@@ -222,6 +272,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   }
 
   private void loadRoot(Priority priority) {
+    phase = Phase.LOADING;
     RootLoader loader =
         new RootLoader(
             id,
@@ -236,16 +287,22 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
 
   private void onLoaded(Root loaded, Precondition loadedPrecondition) {
     root = loaded;
+    precondition = loadedPrecondition;
+    recordSequence(loaded.getTerm() - 1);
+    loaded.start(discardedRoot);
+    discardedRoot = null;
+    // Only the state machines know the memory that batches of deliveries reserve.
+    if (!storage.hasMemoryFor(id, 0)) {
+      yieldMemory();
+      return;
+    }
+    endMemoryWait();
     stalls.recordSuccess(loop.getMonotonicMillis());
     if (isTakeoverPending && !loaded.getTable().getExpiries().isEmpty()) {
       stalls.recordTakeover(loop.getMonotonicMillis());
     }
     // Only the first load counts, so leases expire even if two servers write alternately.
     isTakeoverPending = false;
-    precondition = loadedPrecondition;
-    recordSequence(loaded.getTerm() - 1);
-    loaded.start(discardedRoot);
-    discardedRoot = null;
     becomeReady();
     List.copyOf(openCalls).forEach(loaded::applyCall);
   }
@@ -432,6 +489,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     activity.cancel();
     eviction.cancel();
     retirementTimer.cancel();
+    endMemoryWait();
     discardRoot();
     onClosed.accept(this, List.copyOf(openCalls));
   }

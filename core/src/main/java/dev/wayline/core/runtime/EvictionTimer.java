@@ -1,5 +1,6 @@
 package dev.wayline.core.runtime;
 
+import dev.wayline.core.memory.LoadLimit;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
@@ -15,11 +16,19 @@ final class EvictionTimer implements Cancellable {
   /** Lets a shared root drop its request records, and delete their objects, before it leaves. */
   private static final long SHARED_EVICTION_MILLIS = 2 * RequestRecords.RETENTION_MILLIS;
 
+  /**
+   * A root yields its memory after this many idle checks, 32 s, during which others waited for it.
+   * Most work ends sooner, and the waiting roots then load without interrupting any.
+   */
+  private static final int MAX_SHORTAGE_CHECK_COUNT = 8;
+
   private final RootId id;
   private final Loop loop;
+  private final LoadLimit loadLimit;
   private final CachedRoot root;
   private Cancellable timer = Cancellable.NONE;
   private long lastReplyMillis;
+  private int shortageCheckCount;
 
   /** The root that the timer watches. */
   interface CachedRoot {
@@ -31,11 +40,17 @@ final class EvictionTimer implements Cancellable {
 
     /** Closes the root unless it has calls, deadlines or background work, and says if it did. */
     boolean tryEvict();
+
+    boolean isLoaded();
+
+    /** Unloads the root, which then waits for memory behind the others. */
+    void yieldMemory();
   }
 
-  EvictionTimer(RootId id, Loop loop, CachedRoot root) {
+  EvictionTimer(RootId id, Loop loop, LoadLimit loadLimit, CachedRoot root) {
     this.id = id;
     this.loop = loop;
+    this.loadLimit = loadLimit;
     this.root = root;
     this.lastReplyMillis = loop.getMonotonicMillis();
   }
@@ -69,6 +84,15 @@ final class EvictionTimer implements Cancellable {
   }
 
   private void checkIdle() {
+    boolean blocksOthers =
+        id.mayHavePartitions()
+            && root.isLoaded()
+            && loadLimit.hasShortage(loop.getMonotonicMillis());
+    shortageCheckCount = blocksOthers ? shortageCheckCount + 1 : 0;
+    if (shortageCheckCount == MAX_SHORTAGE_CHECK_COUNT) {
+      shortageCheckCount = 0;
+      root.yieldMemory();
+    }
     if (isIdle()) {
       root.reclaimSpace();
     }

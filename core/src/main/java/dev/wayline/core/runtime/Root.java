@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.async.TaskScope;
+import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
@@ -17,6 +18,7 @@ import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.Compactor;
+import dev.wayline.core.table.ContentLoader;
 import dev.wayline.core.table.MemoryAccount;
 import dev.wayline.core.table.ObjectStager;
 import dev.wayline.core.table.RootContent;
@@ -59,6 +61,9 @@ public final class Root {
     void requestCommit();
 
     void onCompacted();
+
+    /** Discards the root, and loads it again once the server has {@code neededBytes} for it. */
+    void awaitMemory(long neededBytes);
 
     void recoverFromException(RuntimeException exception);
   }
@@ -203,10 +208,10 @@ public final class Root {
     Runnable onHalfLoaded = Join.afterTwoCalls(() -> scope.runTask(onLoaded));
     Consumer<Failure> guarded = scope.guardCallback(onFailure);
     scope.runTask(
-        () -> {
-          content.loadParts(version.getRecordLogsList(), onHalfLoaded, guarded);
-          context.machines().upgradeRoot(this, version, onHalfLoaded, guarded);
-        });
+        () ->
+            new ContentLoader(content, getStorage(), scope, guarded, writer::awaitMemory)
+                .start(version.getRecordLogsList(), onHalfLoaded));
+    scope.runTask(() -> context.machines().upgradeRoot(this, version, onHalfLoaded, guarded));
   }
 
   /** Moves the inline rows of a root that is being upgraded to a segment, if the store allows. */
@@ -293,7 +298,15 @@ public final class Root {
   }
 
   boolean isEvictable() {
-    return getTable().getExpiries().isEmpty() && !machine.hasBackgroundWork();
+    StateMemory memory = getStorage().stateMemory();
+    boolean isKey = getId().isSingleKey();
+    // A task result would keep the memory that its partition needs in order to accept it. That
+    // partition loads the key again, and a lease expires at the next load, as after a crash.
+    if (isKey && memory.getLoadLimit().hasShortage(getLoop().getMonotonicMillis())) {
+      return true;
+    }
+    return (getTable().getExpiries().isEmpty() || (isKey && memory.isExhausted()))
+        && !machine.hasBackgroundWork();
   }
 
   void close() {

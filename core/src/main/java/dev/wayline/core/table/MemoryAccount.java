@@ -1,6 +1,8 @@
 package dev.wayline.core.table;
 
 import dev.wayline.core.memory.StateMemory;
+import dev.wayline.core.port.MemoryPool;
+import org.jspecify.annotations.Nullable;
 
 /** One root's part of the server's {@link StateMemory}. */
 public final class MemoryAccount {
@@ -12,6 +14,7 @@ public final class MemoryAccount {
   private long unreportedBytes;
   private long recordBytes;
   private long mergeBytes;
+  private MemoryPool.@Nullable Reservation readBuffer;
   private boolean isClosed;
 
   MemoryAccount(StateMemory total) {
@@ -53,7 +56,24 @@ public final class MemoryAccount {
     }
   }
 
+  /** A load reserves at most half of the pool, so that small ones cannot keep a large one out. */
+  boolean tryReserveReadBuffer(long byteCount) {
+    if (byteCount == 0) {
+      return true;
+    }
+    MemoryPool pool = total.getLoadLimit().getReadPool();
+    readBuffer = pool.openReservation();
+    return readBuffer.tryGrowTo(Math.min(byteCount, pool.getCapacityBytes() / 2), 1);
+  }
+
+  void releaseReadBuffer() {
+    if (readBuffer != null) {
+      readBuffer.releaseAll();
+    }
+  }
+
   void close() {
+    releaseReadBuffer();
     releaseMergeBuffer(mergeBytes);
     addRecordBytes(-recordBytes);
     total.addBytes(-reportedBytes);

@@ -3,7 +3,6 @@ package dev.wayline.core.table;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.async.Join;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
@@ -11,9 +10,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Payload;
-import dev.wayline.core.proto.RecordLog;
 import dev.wayline.core.proto.RootVersion;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -34,7 +31,7 @@ public final class RootContent {
   /** The next version, and the objects to delete once it is committed. */
   public record NextVersion(RootVersion.Builder version, List<DataObject> unreferenced) {}
 
-  /** Creates content that is usable once {@link #loadParts} has succeeded. */
+  /** Creates content that is usable once a {@link ContentLoader} has succeeded. */
   public RootContent(
       RootId id,
       Storage storage,
@@ -59,23 +56,6 @@ public final class RootContent {
     for (Layer layer : Iterables.concat(table.resident.layers, table.paged.layers)) {
       layer.getSegments().forEach(space::addSegment);
     }
-  }
-
-  /** Reads the resident rows and the request records. Each failure is reported. */
-  public void loadParts(List<RecordLog> logs, Runnable onLoaded, Consumer<Failure> onFailure) {
-    Runnable onHalfLoaded = Join.afterTwoCalls(onLoaded);
-    table.loadResident(
-        RowKey.MIN, storage.config().limits().segmentBytes(), onHalfLoaded, onFailure);
-    List<Payload> parts = new ArrayList<>(0);
-    logs.forEach(log -> parts.addAll(log.getPartsList()));
-    Join.<Payload, ByteString>runAll(
-        parts,
-        (part, onData, onPartFailure) -> readPayload(part, Extent.RANGE, onData, onPartFailure),
-        values -> {
-          records.loadLogs(logs, values.iterator());
-          onHalfLoaded.run();
-        },
-        onFailure);
   }
 
   public RootId getId() {

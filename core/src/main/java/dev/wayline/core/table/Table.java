@@ -160,29 +160,16 @@ public final class Table {
     return changeCount;
   }
 
-  /** Reads every resident row from {@code start} on into memory. */
-  void loadResident(RowKey start, int pageBytes, Runnable onLoaded, Consumer<Failure> onFailure) {
-    new TreeReader(fetcher, resident)
-        .runQuery(
-            reader -> reader.scanRows(start, RowKey.MAX, pageBytes),
-            page -> {
-              for (Row row : page.rows()) {
-                if (row.getEntry().hasUsage()) {
-                  space.loadUsage(row.getEntry().getUsage());
-                } else {
-                  ResidentRow loaded = getOrAddResident(row.getKey());
-                  markSaved(loaded, row.getEntry());
-                  expiries.updateRow(loaded, null);
-                  work.replaceRow(loaded.key, null, loaded.entry);
-                }
-              }
-              if (page.next() == null) {
-                onLoaded.run();
-              } else {
-                loadResident(page.next(), pageBytes, onLoaded, onFailure);
-              }
-            },
-            onFailure);
+  /** Adds a row that has been read from the resident tree. */
+  void loadResident(Row row) {
+    if (row.getEntry().hasUsage()) {
+      space.loadUsage(row.getEntry().getUsage());
+    } else {
+      ResidentRow loaded = getOrAddResident(row.getKey());
+      markSaved(loaded, row.getEntry());
+      expiries.updateRow(loaded, null);
+      work.replaceRow(loaded.key, null, loaded.entry);
+    }
   }
 
   /**

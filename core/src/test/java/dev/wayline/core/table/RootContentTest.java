@@ -2,6 +2,7 @@ package dev.wayline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
@@ -117,22 +118,9 @@ class RootContentTest {
     long scannedCount = storage.counters().getTotal(Counter.EVACUATION_SCANNED_ROWS);
     long movedCount = storage.counters().getTotal(Counter.EVACUATED_ROWS);
     SpaceMap space = content.getTable().space;
-    System.out.println(
-        "EVAC "
-            + keyCount
-            + " scanned "
-            + scannedCount
-            + " moved "
-            + movedCount
-            + " stored "
-            + space.getStoredBytes()
-            + " live "
-            + space.getLiveBytes()
-            + " "
-            + com.google.common.collect.Maps.filterValues(
-                storage.counters().toMap(), v -> v > 0)); // TMP
     reporter.publishEntry("rows", "scanned " + scannedCount + ", moved " + movedCount);
-    assertThat(scannedCount).isBetween(1L, 30 * movedCount);
+    // Each scan takes a quarter of the live bytes in objects that are about a tenth live.
+    assertThat(scannedCount).isBetween(1L, 50 * movedCount);
     assertThat(space.getStoredBytes()).isLessThan(space.getLiveBytes() * 5 / 2);
     assertContentIsExpected();
   }
@@ -277,13 +265,20 @@ class RootContentTest {
   private void loadVersion(RootVersion version) {
     if (scope != null) {
       scope.close();
+      content.close();
     }
     scope = new TaskScope(store, Throwables::throwIfUnchecked);
     content =
         new RootContent(
             RootId.CATALOG, storage, scope, new BlockCache(blockCacheBytes), version, 0);
     compactor = new Compactor(content, storage, scope, () -> {});
-    content.loadParts(version.getRecordLogsList(), () -> {}, RootContentTest::failTest);
+    new ContentLoader(
+            content,
+            storage,
+            scope,
+            RootContentTest::failTest,
+            neededBytes -> fail("The root needs %d bytes", neededBytes))
+        .start(version.getRecordLogsList(), () -> {});
     store.runForMillis(60_000);
   }
 

@@ -26,8 +26,11 @@ import picocli.CommandLine.Spec;
     description =
         "Gives a local cluster more data than its memory holds, restarts it, checks the data, and prints figures whose last line is JSON. Exits with 1 after a wrong answer or a crash.")
 public final class CapacityCommand implements Callable<Integer> {
+  private static final int DUE_BODY_BYTES = 300;
+
   enum DataKind {
     DELAYED,
+    DUE,
     DEAD,
     BLOCKED,
     KEYS,
@@ -44,7 +47,7 @@ public final class CapacityCommand implements Callable<Integer> {
   @Option(
       names = "--data",
       description =
-          "Stored data: delayed (messages with distinct delays), dead (letters), blocked (tasks of one held key), keys, or queues (deleted). Resident data, which is added until it is refused: leases or deliveries.")
+          "Stored data: delayed (messages with distinct delays), due (the same with 300 bytes, all drained), dead (letters), blocked (tasks of one held key), keys, or queues (deleted). Resident data, which is added until it is refused: leases or deliveries.")
   DataKind dataKind = DataKind.DELAYED;
 
   @Option(
@@ -56,7 +59,10 @@ public final class CapacityCommand implements Callable<Integer> {
   @Option(names = "--layout", description = "objects or packed.")
   Layout layout = Layout.OBJECTS;
 
-  @Option(names = "--server-heap-mib", paramLabel = "N", description = "For each of three servers.")
+  @Option(names = "--servers", paramLabel = "N", description = "At least 2.")
+  int serverCount = 3;
+
+  @Option(names = "--server-heap-mib", paramLabel = "N", description = "For each server.")
   int serverHeapMebibytes = 1024;
 
   @Option(names = "--profile", description = "The simulator's latency profile.")
@@ -79,15 +85,16 @@ public final class CapacityCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (itemCount < 100 || windowSeconds < 1) {
+    if (itemCount < 100 || serverCount < 2 || windowSeconds < 1) {
       throw new ParameterException(
           spec.commandLine(),
-          "--count is %d and --window-seconds is %d; they must be at least 100 and 1"
-              .formatted(itemCount, windowSeconds));
+          "--count is %d, --servers %d and --window-seconds %d; they must be at least 100, 2 and 1"
+              .formatted(itemCount, serverCount, windowSeconds));
     }
     CapacityReport report = new CapacityReport(spec.commandLine().getOut());
     try (LocalCluster cluster =
             LocalCluster.newBuilder()
+                .setServerCount(serverCount)
                 .setLayout(layout)
                 .setProfile(Profile.parse(profile))
                 .setServerHeapMebibytes(serverHeapMebibytes)
@@ -100,7 +107,13 @@ public final class CapacityCommand implements Callable<Integer> {
       StoredDataRun stored = new StoredDataRun(cluster, client, report, window, itemCount);
       OverloadRun overload = new OverloadRun(cluster, client, report, window, itemCount);
       switch (dataKind) {
-        case DELAYED -> stored.runPhases(new DelayedMessages(client, cluster, itemCount));
+        case DELAYED ->
+            stored.runPhases(
+                new DelayedMessages(
+                    client, cluster, itemCount, CheckedQueue.SMALL_BODY_BYTES, itemCount / 100));
+        case DUE ->
+            stored.runPhases(
+                new DelayedMessages(client, cluster, itemCount, DUE_BODY_BYTES, itemCount));
         case DEAD -> stored.runPhases(new DeadLetters(client, itemCount));
         case BLOCKED -> stored.runPhases(new TasksOfHeldKey(client, itemCount));
         case KEYS -> stored.runPhases(new IdleKeys(client, itemCount, layout));

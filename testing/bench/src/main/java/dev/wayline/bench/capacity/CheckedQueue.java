@@ -32,17 +32,24 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 
-/** A queue of numbered 20-byte messages. It throws when an answer is wrong. */
+/** A queue of numbered messages. It throws when an answer is wrong. */
 final class CheckedQueue {
   static final int BATCH_SIZE = 1000;
   static final int THREAD_COUNT = 24;
+  static final int SMALL_BODY_BYTES = 20;
   private static final int WAIT_MILLIS = 1000;
   private static final Duration RECEIVE_TIMEOUT = Duration.ofMinutes(2);
 
   private final BlockingClient client;
   private final String name;
+  private final int bodyBytes;
 
   CheckedQueue(BlockingClient client, String name) {
+    this(client, name, SMALL_BODY_BYTES);
+  }
+
+  CheckedQueue(BlockingClient client, String name, int bodyBytes) {
+    this.bodyBytes = bodyBytes;
     this.client = client;
     this.name = name;
   }
@@ -64,7 +71,7 @@ final class CheckedQueue {
         (batchStart, batchEnd) -> {
           var enqueue = EnqueueRequest.newBuilder().setQueue(name);
           for (int index = batchStart; index < batchEnd; index++) {
-            String body = Strings.padStart(Integer.toString(index), 20, '0');
+            String body = Strings.padStart(Integer.toString(index), bodyBytes, '0');
             enqueue.addMessages(createMessage.apply(index).setBody(ByteString.copyFromUtf8(body)));
           }
           client.runRequest(Request.newBuilder().setEnqueue(enqueue));

@@ -16,9 +16,12 @@ final class DelayedMessages implements StoredData {
   private final CheckedQueue queue;
   private final LocalCluster cluster;
   private final int count;
+  private final int drainedCount;
 
-  DelayedMessages(BlockingClient client, LocalCluster cluster, int count) {
-    queue = new CheckedQueue(client, "delayed");
+  DelayedMessages(
+      BlockingClient client, LocalCluster cluster, int count, int bodyBytes, int drainedCount) {
+    queue = new CheckedQueue(client, "delayed", bodyBytes);
+    this.drainedCount = drainedCount;
     this.cluster = cluster;
     this.count = count;
   }
@@ -41,7 +44,6 @@ final class DelayedMessages implements StoredData {
 
   @Override
   public void consumeItems(BiConsumer<String, Runnable> stepRunner) {
-    int drainedCount = count / 100;
     for (int server = 0; server < cluster.getServerCount(); server++) {
       cluster.setClockOffset(server, Duration.ofMillis(MIN_DELAY_MILLIS).plusMillis(drainedCount));
     }

@@ -19,10 +19,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Takes leases or deliveries until the servers refuse them, and restarts a server. Everything that
- * was granted must still be valid, as must some short leases that are renewed all the time.
+ * Takes leases or deliveries until the servers refuse them, and kills one server and then all but
+ * one. Everything that was granted must still be valid, as must some short leases that are renewed
+ * all the time.
  */
 record OverloadRun(
     LocalCluster cluster,
@@ -93,8 +95,9 @@ record OverloadRun(
 
       report.addFigure(
           "failover_renew_p99_ms", renewals.measureP99Millis(window, () -> cluster.killServer(0)));
-      cluster.startServer(0);
-      report.measureDuration("release", () -> runForAll.accept(Granted::release));
+      IntStream.range(1, cluster.getServerCount() - 1).forEach(cluster::killServer);
+      report.measureDuration("survivor_release", () -> runForAll.accept(Granted::release));
+      cluster.startServers();
       report.measureDuration(
           "next_lease",
           () -> client.releaseLease("next", client.acquireLease("next", Limits.MAX_TTL_MILLIS)));
