@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The outcomes of a root's recent requests. They expire one generation at a time. */
+/** The outcomes of a root's recent requests. They expire one period at a time. */
 public final class RequestRecords {
   /** The deduplication window plus the longest attempt. */
   public static final long RETENTION_MILLIS =
@@ -23,14 +23,14 @@ public final class RequestRecords {
   private static final int MAX_FLUSHED_BYTES = 16 << 20;
 
   /** Oldest first. */
-  private final List<RecordGeneration> generations = new ArrayList<>(1);
+  private final List<RecordPeriod> periods = new ArrayList<>(1);
 
   private final SpaceMap space;
   private final MemoryAccount memory;
   private long horizonMillis;
 
-  /** The end of a generation's log, after its first {@code keptPartCount} stored parts. */
-  record Suffix(RecordGeneration generation, int keptPartCount, ByteString data) {}
+  /** The end of a period's log, after its first {@code keptPartCount} stored parts. */
+  record Suffix(RecordPeriod period, int keptPartCount, ByteString data) {}
 
   RequestRecords(SpaceMap space, MemoryAccount memory, long horizonMillis) {
     this.space = space;
@@ -44,8 +44,8 @@ public final class RequestRecords {
   }
 
   public @Nullable Outcome findOutcome(RequestKey request) {
-    for (RecordGeneration generation : generations) {
-      Outcome outcome = generation.findOutcome(request);
+    for (RecordPeriod period : periods) {
+      Outcome outcome = period.findOutcome(request);
       if (outcome != null) {
         return outcome;
       }
@@ -54,36 +54,36 @@ public final class RequestRecords {
   }
 
   public boolean hasFormat1Record(RequestKey request) {
-    return generations.stream()
-        .anyMatch(generation -> generation.isFormat1() && generation.findOutcome(request) != null);
+    return periods.stream()
+        .anyMatch(period -> period.isFormat1() && period.findOutcome(request) != null);
   }
 
   public boolean hasAnyFormat1Record() {
-    return !generations.isEmpty() && generations.getFirst().isFormat1();
+    return !periods.isEmpty() && periods.getFirst().isFormat1();
   }
 
   public void addRecord(RequestKey request, Outcome outcome, long clockMillis) {
-    if (generations.isEmpty() || generations.getLast().isFull(clockMillis)) {
-      if (!generations.isEmpty()) {
-        changeNewest(RecordGeneration::trimToSize);
+    if (periods.isEmpty() || periods.getLast().isFull(clockMillis)) {
+      if (!periods.isEmpty()) {
+        changeNewest(RecordPeriod::trimToSize);
       }
-      addGeneration(new RecordGeneration(clockMillis));
+      addPeriod(new RecordPeriod(clockMillis));
     }
-    changeNewest(generation -> generation.addRecord(request, outcome, clockMillis));
+    changeNewest(period -> period.addRecord(request, outcome, clockMillis));
   }
 
   public long getMemoryBytes() {
-    return generations.stream().mapToLong(RecordGeneration::getMemoryBytes).sum();
+    return periods.stream().mapToLong(RecordPeriod::getMemoryBytes).sum();
   }
 
   public boolean hasExpired(long clockMillis) {
-    return !generations.isEmpty()
-        && clockMillis - generations.getFirst().getLastClockMillis() > RETENTION_MILLIS;
+    return !periods.isEmpty()
+        && clockMillis - periods.getFirst().getLastClockMillis() > RETENTION_MILLIS;
   }
 
   void removeExpired(long clockMillis) {
     while (hasExpired(clockMillis)) {
-      RecordGeneration expired = generations.removeFirst();
+      RecordPeriod expired = periods.removeFirst();
       horizonMillis = Math.max(horizonMillis, expired.getMaxRequestTimeMillis());
       expired.parts.forEach(space::removeRecordPart);
       memory.addRecordBytes(-expired.getMemoryBytes());
@@ -97,24 +97,24 @@ public final class RequestRecords {
         stored = stored.concat(parts.next());
         space.addRecordPart(part);
       }
-      addGeneration(new RecordGeneration(log, stored.concat(log.getTail())));
+      addPeriod(new RecordPeriod(log, stored.concat(log.getTail())));
     }
   }
 
   void addToVersion(RootVersion.Builder version) {
     version.setRequestHorizonMs(horizonMillis);
-    generations.forEach(generation -> version.addRecordLogs(generation.toStored()));
+    periods.forEach(period -> version.addRecordLogs(period.toStored()));
   }
 
   long countTailBytes() {
-    return generations.stream()
-        .mapToLong(generation -> generation.getBytesAfter(generation.parts.size()).size())
+    return periods.stream()
+        .mapToLong(period -> period.getBytesAfter(period.parts.size()).size())
         .sum();
   }
 
   boolean hasPartIn(LongPredicate isSelectedNonce) {
-    return generations.stream()
-        .flatMap(generation -> generation.parts.stream())
+    return periods.stream()
+        .flatMap(period -> period.parts.stream())
         .anyMatch(part -> isSelectedNonce.test(part.getObject().getNonce()));
   }
 
@@ -122,11 +122,11 @@ public final class RequestRecords {
   List<Suffix> selectSuffixes(LongPredicate isEvacuated) {
     List<Suffix> suffixes = new ArrayList<>();
     int byteCount = 0;
-    for (RecordGeneration generation : generations.reversed()) {
-      int keptCount = countKeptParts(generation, isEvacuated);
-      ByteString data = generation.getBytesAfter(keptCount);
+    for (RecordPeriod period : periods.reversed()) {
+      int keptCount = countKeptParts(period, isEvacuated);
+      ByteString data = period.getBytesAfter(keptCount);
       if (!data.isEmpty() && byteCount < MAX_FLUSHED_BYTES) {
-        suffixes.add(new Suffix(generation, keptCount, data));
+        suffixes.add(new Suffix(period, keptCount, data));
         byteCount += data.size();
       }
     }
@@ -134,8 +134,8 @@ public final class RequestRecords {
   }
 
   void publishSuffix(Suffix suffix, Payload location) {
-    List<Payload> parts = suffix.generation.parts;
-    if (generations.contains(suffix.generation)) {
+    List<Payload> parts = suffix.period.parts;
+    if (periods.contains(suffix.period)) {
       while (parts.size() > suffix.keptPartCount) {
         space.removeRecordPart(parts.removeLast());
       }
@@ -144,11 +144,11 @@ public final class RequestRecords {
     }
   }
 
-  private int countKeptParts(RecordGeneration generation, LongPredicate isEvacuated) {
-    List<Payload> parts = generation.parts;
-    long newerBytes = generation.getBytesAfter(parts.size()).size();
-    // A generation that no longer grows becomes one part, so that a load needs few requests.
-    if (!generation.equals(generations.getLast()) && (parts.size() > 1 || newerBytes > 0)) {
+  private int countKeptParts(RecordPeriod period, LongPredicate isEvacuated) {
+    List<Payload> parts = period.parts;
+    long newerBytes = period.getBytesAfter(parts.size()).size();
+    // A period that no longer grows becomes one part, so that a load needs few requests.
+    if (!period.equals(periods.getLast()) && (parts.size() > 1 || newerBytes > 0)) {
       return 0;
     }
     int keptCount = parts.size();
@@ -163,13 +163,13 @@ public final class RequestRecords {
     return keptCount;
   }
 
-  private void addGeneration(RecordGeneration generation) {
-    generations.add(generation);
-    memory.addRecordBytes(generation.getMemoryBytes());
+  private void addPeriod(RecordPeriod period) {
+    periods.add(period);
+    memory.addRecordBytes(period.getMemoryBytes());
   }
 
-  private void changeNewest(Consumer<RecordGeneration> change) {
-    RecordGeneration newest = generations.getLast();
+  private void changeNewest(Consumer<RecordPeriod> change) {
+    RecordPeriod newest = periods.getLast();
     long previousBytes = newest.getMemoryBytes();
     change.accept(newest);
     memory.addRecordBytes(newest.getMemoryBytes() - previousBytes);

@@ -20,29 +20,29 @@ final class Tree {
   static final int MERGE_FACTOR = 4;
 
   /** The objects of an inline row, with and without those of its decoded entry. */
-  private static final int PAGED_SLOT_BYTES = 430;
+  private static final int PAGED_ROW_OVERHEAD_BYTES = 430;
 
-  private static final int RESIDENT_SLOT_BYTES = 100;
+  private static final int RESIDENT_ROW_OVERHEAD_BYTES = 100;
 
   /** Oldest first. */
   final List<Layer> layers = new ArrayList<>();
 
-  private final Map<RowKey, Slot> inlineSlots = new LinkedHashMap<>(4);
+  private final Map<RowKey, InlineRow> inlineRows = new LinkedHashMap<>(4);
 
-  /** The same slots, for scans. The resident tree sorts them only on demand. */
-  private final @Nullable NavigableMap<RowKey, Slot> sortedSlots;
+  /** The same rows, for scans. The resident tree sorts them only on demand. */
+  private final @Nullable NavigableMap<RowKey, InlineRow> sortedRows;
 
   private final MemoryAccount memory;
-  private final int slotBytes;
+  private final int rowOverheadBytes;
   private long inlineBytes;
 
-  private static final class Slot {
+  private static final class InlineRow {
     Row row;
 
     /** Whether a removal needs a tombstone. */
     boolean mayBeInLayer;
 
-    Slot(Row row, boolean mayBeInLayer) {
+    InlineRow(Row row, boolean mayBeInLayer) {
       this.row = row;
       this.mayBeInLayer = mayBeInLayer;
     }
@@ -50,8 +50,8 @@ final class Tree {
 
   Tree(StoredTree stored, boolean isPaged, MemoryAccount memory) {
     this.memory = memory;
-    slotBytes = isPaged ? PAGED_SLOT_BYTES : RESIDENT_SLOT_BYTES;
-    sortedSlots = isPaged ? new TreeMap<>() : null;
+    rowOverheadBytes = isPaged ? PAGED_ROW_OVERHEAD_BYTES : RESIDENT_ROW_OVERHEAD_BYTES;
+    sortedRows = isPaged ? new TreeMap<>() : null;
     stored.getLayersList().forEach(layer -> layers.add(new Layer(layer)));
     stored.getRowsList().forEach(encoded -> putRow(new Row(encoded), !layers.isEmpty()));
   }
@@ -59,57 +59,57 @@ final class Tree {
   StoredTree toStored() {
     StoredTree.Builder stored = StoredTree.newBuilder();
     layers.forEach(layer -> stored.addLayers(layer.stored));
-    inlineSlots.values().forEach(slot -> stored.addRows(slot.row.getEncoded()));
+    inlineRows.values().forEach(inline -> stored.addRows(inline.row.getEncoded()));
     return stored.build();
   }
 
   /** Stores a row or a tombstone. {@code isReplacement} says whether its key had an entry. */
   void putRow(Row row, boolean isReplacement) {
-    Slot slot = inlineSlots.get(row.getKey());
-    if (slot == null) {
-      slot = new Slot(row, isReplacement);
-      inlineSlots.put(row.getKey(), slot);
-      if (sortedSlots != null) {
-        sortedSlots.put(row.getKey(), slot);
+    InlineRow inline = inlineRows.get(row.getKey());
+    if (inline == null) {
+      inline = new InlineRow(row, isReplacement);
+      inlineRows.put(row.getKey(), inline);
+      if (sortedRows != null) {
+        sortedRows.put(row.getKey(), inline);
       }
     } else {
-      countInline(slot.row, -1);
-      slot.row = row;
+      countInline(inline.row, -1);
+      inline.row = row;
     }
     countInline(row, 1);
-    if (!slot.mayBeInLayer && row.isTombstone()) {
+    if (!inline.mayBeInLayer && row.isTombstone()) {
       removeInline(row);
     }
   }
 
   @Nullable Row getInline(RowKey key) {
-    Slot slot = inlineSlots.get(key);
-    return slot == null ? null : slot.row;
+    InlineRow inline = inlineRows.get(key);
+    return inline == null ? null : inline.row;
   }
 
   Iterator<Row> iterateInline(RowKey start) {
-    return Iterators.transform(listSorted(start).iterator(), slot -> slot.row);
+    return Iterators.transform(listSorted(start).iterator(), inline -> inline.row);
   }
 
   /** Returns the size that the inline rows have in a layer, without the payloads that move. */
   long estimateFlushedBytes(ToIntFunction<Row> countMovedBytes) {
     long byteCount = inlineBytes;
-    for (Slot slot : inlineSlots.values()) {
-      byteCount -= countMovedBytes.applyAsInt(slot.row);
+    for (InlineRow inline : inlineRows.values()) {
+      byteCount -= countMovedBytes.applyAsInt(inline.row);
     }
     return byteCount;
   }
 
-  private Collection<Slot> listSorted(RowKey start) {
-    if (sortedSlots != null) {
-      return sortedSlots.tailMap(start, true).values();
+  private Collection<InlineRow> listSorted(RowKey start) {
+    if (sortedRows != null) {
+      return sortedRows.tailMap(start, true).values();
     }
-    List<Slot> slots = new ArrayList<>(inlineSlots.values());
+    List<InlineRow> rows = new ArrayList<>(inlineRows.values());
     if (!start.equals(RowKey.MIN)) {
-      slots.removeIf(slot -> slot.row.getKey().isBefore(start));
+      rows.removeIf(inline -> inline.row.getKey().isBefore(start));
     }
-    slots.sort((first, second) -> first.row.getKey().compareTo(second.row.getKey()));
-    return slots;
+    rows.sort((first, second) -> first.row.getKey().compareTo(second.row.getKey()));
+    return rows;
   }
 
   long countLayerBytes() {
@@ -118,8 +118,7 @@ final class Tree {
 
   /** Includes replaced rows and tombstones. */
   long countRows() {
-    return inlineSlots.size()
-        + layers.stream().mapToLong(layer -> layer.stored.getRowCount()).sum();
+    return inlineRows.size() + layers.stream().mapToLong(layer -> layer.stored.getRowCount()).sum();
   }
 
   long getInlineBytes() {
@@ -130,21 +129,21 @@ final class Tree {
   List<Row> beginFlush(long maxBytes) {
     List<Row> rows = new ArrayList<>();
     long byteCount = 0;
-    for (Slot slot : listSorted(RowKey.MIN)) {
+    for (InlineRow inline : listSorted(RowKey.MIN)) {
       if (byteCount >= maxBytes) {
         break;
       }
-      slot.mayBeInLayer = true;
-      rows.add(slot.row);
-      byteCount += slot.row.getSize();
+      inline.mayBeInLayer = true;
+      rows.add(inline.row);
+      byteCount += inline.row.getSize();
     }
     return rows;
   }
 
   void removeInline(Row row) {
-    inlineSlots.remove(row.getKey());
-    if (sortedSlots != null) {
-      sortedSlots.remove(row.getKey());
+    inlineRows.remove(row.getKey());
+    if (sortedRows != null) {
+      sortedRows.remove(row.getKey());
     }
     countInline(row, -1);
   }
@@ -153,7 +152,7 @@ final class Tree {
     long byteCount = sign * row.getSize();
     inlineBytes += byteCount;
     // An inline row is in memory both decoded and encoded.
-    memory.addBytes(sign * slotBytes + 2 * byteCount);
+    memory.addBytes(sign * rowOverheadBytes + 2 * byteCount);
   }
 
   /**

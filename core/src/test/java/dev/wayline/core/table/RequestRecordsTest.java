@@ -43,7 +43,7 @@ class RequestRecordsTest {
   }
 
   @Test
-  void keepsGenerationUntilItsNewestRecordExpires() {
+  void keepsPeriodUntilItsNewestRecordExpires() {
     records.addRecord(createRequest(1), Outcomes.ACCEPTED, 0);
     records.addRecord(createRequest(2), Outcomes.ACCEPTED, 1000);
     records.removeExpired(1000 + RequestRecords.RETENTION_MILLIS);

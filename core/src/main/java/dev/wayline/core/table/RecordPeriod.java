@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * request hash (12) | fingerprint (4) | length-delimited Outcome
  * </pre>
  */
-final class RecordGeneration {
+final class RecordPeriod {
   private static final long PERIOD_MILLIS = 75_000;
   private static final int LOW_OFFSET = 8;
   private static final int FINGERPRINT_OFFSET = 12;
@@ -47,13 +47,13 @@ final class RecordGeneration {
   /** Open addressing. A cell is 8 hash bits, which spare most log reads, and the offset plus 1. */
   private int[] index = new int[8];
 
-  RecordGeneration(long clockMillis) {
+  RecordPeriod(long clockMillis) {
     firstClockMillis = clockMillis;
     hasPublicFingerprints = true;
     log = new byte[64];
   }
 
-  RecordGeneration(RecordLog stored, ByteString content) {
+  RecordPeriod(RecordLog stored, ByteString content) {
     firstClockMillis = stored.getFirstClockMs();
     hasPublicFingerprints = stored.getHasPublicFingerprints();
     lastClockMillis = stored.getLastClockMs();
@@ -91,7 +91,7 @@ final class RecordGeneration {
   }
 
   @Nullable Outcome findOutcome(RequestKey request) {
-    // This spares a new request the cache misses in all older generations.
+    // This spares a new request the cache misses in all older periods.
     if (hasPublicFingerprints && request.getTimeMs() > maxRequestTimeMillis) {
       return null;
     }
