@@ -1,6 +1,8 @@
 package dev.wayline.bench.capacity;
 
+import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReleaseRequest;
@@ -114,6 +116,17 @@ final class BlockingClient implements AutoCloseable {
 
   long acquireLease(String key, int ttlMillis) {
     return runRequest(newAcquire(key, ttlMillis)).getAcquire().getToken();
+  }
+
+  /** As {@link #acquireLease}, but waits for as long as request records can fill the memory. */
+  long acquireWhenAdmitted(String key, int ttlMillis) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Reply reply;
+    do {
+      reply = selectClient().send(newAcquire(key, ttlMillis).build()).join();
+    } while (isOverloaded(reply.response())
+        && stopwatch.elapsed().toMillis() < 2L * Limits.DEDUPLICATION_WINDOW_MILLIS);
+    return reply.toOutcome().getOrThrow().getAcquire().getToken();
   }
 
   void renewLease(String key, long token) {

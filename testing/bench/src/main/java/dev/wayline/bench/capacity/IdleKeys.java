@@ -25,7 +25,7 @@ record IdleKeys(BlockingClient client, int count, Layout layout) implements Stor
         layout == Layout.PACKED ? 12_000 : 1500,
         index -> {
           String key = getKey(index);
-          long token = client.acquireLease(key, Limits.MAX_TTL_MILLIS);
+          long token = client.acquireWhenAdmitted(key, Limits.MAX_TTL_MILLIS);
           var put = PutStateRequest.newBuilder().setKey(key).setToken(token).setRelease(true);
           client.runRequest(
               Request.newBuilder().setPutState(put.setData(ByteString.copyFromUtf8(key))));
