@@ -24,6 +24,9 @@ public final class Limits {
   /** Applies to the bodies, keys and attributes of one request's messages or follow-ups. */
   public static final int MAX_BATCH_BYTES = 8 << 20;
 
+  /** Applies to a page of listed messages, and to the {@code message_ids} of one request. */
+  public static final int MAX_MESSAGE_PAGE_SIZE = 1000;
+
   public static final long MAX_STATE_BYTES = 1L << 30;
 
   /** A larger value must be streamed with {@code PutState}. */

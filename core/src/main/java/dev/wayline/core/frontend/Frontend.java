@@ -87,6 +87,8 @@ public final class Frontend {
         case CONFIGURE_QUEUE -> queues.configureQueue(attempt, request.getConfigureQueue());
         case GET_QUEUE -> queues.getQueue(attempt, request.getGetQueue());
         case LIST_QUEUES -> queues.listQueues(attempt, request.getListQueues());
+        case LIST_MESSAGES -> queues.listMessages(attempt, request.getListMessages());
+        case DELETE_MESSAGES -> queues.deleteMessages(attempt, request.getDeleteMessages());
         case PURGE_QUEUE -> queues.purgeQueue(attempt, request.getPurgeQueue());
         case REDRIVE_QUEUE -> queues.redriveQueue(attempt, request.getRedriveQueue());
         case DELETE_QUEUE -> queues.deleteQueue(attempt, request.getDeleteQueue());

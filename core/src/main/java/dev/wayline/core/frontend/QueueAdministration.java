@@ -3,9 +3,10 @@ package dev.wayline.core.frontend;
 import com.google.common.collect.Lists;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.ConfigureQueueRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.MessageCountResponse;
@@ -24,7 +25,6 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.QueueCounts;
-import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -89,6 +89,14 @@ final class QueueAdministration {
                                 reply.getQueuesList(), QueueAdministration::describeQueue)))));
   }
 
+  void listMessages(Attempt attempt, ListMessagesRequest request) {
+    new MessageListing(directory, attempt, request).startRound();
+  }
+
+  void deleteMessages(Attempt attempt, DeleteMessagesRequest request) {
+    MessageEdit.deleteMessages(directory, attempt, request);
+  }
+
   void purgeQueue(Attempt attempt, PurgeQueueRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
@@ -100,6 +108,10 @@ final class QueueAdministration {
   }
 
   void redriveQueue(Attempt attempt, RedriveQueueRequest request) {
+    if (request.getMessageIdsCount() > 0) {
+      MessageEdit.redriveMessages(directory, attempt, request);
+      return;
+    }
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     runSteps(
@@ -202,12 +214,9 @@ final class QueueAdministration {
                   }
                 }),
         next,
-        failure -> {
-          // The catalog or another partition may have applied its part.
-          boolean isPartial =
-              !command.hasGetCounts() && failure.getCode() != FailureCode.REQUEST_ID_CONFLICT;
-          attempt.sendFailure(isPartial ? Outcomes.toUnknown(failure) : failure);
-        });
+        failure ->
+            attempt.sendFailure(
+                command.hasGetCounts() ? failure : PartitionCaller.toPartialFailure(failure)));
   }
 
   private static MessageCountResponse sumCounts(List<Reply> replies) {

@@ -13,6 +13,7 @@ import dev.wayline.core.table.TreeReader;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,10 @@ public final class Lane {
     return end;
   }
 
+  RowRange getRange() {
+    return new RowRange(messageCount == 0 ? end : start, end);
+  }
+
   /** Returns {@link Long#MAX_VALUE} for an empty lane. */
   public long getFirstReadyWallMillis() {
     return messageCount == 0 ? Long.MAX_VALUE : firstReadyWallMillis;
@@ -112,6 +117,9 @@ public final class Lane {
       addToHead(key, entry);
     }
     partition.markChanged();
+    for (BiConsumer<RowKey, Entry> observer : partition.rowObservers) {
+      observer.accept(key, entry);
+    }
   }
 
   /** Returns the first row's entry, or null if there is none or it must be read first. */
@@ -132,7 +140,7 @@ public final class Lane {
   }
 
   /** Replaces {@code previous}, which must be the row's present entry. */
-  void replaceRow(RowKey key, Entry previous, @Nullable Entry remainder) {
+  public void replaceRow(RowKey key, Entry previous, @Nullable Entry remainder) {
     table.replacePaged(key, previous, remainder);
     messageCount -= MessageRules.countMessages(previous);
     partition.markChanged();
@@ -142,7 +150,7 @@ public final class Lane {
     }
     head.remove(key);
     updateStart();
-    if (head.size() <= maxHeadCount / 2) {
+    if (maxHeadCount > 0 && head.size() <= maxHeadCount / 2) {
       fillHead();
     }
   }

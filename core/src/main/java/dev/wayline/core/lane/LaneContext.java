@@ -3,20 +3,27 @@ package dev.wayline.core.lane;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.port.CoreLimits;
+import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /** The part of a partition that its lanes need: its root, its row keys and its stored counters. */
-public class LaneContext {
+public abstract class LaneContext {
   public final Root root;
   public final Table table;
   public final TaskScope scope;
 
   /** Whoever changes it calls {@link #markChanged}. */
   public final PartitionState.Builder state;
+
+  /** Each is told of every row that enters a lane. */
+  public final List<BiConsumer<RowKey, Entry>> rowObservers = new ArrayList<>(0);
 
   private final Digest queueDigest;
   private final Runnable onChange;
@@ -29,6 +36,8 @@ public class LaneContext {
     this.state = stored.toBuilder();
     this.onChange = onChange;
   }
+
+  public abstract int getIndex();
 
   /** Has the next commit prepare and store this partition. */
   public void markChanged() {

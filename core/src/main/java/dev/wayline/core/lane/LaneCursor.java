@@ -62,6 +62,12 @@ public final class LaneCursor {
       return List.of(new TakenMessage(MessageRules.takeMessage(first), null));
     }
     ByteString data = findData(first);
+    if (data != null && RunDeletions.hasDeletedMessages(first)) {
+      Entry compacted = RunDeletions.compactRun(first, data);
+      releaseData();
+      lane.replaceFirst(first, compacted);
+      return takeMessages(compacted, maxCount);
+    }
     return data == null
         ? List.of()
         : splitRun(first, data, Math.min(maxCount, first.getRun().getRemainingCount()));

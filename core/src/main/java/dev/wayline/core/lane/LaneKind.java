@@ -11,7 +11,7 @@ public enum LaneKind {
   RETRIED(2),
   /** The due time, and the last sequence number. */
   DELAYED(3),
-  /** The redrive count, and the sequence number. Rows with an earlier count are ready again. */
+  /** The redrive count, and the message ID. Rows with an earlier count are ready again. */
   DEAD(4),
   /**
    * The digest of the tasks' key, and the last sequence number. A retry has the partition's last

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.LaneState;
+import dev.wayline.core.proto.MessageFilter;
+import dev.wayline.core.proto.MessageId;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.PriorityLanes;
 import dev.wayline.core.table.RowKey;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lanes of one priority. Their row keys have a marker byte after the {@link LaneKind}, except
@@ -68,25 +71,53 @@ final class LaneSet {
     long sequence = MessageRules.getLastSequence(entry);
     RowKey key =
         switch (kind) {
-          case DEAD -> getDeadPrefix().withLong(sequence);
+          case DEAD -> getDeadKey(MessageIds.getId(partition.getIndex(), entry, 0));
           case DELAYED ->
               getPrefix(kind).withLong(MessageRules.getDueWallMillis(entry)).withLong(sequence);
           case RETRIED -> getPrefix(kind).withLong(partition.allocateRetryNumber());
           default -> getPrefix(kind).withLong(sequence);
         };
-    (kind == LaneKind.DEAD ? dead : getCursor(key).lane).addRow(key, entry);
+    getLane(key).addRow(key, entry);
     if (kind == LaneKind.DELAYED) {
       dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
     }
     return key;
   }
 
-  /** Returns the cursor of a fresh, retried or delayed row. */
-  LaneCursor getCursor(RowKey key) {
-    if (key.isBefore(fresh.lane.getEnd())) {
-      return fresh;
-    }
-    return key.isBefore(retried.lane.getEnd()) ? retried : delayed;
+  void replaceRow(RowKey key, Entry previous, @Nullable Entry remainder) {
+    long previousCount = delayed.lane.getMessageCount();
+    getLane(key).replaceRow(key, previous, remainder);
+    countRemoval(delayed, key, previousCount - delayed.lane.getMessageCount());
+  }
+
+  /** A dead letter's key follows from its ID, so that it is found without a scan. */
+  RowKey getDeadKey(MessageId id) {
+    RowKey key = getDeadPrefix().withLong(id.getSequence());
+    return id.getPartition() == partition.getIndex() ? key : key.withInt(id.getPartition());
+  }
+
+  boolean isDeadLetter(RowKey key) {
+    return key.startsWith(getDeadPrefix());
+  }
+
+  /** See {@link Lanes#listRanges}. */
+  List<RowRange> listRanges(MessageFilter.State state, long minSequence, long maxSequence) {
+    RowKey dueEnd = getPrefix(LaneKind.DELAYED).withLong(partition.getWallMillis() + 1);
+    return switch (state) {
+      case READY ->
+          List.of(
+              fresh
+                  .lane
+                  .getRange()
+                  .withMinStart(getPrefix(LaneKind.FRESH).withLong(minSequence))
+                  .withMaxEnd(getPrefix(LaneKind.FRESH).withLong(maxSequence).getSuccessor()),
+              retried.lane.getRange(),
+              delayed.lane.getRange().withMaxEnd(dueEnd),
+              redriven.lane.getRange());
+      case DELAYED -> List.of(delayed.lane.getRange().withMinStart(dueEnd));
+      case DEAD -> List.of(dead.getRange());
+      default -> List.of();
+    };
   }
 
   void countRemoval(LaneCursor cursor, RowKey key, long count) {
@@ -160,6 +191,16 @@ final class LaneSet {
               .setRedriven(redriven.lane.toStored())
               .setDead(dead.toStored()));
     }
+  }
+
+  private Lane getLane(RowKey key) {
+    if (key.isBefore(retried.lane.getEnd())) {
+      return key.isBefore(fresh.lane.getEnd()) ? fresh.lane : retried.lane;
+    }
+    if (key.isBefore(delayed.lane.getEnd())) {
+      return delayed.lane;
+    }
+    return key.isBefore(redriven.lane.getEnd()) ? redriven.lane : dead;
   }
 
   private LaneCursor openCursor(LaneState stored, RowKey end) {

@@ -6,6 +6,8 @@ import com.google.common.collect.Iterables;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessageFilter;
+import dev.wayline.core.proto.MessageId;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PriorityCredits;
 import dev.wayline.core.proto.PriorityLanes;
@@ -97,15 +99,33 @@ public final class Lanes {
     return key;
   }
 
-  /** Replaces a run at any position of its lane with the part that stays, or with nothing. */
-  public void replaceRun(RowKey key, Entry run, @Nullable Entry remainder) {
-    LaneSet lanes = getLaneSet(run);
-    LaneCursor cursor = lanes.getCursor(key);
-    long previousCount = cursor.lane.getMessageCount();
-    cursor.lane.replaceRow(key, run, remainder);
-    long movedCount = previousCount - cursor.lane.getMessageCount();
-    lanes.countRemoval(cursor, key, movedCount);
+  /** Replaces a row at any position of its lane with the part that stays, or with nothing. */
+  public void replaceRun(RowKey key, Entry previous, @Nullable Entry remainder) {
+    getLaneSet(previous).replaceRow(key, previous, remainder);
     listener.onMessagesReady();
+  }
+
+  /**
+   * Returns the rows in {@code state}, in no order. Where the row keys allow it, the ranges omit
+   * rows whose last sequence number is below {@code minSequence} or above {@code maxSequence}.
+   */
+  public List<RowRange> listRanges(MessageFilter.State state, long minSequence, long maxSequence) {
+    return laneSets.stream()
+        .flatMap(lanes -> lanes.listRanges(state, minSequence, maxSequence).stream())
+        .toList();
+  }
+
+  /** Returns the keys that a dead letter with {@code id} can have. */
+  public List<RowKey> listDeadKeys(MessageId id) {
+    return laneSets.stream()
+        .filter(lanes -> lanes.countDead() > 0)
+        .map(lanes -> lanes.getDeadKey(id))
+        .toList();
+  }
+
+  /** The entry alone cannot tell, because a redrive of all dead letters changes no row. */
+  public boolean isDeadLetter(RowKey key) {
+    return Iterables.any(laneSets, lanes -> lanes.isDeadLetter(key));
   }
 
   /** Returns a lane's first entry if it is in memory and due. The listener is told when it is. */

@@ -1,8 +1,17 @@
 package dev.wayline.core.lane;
 
+import com.google.common.collect.ImmutableMap;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessageId;
 import dev.wayline.core.proto.Origin;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Run;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message's ID names the partition and the sequence number of its enqueue. A message that gets
@@ -10,7 +19,69 @@ import dev.wayline.core.proto.Run;
  * a message is addressed by the number of messages that follow it.
  */
 public final class MessageIds {
+  public static final Comparator<MessageId> ORDER =
+      Comparator.comparingInt(MessageId::getPartition).thenComparingLong(MessageId::getSequence);
+
+  private static final Pattern ID_PATTERN =
+      Pattern.compile("(0|[1-9][0-9]{0,5})-([1-9][0-9]{0,17})");
+
   private MessageIds() {}
+
+  static int countIds(Entry entry) {
+    return entry.hasRun()
+        ? entry.getRun().getRemainingCount()
+        : Math.max(1, entry.getMessage().getBodyLengthsCount());
+  }
+
+  /** Returns the ID of message {@code index} of a run or batch. IDs rise with the index. */
+  public static MessageId getId(int partitionIndex, Entry entry, int index) {
+    MessageId.Builder id = MessageId.newBuilder();
+    if (!entry.getRun().hasOrigin() && !entry.getMessage().hasOrigin()) {
+      long first =
+          entry.hasRun() ? entry.getRun().getNextSequence() : entry.getMessage().getSequence();
+      return id.setPartition(partitionIndex).setSequence(first + index).build();
+    }
+    Origin origin = entry.hasRun() ? entry.getRun().getOrigin() : entry.getMessage().getOrigin();
+    int distance = getDistance(origin, countIds(entry) - 1 - index);
+    return id.setPartition(origin.getPartition())
+        .setSequence(origin.getLastSequence() - distance)
+        .build();
+  }
+
+  /**
+   * Returns those of {@code ids}, which are in {@link #ORDER}, that {@code entry} has, by index.
+   */
+  public static Map<Integer, MessageId> findIds(
+      int partitionIndex, Entry entry, NavigableSet<MessageId> ids) {
+    int count = countIds(entry);
+    MessageId lowest = ids.ceiling(getId(partitionIndex, entry, 0));
+    if (lowest == null || ORDER.compare(lowest, getId(partitionIndex, entry, count - 1)) > 0) {
+      return ImmutableMap.of();
+    }
+    ImmutableMap.Builder<Integer, MessageId> found = ImmutableMap.builder();
+    for (int index = 0; index < count; index++) {
+      MessageId id = getId(partitionIndex, entry, index);
+      if (ids.contains(id)) {
+        found.put(index, id);
+      }
+    }
+    return found.buildOrThrow();
+  }
+
+  /** Returns null unless {@code text} has the form of an ID. */
+  public static @Nullable MessageId parseId(String text) {
+    Matcher matcher = ID_PATTERN.matcher(text);
+    return matcher.matches()
+        ? MessageId.newBuilder()
+            .setPartition(Integer.parseInt(matcher.group(1)))
+            .setSequence(Long.parseLong(matcher.group(2)))
+            .build()
+        : null;
+  }
+
+  public static String formatId(MessageId id) {
+    return formatId(id.getPartition(), id.getSequence());
+  }
 
   /** Returns the origin of a run that is stored in partition {@code partitionIndex}. */
   public static Origin getOrigin(Run run, int partitionIndex) {

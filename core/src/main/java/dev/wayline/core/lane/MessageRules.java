@@ -26,9 +26,7 @@ public final class MessageRules {
   }
 
   public static int countMessages(Entry entry) {
-    return entry.hasRun()
-        ? entry.getRun().getRemainingCount()
-        : Math.max(1, entry.getMessage().getBodyLengthsCount());
+    return MessageIds.countIds(entry);
   }
 
   /** Returns a number that stays the same while a run is consumed. */
@@ -39,7 +37,7 @@ public final class MessageRules {
   }
 
   /** Returns the time at which a delay ends, or 0. */
-  static long getDueWallMillis(Entry entry) {
+  public static long getDueWallMillis(Entry entry) {
     return entry.hasRun() ? entry.getRun().getDueWallMs() : entry.getMessage().getDueWallMs();
   }
 
@@ -64,7 +62,7 @@ public final class MessageRules {
   }
 
   /** Makes a row that has left its lane a candidate for delivery. */
-  static Entry takeMessage(Entry entry) {
+  public static Entry takeMessage(Entry entry) {
     QueuedMessage message = entry.getMessage();
     return message.getStatus() != Status.DEAD
         ? entry

@@ -12,11 +12,13 @@ import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.table.Row;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a partition's messages are delivered next. The woken keys and the lanes take
@@ -163,6 +165,41 @@ final class Backlog {
       missCount = hasAdvanced ? 0 : missCount + 1;
     }
     return selection.messageCount - initialCount;
+  }
+
+  /** Replaces {@code row} of any lane, which must be current, with what remains of it. */
+  void replaceRow(Row row, @Nullable Entry remainder) {
+    String key = blocked.findKey(row);
+    if (key == null) {
+      lanes.replaceRun(row.getKey(), row.getEntry(), remainder);
+    } else {
+      blocked.replaceRow(key, row, remainder);
+    }
+  }
+
+  /** Removes a delivery, unless it is a task in flight, which may have follow-ups at its key. */
+  boolean tryRemoveDelivery(Entry message) {
+    if (MessageRules.isTask(message) && MessageRules.isInFlight(message)) {
+      return false;
+    }
+    partition.replaceDelivery(message, null);
+    partition.unsent.recordEnd(message);
+    blocked.unlockKey(message);
+    return true;
+  }
+
+  /** Gives each message of {@code batch} a row, unless a dequeue is about to claim it whole. */
+  boolean trySplitBatch(Entry batch) {
+    long sequence = batch.getMessage().getSequence();
+    boolean isReturned = returnedMessages.removeIf(message -> message.getSequence() == sequence);
+    if (!isReturned && !MessageRules.isInFlight(batch)) {
+      return false;
+    }
+    List<Entry> messages = partition.splitDelivery(batch);
+    if (isReturned) {
+      messages.forEach(message -> returnDelivery(new TakenMessage(message, null)));
+    }
+    return true;
   }
 
   long countStored() {

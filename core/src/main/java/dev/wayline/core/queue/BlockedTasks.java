@@ -8,6 +8,7 @@ import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.LaneKind;
 import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.RowRange;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.port.Cancellable;
@@ -15,6 +16,7 @@ import dev.wayline.core.proto.BlockedKey;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.LaneState;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.task.KeyClient;
@@ -168,6 +170,32 @@ final class BlockedTasks {
     return tasks.getFirst();
   }
 
+  /** Returns the range that has every key's lane, unless all are empty. */
+  List<RowRange> listRanges() {
+    RowKey prefix = partition.getLanePrefix().withByte(LaneKind.BLOCKED.code);
+    return messageCount == 0 ? List.of() : List.of(new RowRange(prefix, prefix.getPrefixEnd()));
+  }
+
+  /** Returns the key in whose lane {@code row} is, or null if it is in another lane. */
+  @Nullable String findKey(Row row) {
+    Entry entry = row.getEntry();
+    String key = entry.hasRun() ? entry.getRun().getCommonKey() : entry.getMessage().getKey();
+    return cursors.containsKey(key) && row.getKey().startsWith(getLanePrefix(key)) ? key : null;
+  }
+
+  boolean isWoken(String key) {
+    return wokenKeys.contains(key);
+  }
+
+  /** Replaces {@code row}, at any position of the lane of {@code key}, with what remains of it. */
+  void replaceRow(String key, Row row, @Nullable Entry remainder) {
+    Lane lane = getCursor(key).lane;
+    long previousCount = lane.getMessageCount();
+    lane.replaceRow(row.getKey(), row.getEntry(), remainder);
+    onRemoved(key, previousCount - lane.getMessageCount());
+    listener.onMessagesReady();
+  }
+
   void releaseData() {
     cursors.values().forEach(LaneCursor::releaseData);
   }
@@ -276,7 +304,7 @@ final class BlockedTasks {
     return requireNonNull(cursors.get(key));
   }
 
-  private RowKey getLanePrefix(String key) {
+  RowKey getLanePrefix(String key) {
     return partition
         .getLanePrefix()
         .withByte(LaneKind.BLOCKED.code)

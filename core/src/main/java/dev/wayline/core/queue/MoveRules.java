@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.lane.MessageIds;
+import dev.wayline.core.lane.RunDeletions;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
@@ -82,6 +83,11 @@ final class MoveRules {
    */
   static Decision splitRun(
       QueueRoutes routes, int partitionIndex, int plainIndex, Entry entry, ByteString data) {
+    if (RunDeletions.hasDeletedMessages(entry)) {
+      Entry compacted = RunDeletions.compactRun(entry, data);
+      return splitRun(
+          routes, partitionIndex, plainIndex, compacted, compacted.getPayload().getData());
+    }
     Run run = entry.getRun();
     Origin origin = MessageIds.getOrigin(run, partitionIndex);
     Map<Integer, Part> parts = new TreeMap<>();

@@ -75,7 +75,8 @@ final class Partition extends LaneContext {
     return reference;
   }
 
-  int getIndex() {
+  @Override
+  public int getIndex() {
     return reference.getIndex();
   }
 

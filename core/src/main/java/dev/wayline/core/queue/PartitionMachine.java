@@ -14,6 +14,7 @@ import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessagePage;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionState;
@@ -24,6 +25,7 @@ import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -45,9 +47,11 @@ final class PartitionMachine {
   private final LoadReporter load;
   private final PurgeCleaner cleaner;
   private final MessageMover mover;
+  private final MessageEditor editor;
   private final QueueSizer sizer;
   private final Coordinator coordinator;
   private final HeldPollCounts heldPolls = new HeldPollCounts();
+  private final List<Call> listingCalls = new ArrayList<>(0);
   private boolean isEvicted;
 
   PartitionMachine(
@@ -70,6 +74,7 @@ final class PartitionMachine {
     enqueuer = new Enqueuer(partition, keys, consumers, load, mover, this::updateQueue);
     settlement = new Settlement(partition, keys, backlog, outbox);
     cleaner = new PurgeCleaner(partition);
+    editor = new MessageEditor(partition, consumers, outbox, this::getMoveSpan);
   }
 
   /** Restores a delivery or a blocked key. Deliveries must come first. */
@@ -131,6 +136,9 @@ final class PartitionMachine {
       case GET_COUNTS -> backlog.getLanes().updateDueCounts(() -> sendCounts(call));
       case PURGE -> applyPurge(call);
       case REDRIVE -> applyCounted(call, () -> backlog.getLanes().redriveDeadLetters());
+      case LIST_MESSAGES -> listMessages(call);
+      case REDRIVE_MESSAGES -> editor.editMessages(call, command.getRedriveMessages());
+      case DELETE_MESSAGES -> editor.editMessages(call, command.getDeleteMessages());
       case AWAIT_LOAD -> load.awaitLoad(call);
       case WAKE_COORDINATOR -> {
         coordinator.wakeFor(command.getWakeCoordinator());
@@ -198,6 +206,8 @@ final class PartitionMachine {
             == 0
         && consumers.isIdle()
         && enqueuer.isIdle()
+        && editor.isIdle()
+        && listingCalls.stream().noneMatch(Call::isLive)
         && load.isIdle()
         && !backlog.getLanes().isScanningDue();
   }
@@ -289,6 +299,20 @@ final class PartitionMachine {
     }
   }
 
+  /** A listing looks for the moved messages in their new partitions, so they must have arrived. */
+  private void listMessages(Call call) {
+    enqueuer.appender.closeRun();
+    Consumer<MessagePage.Builder> sendPage =
+        page -> {
+          Reply reply =
+              Reply.newBuilder().setMessagePage(page.setHasMoves(getMoveSpan() > 0)).build();
+          outbox.awaitMoves(getDigest().high(), call::isLive, () -> root.confirmReply(call, reply));
+        };
+    listingCalls.removeIf(other -> !other.isLive());
+    listingCalls.add(call);
+    new PartitionListing(partition, backlog, call, sendPage).start();
+  }
+
   private void closeIfEmpty(Call call) {
     if (!isEmpty() || cleaner.isRunning()) {
       call.sendFailure(FailureCode.UNAVAILABLE, "must wait until the partition has drained");
@@ -350,11 +374,7 @@ final class PartitionMachine {
     consumers.claimer.releaseRetainedLeases();
     long count = backlog.clearLanes();
     for (Entry message : partition.listDeliveries()) {
-      // Only a task in flight can have been completed, and its follow-ups must not be lost.
-      if (!MessageRules.isTask(message) || !MessageRules.isInFlight(message)) {
-        partition.replaceDelivery(message, null);
-        partition.unsent.recordEnd(message);
-        backlog.blocked.unlockKey(message);
+      if (backlog.tryRemoveDelivery(message)) {
         count += MessageRules.countMessages(message);
       }
     }

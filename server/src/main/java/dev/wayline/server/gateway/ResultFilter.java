@@ -1,6 +1,7 @@
 package dev.wayline.server.gateway;
 
 import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.Request;
@@ -28,7 +29,7 @@ final class ResultFilter implements Consumer<Response> {
 
   static Consumer<Response> wrapCallback(
       Service service, Principal caller, Request request, Consumer<Response> callback) {
-    return request.hasListQueues() || request.hasGetClusterStatus()
+    return request.hasListQueues() || request.hasListMessages() || request.hasGetClusterStatus()
         ? new ResultFilter(service, caller, request, callback)
         : callback;
   }
@@ -37,6 +38,9 @@ final class ResultFilter implements Consumer<Response> {
   public void accept(Response response) {
     if (response.hasListQueues()) {
       acceptPage(response.getListQueues());
+    } else if (response.hasListMessages()) {
+      ListMessagesResponse page = Authorization.filterMessages(caller, response.getListMessages());
+      callback.accept(Response.newBuilder().setListMessages(page).build());
     } else if (response.hasGetClusterStatus()) {
       ClusterStatus status = Authorization.filterStatus(caller, response.getGetClusterStatus());
       callback.accept(Response.newBuilder().setGetClusterStatus(status).build());

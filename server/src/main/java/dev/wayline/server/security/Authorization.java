@@ -4,8 +4,12 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.MapEntry;
 import com.google.protobuf.Message;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ListMessagesResponse;
+import dev.wayline.api.v1.ListedMessage;
 import dev.wayline.api.v1.ServerStatus;
 import java.util.List;
 
@@ -47,6 +51,29 @@ public final class Authorization {
               .addAllContendedLeases(
                   Iterables.filter(
                       server.getContendedLeasesList(), lease -> caller.coversKey(lease.getKey()))));
+    }
+    return filtered.build();
+  }
+
+  /**
+   * Returns {@code page} as {@code caller} may see it. Only a caller that could dequeue the
+   * messages gets their contents, and the keys outside its prefixes.
+   */
+  public static ListMessagesResponse filterMessages(Principal caller, ListMessagesResponse page) {
+    if (caller.rights().compareTo(Rights.WRITE) >= 0) {
+      return page;
+    }
+    Failure denial =
+        Failures.create(
+            FailureCode.PERMISSION_DENIED,
+            "The bearer token named '%s' needs the %s right to see a message's content."
+                .formatted(caller.name(), Rights.WRITE));
+    ListMessagesResponse.Builder filtered = page.toBuilder();
+    for (ListedMessage.Builder message : filtered.getMessagesBuilderList()) {
+      message.clearBody().clearAttributes().setError(denial);
+      if (!caller.coversKey(message.getKey())) {
+        message.clearKey();
+      }
     }
     return filtered.build();
   }

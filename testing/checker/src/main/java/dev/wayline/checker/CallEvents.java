@@ -5,6 +5,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.AcquireResponse;
 import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
@@ -12,6 +13,8 @@ import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.FollowUp;
+import dev.wayline.api.v1.ListMessagesRequest;
+import dev.wayline.api.v1.ListedMessage;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.ReceiptResult;
@@ -88,6 +91,8 @@ final class CallEvents {
       case EXTEND -> addReceipts(Kind.RENEW, deliveries, response.getExtend());
       case COMPLETE -> addComplete(request.getComplete(), deliveries.getFirst(), stagedSha256);
       case PURGE_QUEUE -> addPurge(request.getPurgeQueue().getQueue());
+      case DELETE_MESSAGES -> addDeletions(request.getDeleteMessages());
+      case LIST_MESSAGES -> addListedMessages(request.getListMessages());
       case DELETE_QUEUE -> addPurge(request.getDeleteQueue().getQueue());
       default -> {}
     }
@@ -267,6 +272,37 @@ final class CallEvents {
 
   private void addPurge(String queue) {
     addEffect(newEvent(Kind.PURGE).setQueueHash((int) Digests.hashText(queue)));
+  }
+
+  private void addDeletions(DeleteMessagesRequest delete) {
+    for (String messageId : delete.getMessageIdsList()) {
+      Event.Builder event =
+          newEvent(Kind.PURGE)
+              .setQueueHash((int) Digests.hashText(delete.getQueue()))
+              .setMessageIdHash((int) Digests.hashText(messageId));
+      boolean isSpared =
+          !response.hasFailure()
+              && !response.getDeleteMessages().getMessageIdsList().contains(messageId);
+      addEffect(isSpared ? event.setOutcome(Outcome.REFUSED) : event);
+    }
+  }
+
+  private void addListedMessages(ListMessagesRequest list) {
+    for (ListedMessage message : response.getListMessages().getMessagesList()) {
+      if (message.hasError()) {
+        continue;
+      }
+      // A completed task stays in flight until its key has handed the result over.
+      boolean mayBeDone = list.getState().equals("in_flight") && !message.getKey().isEmpty();
+      long digest =
+          Digests.hashMessage(
+              list.getQueue(), message.getKey(), message.getBody(), message.getAttributesMap());
+      addObservation(
+          newEvent(Kind.LIST_MESSAGE)
+              .setBodyId(getBodyId(message.getBody()))
+              .setMessageIdHash((int) Digests.hashText(message.getMessageId()))
+              .setDigest(mayBeDone ? 0 : digest));
+    }
   }
 
   /** Returns whether the response is a success with one result for each element. */

@@ -48,7 +48,7 @@ public final class HistoryChecker implements Consumer<Event> {
       case VIOLATION -> findings.addViolation(event.getViolation());
       case PURGE -> {
         purges.add(event);
-        if (Events.isApplied(event)) {
+        if (Events.isFinal(event)) {
           // The request is settled, so its other attempts must remove nothing more.
           purges.removeIf(
               other ->

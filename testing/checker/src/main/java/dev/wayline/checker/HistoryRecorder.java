@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Turns one process's calls into {@link Event}s and routes them to checkers. Thread-safe.
  *
  * <p>The workload must record every mutation of the keys and queues that it uses, and start each
- * message body with a unique 8-byte ID.
+ * message body with a unique 8-byte ID. It may delete a message only by an ID from a recorded
+ * response.
  */
 public final class HistoryRecorder {
   public static final int BODY_ID_BYTES = Long.BYTES;

@@ -87,6 +87,7 @@ final class LeaseChecks {
         checkFencing(event, purgeMicros);
       } else if (Events.isApplied(event)
           && event.getKind() != Kind.READ
+          && event.getKind() != Kind.LIST_MESSAGE
           && event.getKind() != Kind.ENQUEUE) {
         checkToken(event);
         checkResumption(event);

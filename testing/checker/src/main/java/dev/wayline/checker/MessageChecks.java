@@ -4,11 +4,13 @@ import static dev.wayline.checker.Events.getFirstSendMicros;
 import static dev.wayline.checker.Events.getLatestEffectMicros;
 import static dev.wayline.checker.Events.getReceiveMicros;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.checker.proto.Event;
 import dev.wayline.checker.proto.Violation.Check;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,24 +22,26 @@ final class MessageChecks {
   private final List<Event> enqueues = new ArrayList<>();
   private final List<Event> deliveries = new ArrayList<>();
   private final List<Event> acks = new ArrayList<>();
+  private final List<Event> listings = new ArrayList<>(0);
   private final @Nullable Event confirmedAck;
   private final long purgeMicros;
 
   MessageChecks(History history, Collection<Event> purges) {
     this.history = history;
-    this.purges = purges;
+    this.purges = purges.isEmpty() ? List.of() : selectPurges(history, purges);
     for (Event event : history.getEvents()) {
       if (Events.mayBeApplied(event)) {
         switch (event.getKind()) {
           case ENQUEUE -> enqueues.add(event);
           case GRANT -> deliveries.add(event);
           case ACK -> acks.add(event);
+          case LIST_MESSAGE -> listings.add(event);
           default -> {}
         }
       }
     }
     this.confirmedAck = findApplied(acks);
-    this.purgeMicros = findPurgeMicros(enqueues, purges);
+    this.purgeMicros = findPurgeMicros(enqueues, this.purges);
   }
 
   /** Returns the earliest time at which a purge can have removed the message. */
@@ -68,8 +72,35 @@ final class MessageChecks {
         checkOrigin(delivery);
       }
     }
+    for (Event listing : listings) {
+      if (history.isDue(listing) && listing.getDigest() != 0) {
+        checkOrigin(listing);
+        if (confirmedAck != null && listing.getSendMicros() > getReceiveMicros(confirmedAck)) {
+          history.reportViolation(
+              Check.UNEXPLAINED_EFFECT, "listed after it was done", confirmedAck, listing);
+        }
+      }
+    }
     if (confirmedAck != null) {
       checkAfterAck(confirmedAck);
+    }
+    for (Event purge : purges) {
+      if (purge.getMessageIdHash() != 0 && Events.isApplied(purge)) {
+        checkAfterDeletion(purge);
+      }
+    }
+  }
+
+  private void checkAfterDeletion(Event deletion) {
+    for (Event event : Iterables.concat(deliveries, listings)) {
+      if (history.isDue(event) && event.getSendMicros() > getReceiveMicros(deletion)) {
+        history.reportViolation(
+            Check.DELIVERED_AFTER_PURGE, "seen after its deletion", deletion, event);
+      }
+    }
+    if (confirmedAck != null && history.isDue(confirmedAck)) {
+      history.reportViolation(
+          Check.COMPLETED_TWICE, "it was both deleted and finished", deletion, confirmedAck);
     }
   }
 
@@ -97,6 +128,7 @@ final class MessageChecks {
     }
     for (Event purge : purges) {
       if (purge.getQueueHash() == enqueue.getQueueHash()
+          && purge.getMessageIdHash() == 0
           && Events.isApplied(purge)
           && getLatestEffectMicros(enqueue) < getFirstSendMicros(purge)
           && getReceiveMicros(purge) < delivery.getSendMicros()) {
@@ -174,7 +206,24 @@ final class MessageChecks {
   void retainEvents(Set<Event> kept) {
     kept.addAll(enqueues);
     kept.addAll(acks);
+    listings.stream().findFirst().ifPresent(kept::add);
     deliveries.stream().max(Comparator.comparingLong(Event::getToken)).ifPresent(kept::add);
+  }
+
+  /** Returns {@code purges} without the deletions of other messages. */
+  private static List<Event> selectPurges(History history, Collection<Event> purges) {
+    Set<Integer> idHashes = new HashSet<>(List.of(0));
+    Set<Integer> queueHashes = new HashSet<>();
+    for (Event event : history.getEvents()) {
+      idHashes.add(event.getMessageIdHash());
+      queueHashes.add(event.getQueueHash());
+    }
+    return purges.stream()
+        .filter(
+            purge ->
+                queueHashes.contains(purge.getQueueHash())
+                    && idHashes.contains(purge.getMessageIdHash()))
+        .toList();
   }
 
   private static long findPurgeMicros(List<Event> enqueues, Collection<Event> purges) {

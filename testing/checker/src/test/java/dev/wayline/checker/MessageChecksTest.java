@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class MessageChecksTest {
   private static final String DEQUEUE = "dequeue { queue: 'q' }";
   private static final String PURGE = "purge_queue { queue: 'q' }";
+  private static final String DELETE = "delete_messages { queue: 'q' message_ids: 'm' }";
   private static final String ENQUEUED = "enqueue { message_ids: 'm' }";
   private static final String UNKNOWN = "failure { code: OUTCOME_UNKNOWN }";
   private static final String COMPLETE =
@@ -52,6 +53,54 @@ final class MessageChecksTest {
     recordEnqueue("", ENQUEUED);
     calls.recordCall("purge_queue { queue: 'other' }", "purge_queue {}");
     assertThat(calls.findViolations()).containsExactly(Check.MESSAGE_LOST);
+  }
+
+  @Test
+  void acceptsLossByDeletionOfItsId() {
+    recordEnqueue("", ENQUEUED);
+    calls.recordCall(DELETE, UNKNOWN);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsLossDespiteDeletionsThatSparedIt() {
+    recordEnqueue("", ENQUEUED);
+    calls.recordCall("delete_messages { queue: 'q' message_ids: 'other' }", UNKNOWN);
+    calls.recordAttempts(DELETE, UNKNOWN, "delete_messages {}");
+    assertThat(calls.findViolations()).containsExactly(Check.MESSAGE_LOST);
+  }
+
+  @Test
+  void detectsListingAfterDeletion() {
+    recordEnqueue("", ENQUEUED);
+    calls.recordCall(DELETE, "delete_messages { message_ids: 'm' }");
+    recordListing("");
+    assertThat(calls.findViolations()).containsExactly(Check.DELIVERED_AFTER_PURGE);
+  }
+
+  @Test
+  void detectsAckOfDeletedMessage() {
+    recordEnqueue("", ENQUEUED);
+    Delivery delivery = recordDelivery(1, "attempt: 1");
+    calls.recordCall(DELETE, "delete_messages { message_ids: 'm' }");
+    recordAck(delivery);
+    assertThat(calls.findViolations()).containsExactly(Check.COMPLETED_TWICE);
+  }
+
+  @Test
+  void detectsListingAfterAck() {
+    recordEnqueue("", ENQUEUED);
+    recordAck(recordDelivery(1, "attempt: 1"));
+    recordListing("");
+    assertThat(calls.findViolations()).containsExactly(Check.UNEXPLAINED_EFFECT);
+  }
+
+  @Test
+  void detectsChangedAttributes() {
+    recordEnqueue("attributes { key: 'a' value: '1' }", ENQUEUED);
+    recordListing("attributes { key: 'a' value: '2' }");
+    recordAck(recordDelivery(1, "attempt: 1"));
+    assertThat(calls.findViolations()).containsExactly(Check.WRONG_CONTENT, Check.WRONG_CONTENT);
   }
 
   @Test
@@ -303,6 +352,12 @@ final class MessageChecksTest {
     String response =
         "dequeue { messages { message_id: 'm' %s %s } }".formatted(formatBody(bodyId), fields);
     return calls.recordCall(DEQUEUE, response).getDequeue().getMessages(0);
+  }
+
+  private void recordListing(String fields) {
+    calls.recordCall(
+        "list_messages { queue: 'q' }",
+        "list_messages { messages { message_id: 'm' %s %s } }".formatted(formatBody(1), fields));
   }
 
   private void recordAck(Delivery delivery) {

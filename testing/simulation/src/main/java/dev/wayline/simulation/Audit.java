@@ -227,7 +227,7 @@ final class Audit {
   private boolean consumePartitions(GetQueueResponse status) {
     String queue = status.getQueue();
     if (status.getDeadCount() > 0) {
-      clients.createCall(RedriveQueueRequest.newBuilder().setQueue(queue)).awaitSuccess();
+      redriveDeadLetters(queue, status.getDeadCount());
     }
     boolean hasConsumed = false;
     DequeueRequest.Builder dequeue = DequeueRequest.newBuilder().setQueue(queue).setWaitMs(2_000);
@@ -238,6 +238,23 @@ final class Audit {
       hasConsumed = true;
     }
     return hasConsumed;
+  }
+
+  private void redriveDeadLetters(String queue, long minCount) {
+    RedriveQueueRequest.Builder redrive = RedriveQueueRequest.newBuilder().setQueue(queue);
+    if (minCount < Limits.MAX_MESSAGE_PAGE_SIZE / 2 && scheduler.getRandom().nextBoolean()) {
+      MessageOperator.listAllMessages(clients, queue, "dead", 7)
+          .forEach(message -> redrive.addMessageIds(message.getMessageId()));
+      verify(
+          redrive.getMessageIdsCount() > 0, "A listing has none of the dead letters of %s", queue);
+    }
+    long count = clients.createCall(redrive).awaitSuccess().getRedriveQueue().getMessageCount();
+    verify(
+        count >= Math.max(minCount, redrive.getMessageIdsCount()),
+        "%s redrove %s of at least %s dead letters",
+        redrive,
+        count,
+        minCount);
   }
 
   private GetQueueResponse getQueue(String queue) {

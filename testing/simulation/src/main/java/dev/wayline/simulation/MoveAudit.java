@@ -3,15 +3,21 @@ package dev.wayline.simulation;
 import static com.google.common.base.Verify.verify;
 
 import dev.wayline.api.v1.ConfigureQueueRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.checker.HistoryRecorder;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Races the moves of a backlog with the calls that must account for every message. */
 final class MoveAudit {
   private static final String QUEUE = "backlog";
+  private static final String UNUSED_ID = "0-999999";
   private static final int MAX_RACE_MILLIS = 300;
 
   private final VirtualScheduler scheduler;
@@ -24,7 +30,7 @@ final class MoveAudit {
     this.clients = clients;
   }
 
-  /** Lets a queue with a backlog grow, and meanwhile counts and then purges it. */
+  /** Lets a queue with a backlog grow, and meanwhile counts, lists and removes its messages. */
   void verifyCountsAndPurge() {
     int messageCount = random.nextInt(4, 30);
     EnqueueRequest.Builder enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
@@ -34,7 +40,9 @@ final class MoveAudit {
           .setKey("backlog" + index)
           .setBody(clients.createPayload(HistoryRecorder.BODY_ID_BYTES));
     }
-    clients.createCall(enqueue).awaitSuccess();
+    Set<String> ids =
+        new LinkedHashSet<>(
+            clients.createCall(enqueue).awaitSuccess().getEnqueue().getMessageIdsList());
     var configure =
         ConfigureQueueRequest.newBuilder()
             .setQueue(QUEUE)
@@ -43,7 +51,12 @@ final class MoveAudit {
     scheduler.runForMillis(random.drawLogUniform(1, MAX_RACE_MILLIS));
 
     while (random.nextBoolean()) {
-      verifyReadyCount(messageCount);
+      switch (random.nextInt(3)) {
+        case 0 -> verifyListing(ids);
+        case 1 -> deleteSomeMessages(ids);
+        default -> {}
+      }
+      verifyReadyCount(ids.size());
     }
     long purgedCount =
         clients
@@ -51,12 +64,32 @@ final class MoveAudit {
             .awaitSuccess()
             .getPurgeQueue()
             .getMessageCount();
-    verify(
-        purgedCount == messageCount,
-        "A purge removed %s of %s messages",
-        purgedCount,
-        messageCount);
+    verify(purgedCount == ids.size(), "A purge removed %s of %s messages", purgedCount, ids.size());
     verifyReadyCount(0);
+  }
+
+  private void verifyListing(Set<String> expectedIds) {
+    Set<String> listedIds = new TreeSet<>();
+    MessageOperator.listAllMessages(clients, QUEUE, "ready", random.drawLogUniform(1, 40))
+        .forEach(message -> listedIds.add(message.getMessageId()));
+    verify(
+        listedIds.equals(expectedIds),
+        "A listing has %s, but the queue has %s",
+        listedIds,
+        expectedIds);
+  }
+
+  private void deleteSomeMessages(Set<String> ids) {
+    List<String> selectedIds = ids.stream().filter(_ -> random.drawBoolean(0.3)).toList();
+    var delete =
+        DeleteMessagesRequest.newBuilder()
+            .setQueue(QUEUE)
+            .addAllMessageIds(selectedIds)
+            .addMessageIds(UNUSED_ID);
+    List<String> deletedIds =
+        clients.createCall(delete).awaitSuccess().getDeleteMessages().getMessageIdsList();
+    verify(selectedIds.equals(deletedIds), "A deletion removed %s of %s", deletedIds, selectedIds);
+    selectedIds.forEach(ids::remove);
   }
 
   private void verifyReadyCount(int expectedCount) {

@@ -75,6 +75,7 @@ final class Workload {
       startClients(random.nextInt(1, 3), () -> new QueueProducer(this).enqueueMessages());
       startClients(random.nextInt(1, 7), () -> new QueueConsumer(this).dequeueMessages());
       startClients(random.drawBoolean(0.4) ? 1 : 0, () -> new BacklogWorker(this).enqueueTasks());
+      startClients(random.drawBoolean(0.4) ? 1 : 0, () -> new MessageOperator(this).startListing());
     }
   }
 

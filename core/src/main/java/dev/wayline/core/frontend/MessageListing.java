@@ -1,0 +1,220 @@
+package dev.wayline.core.frontend;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.io.BaseEncoding;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.ListMessagesRequest;
+import dev.wayline.api.v1.ListMessagesResponse;
+import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.async.Join;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.MessageFilter;
+import dev.wayline.core.proto.MessagePage;
+import dev.wayline.core.proto.MessagePageToken;
+import dev.wayline.core.queue.ListingRules;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One attempt to list a page of a queue's messages. It asks all remaining partitions for their
+ * counts at once, and then reads those that fill the page at once, so its time does not grow with
+ * their number. {@link ListingRules} explains the two rounds of a listing.
+ */
+final class MessageListing {
+  private static final int DEFAULT_PAGE_SIZE = 100;
+
+  /** With the first row, which may exceed it, a page fits gRPC's default limit of 4 MiB. */
+  private static final int MAX_PAGE_BYTES = 2 << 20;
+
+  /** A page that is still empty after this many steps is returned as it is. */
+  private static final int MAX_STEP_COUNT = 3;
+
+  private static final ImmutableMap<String, MessageFilter.State> STATES_BY_NAME =
+      ImmutableMap.of(
+          "ready", MessageFilter.State.READY,
+          "delayed", MessageFilter.State.DELAYED,
+          "blocked", MessageFilter.State.BLOCKED,
+          "in_flight", MessageFilter.State.IN_FLIGHT,
+          "dead", MessageFilter.State.DEAD);
+
+  private final QueueDirectory directory;
+  private final Attempt attempt;
+  private final int pageSize;
+  private final MessagePageToken.Builder token;
+  private final Map<String, ListedMessage> messagesById = new LinkedHashMap<>();
+  private QueueRoutes queue;
+  private int stepCount;
+
+  /** Asks partition {@code index} for up to {@code maxCount} messages. */
+  private record Read(int index, int maxCount) {}
+
+  MessageListing(QueueDirectory directory, Attempt attempt, ListMessagesRequest request) {
+    this.directory = directory;
+    this.attempt = attempt;
+    queue = directory.getRoutes(Validation.checkQueue(request.getQueue()));
+    Validation.checkRange("page_size", request.getPageSize(), 0, Limits.MAX_MESSAGE_PAGE_SIZE);
+    pageSize = request.getPageSize() == 0 ? DEFAULT_PAGE_SIZE : request.getPageSize();
+    MessageFilter.State state =
+        request.getState().isEmpty()
+            ? MessageFilter.State.READY
+            : Validation.checkChoice("state", request.getState(), STATES_BY_NAME);
+    token = parseToken(request.getPageToken(), queue.digest().high(), state);
+    attempt.requireLatestLevel("ListMessages");
+  }
+
+  /**
+   * Each round reads the catalog, because moves can have reached partitions beyond an older span.
+   */
+  void startRound() {
+    attempt.sendCommand(
+        RootId.CATALOG,
+        QueueDirectory.newCommand(queue.entry().getName())
+            .setFindQueue(Command.Empty.getDefaultInstance()),
+        attempt.onSuccess(
+            reply -> {
+              queue = directory.updateQueue(reply.getQueues(0));
+              if (token.hasStart() && token.getPartition() < queue.entry().getSpan()) {
+                readPartitions(
+                    List.of(new Read(token.getPartition(), pageSize)), token.getPartition() + 1);
+              } else {
+                estimateCounts();
+              }
+            }));
+  }
+
+  private static MessagePageToken.Builder parseToken(
+      String text, long queueHash, MessageFilter.State state) {
+    if (text.isEmpty()) {
+      return MessagePageToken.newBuilder()
+          .setQueue(queueHash)
+          .setFilter(MessageFilter.newBuilder().setState(state));
+    }
+    try {
+      MessagePageToken token = MessagePageToken.parseFrom(BaseEncoding.base64Url().decode(text));
+      checkArgument(
+          token.getQueue() == queueHash
+              && token.getFilter().getState() == state
+              && token.getPartition() >= 0);
+      return token.toBuilder();
+    } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
+      throw Validation.createInvalid("page_token is not a next_page_token of this queue and state");
+    }
+  }
+
+  private void estimateCounts() {
+    token.clearStart();
+    List<Read> estimates =
+        IntStream.range(token.getPartition(), queue.entry().getSpan())
+            .mapToObj(index -> new Read(index, 0))
+            .toList();
+    sendReads(estimates, this::selectPartitions);
+  }
+
+  private void selectPartitions(List<MessagePage> estimates) {
+    MessageFilter filter = token.getFilter();
+    if (ListingRules.mayMove(filter.getState()) && filter.getLastSequencesCount() == 0) {
+      estimates.forEach(page -> token.getFilterBuilder().addLastSequences(page.getLastSequence()));
+    }
+    List<Read> reads = new ArrayList<>();
+    // A page that has messages already only looks whether the listing has ended.
+    int freeCount = messagesById.isEmpty() ? pageSize : 0;
+    int index = token.getPartition();
+    for (MessagePage estimate : estimates) {
+      if (estimate.getEstimatedCount() > 0) {
+        if (freeCount == 0) {
+          break;
+        }
+        reads.add(new Read(index, (int) Math.min(freeCount, estimate.getEstimatedCount())));
+        freeCount -= reads.getLast().maxCount;
+      }
+      index++;
+    }
+    if (!reads.isEmpty()) {
+      Read last = reads.removeLast();
+      reads.add(new Read(last.index, last.maxCount + freeCount));
+    }
+    readPartitions(reads, index);
+  }
+
+  /**
+   * The listing continues at {@code nextIndex}, unless a partition has more than it was asked for.
+   */
+  private void readPartitions(List<Read> reads, int nextIndex) {
+    sendReads(
+        reads,
+        pages -> {
+          token.setPartition(nextIndex).clearStart();
+          for (int index = 0; index < pages.size() && !token.hasStart(); index++) {
+            MessagePage page = pages.get(index);
+            page.getMessagesList().forEach(each -> messagesById.put(each.getMessageId(), each));
+            if (page.hasNext()) {
+              token.setPartition(reads.get(index).index).setStart(page.getNext());
+            }
+          }
+          finishStep();
+        });
+  }
+
+  private void finishStep() {
+    if (token.getPartition() < queue.entry().getSpan()) {
+      if (messagesById.isEmpty() && !token.hasStart() && ++stepCount < MAX_STEP_COUNT) {
+        estimateCounts();
+      } else {
+        sendPage(BaseEncoding.base64Url().omitPadding().encode(token.build().toByteArray()));
+      }
+    } else if (token.getHasMoves()
+        && ListingRules.mayMove(token.getFilter().getState())
+        && !token.getFilter().getSelectsArrivals()) {
+      token.setPartition(0).getFilterBuilder().setSelectsArrivals(true);
+      startRound();
+    } else {
+      sendPage("");
+    }
+  }
+
+  private void sendReads(List<Read> reads, Consumer<List<MessagePage>> onPages) {
+    Join.<Read, MessagePage>runAll(
+        reads,
+        (read, onPage, _) -> {
+          Command.ListMessages.Builder list =
+              Command.ListMessages.newBuilder()
+                  .setFilter(token.getFilter())
+                  .setStart(token.getStart())
+                  .setMaxCount(read.maxCount)
+                  .setMaxBytes(MAX_PAGE_BYTES / reads.size())
+                  .setMustAdvance(read.equals(reads.getFirst()));
+          PartitionCaller.sendCommand(
+              attempt,
+              queue,
+              queue.getPartition(read.index),
+              Command.newBuilder().setListMessages(list),
+              attempt.onSuccess(reply -> onPage.accept(reply.getMessagePage())));
+        },
+        pages -> {
+          token.setHasMoves(token.getHasMoves() || Iterables.any(pages, MessagePage::getHasMoves));
+          onPages.accept(pages);
+        },
+        attempt::sendFailure);
+  }
+
+  private void sendPage(String nextPageToken) {
+    attempt.sendResponse(
+        Response.newBuilder()
+            .setListMessages(
+                ListMessagesResponse.newBuilder()
+                    .addAllMessages(messagesById.values())
+                    .setNextPageToken(nextPageToken)));
+  }
+}

@@ -1,0 +1,26 @@
+package dev.wayline.core.lane;
+
+import com.google.common.collect.Comparators;
+import dev.wayline.core.table.RowKey;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** The row keys from {@code start} to before {@code end}. */
+public record RowRange(RowKey start, RowKey end) {
+  /** Returns the lowest part of {@code ranges} from {@code position} on, if there is any. */
+  public static Optional<RowRange> findNext(List<RowRange> ranges, RowKey position) {
+    return ranges.stream()
+        .map(range -> range.withMinStart(position))
+        .filter(range -> range.start.isBefore(range.end))
+        .min(Comparator.comparing(RowRange::start));
+  }
+
+  RowRange withMinStart(RowKey key) {
+    return new RowRange(Comparators.max(start, key), end);
+  }
+
+  RowRange withMaxEnd(RowKey key) {
+    return new RowRange(start, Comparators.min(end, key));
+  }
+}

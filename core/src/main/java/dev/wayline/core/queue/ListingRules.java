@@ -1,0 +1,98 @@
+package dev.wayline.core.queue;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.core.lane.MessageContent;
+import dev.wayline.core.lane.MessageIds;
+import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.MessageTraits;
+import dev.wayline.core.lane.RunDeletions;
+import dev.wayline.core.lane.Runs;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessageFilter;
+import dev.wayline.core.proto.MessageId;
+import dev.wayline.core.proto.QueuedMessage;
+import java.util.List;
+
+/**
+ * Which rows a listing has, as pure functions.
+ *
+ * <p>A message can move to a partition that the listing has passed. So the listing first notes each
+ * partition's last sequence number. Its first round has the rows up to that number, and waits for
+ * each partition's moves to arrive. Its second round has the later rows whose IDs are not later. A
+ * message moves at most once, so one of the rounds finds it.
+ */
+public final class ListingRules {
+  private ListingRules() {}
+
+  /** Only runs outside the keys' lanes move. */
+  public static boolean mayMove(MessageFilter.State state) {
+    return state == MessageFilter.State.READY || state == MessageFilter.State.DELAYED;
+  }
+
+  /** Returns the highest sequence number that the first round lists in a partition. */
+  static long getLastSequence(MessageFilter filter, int partitionIndex) {
+    if (filter.getLastSequencesCount() == 0) {
+      return Long.MAX_VALUE;
+    }
+    return partitionIndex < filter.getLastSequencesCount()
+        ? filter.getLastSequences(partitionIndex)
+        : 0;
+  }
+
+  static boolean isInRound(MessageFilter filter, int partitionIndex, Entry entry) {
+    boolean isLater = MessageRules.getLastSequence(entry) > getLastSequence(filter, partitionIndex);
+    if (!filter.getSelectsArrivals()) {
+      return !isLater;
+    }
+    MessageId id = MessageIds.getId(partitionIndex, entry, 0);
+    return isLater && id.getSequence() <= getLastSequence(filter, id.getPartition());
+  }
+
+  /** Returns the number of the entry's messages whose IDs are below {@code idSequence}. */
+  static int countBefore(int partitionIndex, Entry entry, long idSequence) {
+    int count = 0;
+    while (count < MessageRules.countMessages(entry)
+        && MessageIds.getId(partitionIndex, entry, count).getSequence() < idSequence) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns what the row says about message {@code index} of {@code entry}. */
+  static ListedMessage.Builder describeMessage(
+      int partitionIndex, Entry entry, int index, long wallMillis) {
+    QueuedMessage message = entry.getMessage();
+    return ListedMessage.newBuilder()
+        .setMessageId(MessageIds.formatId(MessageIds.getId(partitionIndex, entry, index)))
+        .setKey(entry.hasRun() ? entry.getRun().getCommonKey() : message.getKey())
+        .setAttempt(message.getAttempt() - message.getUnsentAttempts())
+        .setLastError(message.getLastError())
+        .setPriority(MessageTraits.getPriorityName(MessageTraits.getTraits(entry)))
+        .setAgeMs(Math.max(0, wallMillis - MessageRules.getReadyWallMillis(entry)))
+        .setDelayMs(Math.max(0, MessageRules.getDueWallMillis(entry) - wallMillis));
+  }
+
+  /** Completes {@code messages}, which start at {@code firstIndex}, from the entry's payload. */
+  static void addContents(
+      Entry entry, ByteString payload, int firstIndex, List<ListedMessage.Builder> messages) {
+    if (!entry.hasRun()) {
+      setContent(messages.getFirst(), MessageContent.of(entry.getMessage(), payload));
+    } else if (RunDeletions.hasDeletedMessages(entry)) {
+      Entry compacted = RunDeletions.compactRun(entry, payload);
+      addContents(compacted, compacted.getPayload().getData(), firstIndex, messages);
+    } else {
+      Runs.Reader reader = new Runs.Reader(payload, entry.getRun().getOffset());
+      for (int index = -firstIndex; index < messages.size(); index++) {
+        Runs.DecodedMessage decoded = reader.readMessage();
+        if (index >= 0) {
+          setContent(messages.get(index).setKey(decoded.key()), decoded.content());
+        }
+      }
+    }
+  }
+
+  private static void setContent(ListedMessage.Builder message, MessageContent content) {
+    message.setBody(content.getBody()).putAllAttributes(content.decodeAttributes());
+  }
+}

@@ -1,0 +1,217 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.DeleteMessagesRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.ListMessagesRequest;
+import dev.wayline.api.v1.ListMessagesResponse;
+import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Listing, redriving and deleting single messages. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class MessageListingTest {
+  private static final int HOUR_MILLIS = 3_600_000;
+  private static final List<String> STATES =
+      List.of("ready", "delayed", "blocked", "in_flight", "dead");
+
+  private final ScriptedCluster script;
+
+  MessageListingTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
+  }
+
+  @Test
+  void eachMessageIsListedInItsStateAlsoAfterARestart() {
+    List<String> ids = createMessageInEachState();
+    restartServers();
+
+    for (int index = 0; index < STATES.size(); index++) {
+      assertThat(listIds(STATES.get(index))).as(STATES.get(index)).containsExactly(ids.get(index));
+    }
+    assertThat(listMessages("dead").getFirst())
+        .extracting(ListedMessage::getKey, ListedMessage::getAttempt, ListedMessage::getLastError)
+        .containsExactly("failing", 1, "division by zero");
+    assertThat(listMessages("delayed").getFirst().getDelayMs()).isPositive();
+  }
+
+  @Test
+  void deletionRemovesAMessageInAnyStateButATaskInFlight() {
+    String taskId = enqueueMessages(List.of(script.createMessage("running"))).getFirst();
+    script.dequeueMessages(newDequeue(QUEUE));
+    List<String> ids = createMessageInEachState();
+    restartServers();
+
+    assertThat(deleteMessages(Iterables.concat(ids, List.of(taskId, "9-9")))).isEqualTo(ids);
+    assertThat(STATES.stream().flatMap(state -> listIds(state).stream())).containsExactly(taskId);
+    GetQueueResponse counts = script.getStatistics();
+    assertThat(List.of(counts.getReadyCount(), counts.getDelayedCount(), counts.getDeadCount()))
+        .containsOnly(0L);
+  }
+
+  @Test
+  void deletionsFromARunAndFromABatchLeaveTheirOtherMessages() {
+    List<String> ids = enqueueMessages(createMessages(9, ""));
+    List<Delivery> batch = script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(3));
+    deleteMessages(List.of(ids.get(1), ids.get(3), ids.get(8)));
+    deleteMessages(List.of(ids.get(5)));
+
+    assertThat(script.createAck(QUEUE, batch).awaitSuccess().getAck().getResultsList())
+        .extracting(ReceiptResult::getOk)
+        .containsExactly(true, false, true);
+    List<String> expectedIds = List.of(ids.get(4), ids.get(6), ids.get(7));
+    assertThat(listIds("ready")).isEqualTo(expectedIds);
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(9)))
+        .extracting(Delivery::getMessageId)
+        .isEqualTo(expectedIds);
+  }
+
+  @Test
+  void redriveTakesOnlyTheNamedDeadLettersAlsoAfterTheyHaveMoved() {
+    List<String> ids = enqueueMessages(createMessages(200, "key"));
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1).setPartitions(64));
+    while (script.getStatistics().getDeadCount() < ids.size()) {
+      script
+          .dequeueMessages(newDequeue(QUEUE).setMaxMessages(100).setWaitMs(0))
+          .forEach(this::failDelivery);
+    }
+    assertThat(script.cluster.sumCounter(Counter.MOVED_MESSAGES)).isPositive();
+    assertThat(listIds("dead")).containsExactlyInAnyOrderElementsOf(ids);
+
+    assertThat(redriveMessages(ids.subList(0, 50))).isEqualTo(ids.subList(0, 50));
+    assertThat(redriveMessages(ids.subList(0, 60))).isEqualTo(ids.subList(50, 60));
+    assertThat(listIds("ready")).containsExactlyInAnyOrderElementsOf(ids.subList(0, 60));
+    assertThat(script.getStatistics().getDeadCount()).isEqualTo(140);
+  }
+
+  @Test
+  void listingHasTheMessagesThatMoveToAPartitionThatItHasPassed() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(8));
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(7);
+    List<String> ids =
+        script
+            .clients
+            .createCall(enqueue.addAllMessages(createMessages(200, "key")))
+            .awaitSuccess()
+            .getEnqueue()
+            .getMessageIdsList();
+    var request = ListMessagesRequest.newBuilder().setQueue(QUEUE).setPageSize(20);
+    List<ListMessagesResponse> pages = new ArrayList<>(List.of(listPage(request)));
+
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(64));
+    script.measureMillisUntil(() -> script.cluster.sumCounter(Counter.MOVED_MESSAGES) > 0);
+    while (!pages.getLast().getNextPageToken().isEmpty()) {
+      pages.add(listPage(request.setPageToken(pages.getLast().getNextPageToken())));
+      // These must not prolong the listing.
+      enqueueMessages(createMessages(40, ""));
+    }
+
+    assertThat(pages)
+        .flatMap(ListMessagesResponse::getMessagesList)
+        .extracting(ListedMessage::getMessageId)
+        .hasSameElementsAs(ids);
+  }
+
+  @Test
+  void pageOfLargeMessagesFitsTheDefaultLimitOfGrpc() {
+    List<NewMessage> messages =
+        Stream.generate(
+                () ->
+                    NewMessage.newBuilder()
+                        .setBody(script.clients.createPayload(Limits.MAX_MESSAGE_BYTES))
+                        .build())
+            .limit(6)
+            .toList();
+    List<String> ids = enqueueMessages(messages);
+
+    assertThat(listPage(ListMessagesRequest.newBuilder().setQueue(QUEUE)).getSerializedSize())
+        .isLessThan(4 << 20);
+    assertThat(listIds("ready")).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  /** Returns the IDs in the order of {@link #STATES}. */
+  private List<String> createMessageInEachState() {
+    String deadId = enqueueMessages(List.of(script.createMessage("failing"))).getFirst();
+    script.dequeueMessages(newDequeue(QUEUE)).forEach(this::failDelivery);
+    script.acquireKeys(List.of("held"));
+    List<String> takenIds =
+        enqueueMessages(List.of(script.createMessage("held"), script.createMessage("")));
+    script.dequeueMessages(newDequeue(QUEUE));
+    List<String> waitingIds =
+        enqueueMessages(
+            List.of(
+                script.createMessage(""),
+                script.createMessage("").toBuilder().setDelayMs(HOUR_MILLIS).build()));
+    return Stream.of(waitingIds, takenIds, List.of(deadId)).flatMap(List::stream).toList();
+  }
+
+  private List<NewMessage> createMessages(int count, String keyPrefix) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> script.createMessage(keyPrefix.isEmpty() ? "" : keyPrefix + index))
+        .toList();
+  }
+
+  private List<String> enqueueMessages(List<NewMessage> messages) {
+    return script.createEnqueue(QUEUE, messages).awaitSuccess().getEnqueue().getMessageIdsList();
+  }
+
+  private void failDelivery(Delivery delivery) {
+    var nack =
+        NackRequest.newBuilder()
+            .setQueue(QUEUE)
+            .addReceipts(delivery.getReceipt())
+            .setError("division by zero");
+    script.clients.createCall(nack).withDeliveries(List.of(delivery)).awaitSuccess();
+  }
+
+  private void restartServers() {
+    script.scheduler.runForMillis(1_000);
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+  }
+
+  private ListMessagesResponse listPage(ListMessagesRequest.Builder request) {
+    return script.clients.createCall(request).awaitSuccess().getListMessages();
+  }
+
+  private List<ListedMessage> listMessages(String state) {
+    return MessageOperator.listAllMessages(script.clients, QUEUE, state, 30);
+  }
+
+  private List<String> listIds(String state) {
+    return listMessages(state).stream().map(ListedMessage::getMessageId).toList();
+  }
+
+  private List<String> deleteMessages(Iterable<String> ids) {
+    var delete = DeleteMessagesRequest.newBuilder().setQueue(QUEUE).addAllMessageIds(ids);
+    return script.clients.createCall(delete).awaitSuccess().getDeleteMessages().getMessageIdsList();
+  }
+
+  private List<String> redriveMessages(List<String> ids) {
+    var redrive = RedriveQueueRequest.newBuilder().setQueue(QUEUE).addAllMessageIds(ids);
+    return script.clients.createCall(redrive).awaitSuccess().getRedriveQueue().getMessageIdsList();
+  }
+}
