@@ -3,12 +3,16 @@
 import binascii
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import KW_ONLY, dataclass, field
+from typing import Literal
 
 from ._clock import read_clock
-from ._errors import WaylineError
+from ._errors import WaylineError, create_error
 from ._protocol import Json, compute_expiry, encode_bytes, encode_duration
+
+MessageState = Literal["ready", "delayed", "blocked", "in_flight", "dead"]
+Priority = Literal["low", "normal", "high"]
 
 
 @dataclass(frozen=True)
@@ -47,6 +51,8 @@ class NewMessage:
     _: KW_ONLY
     key: str | None = None
     delay: float = 0
+    priority: Priority = "normal"
+    attributes: Mapping[str, str] | None = None
 
 
 @dataclass(frozen=True)
@@ -58,6 +64,8 @@ class FollowUp:
     _: KW_ONLY
     key: str | None = None
     delay: float = 0
+    priority: Priority = "normal"
+    attributes: Mapping[str, str] | None = None
 
 
 @dataclass(frozen=True)
@@ -81,6 +89,7 @@ class Message:
     key: str | None
     token: int | None
     last_error: str = ""
+    attributes: Mapping[str, str] = field(default_factory=dict)
 
     @property
     def is_valid(self) -> bool:
@@ -90,6 +99,22 @@ class Message:
     def expires_at(self) -> float:
         """A `time.monotonic` value. `Queue.extend` moves it, and so does a machine's suspension."""
         return time.monotonic() + self._deadline - read_clock()
+
+
+@dataclass(frozen=True)
+class ListedMessage:
+    """A message in its queue. `error` says why its `body` and `attributes` are missing."""
+
+    message_id: str
+    key: str | None
+    body: bytes = field(repr=False)
+    attempt: int
+    last_error: str
+    attributes: Mapping[str, str]
+    priority: Priority
+    age: float
+    delay: float
+    error: WaylineError | None
 
 
 @dataclass(frozen=True)
@@ -133,6 +158,10 @@ def encode_message(message: bytes | NewMessage | FollowUp) -> Json:
         fields["key"] = message.key
     if message.delay:
         fields["delay_ms"] = encode_duration("delay", message.delay)
+    if message.priority != "normal":
+        fields["priority"] = message.priority
+    if message.attributes:
+        fields["attributes"] = dict(message.attributes)
     if isinstance(message, FollowUp):
         fields["queue"] = message.queue
     return fields
@@ -151,6 +180,23 @@ def parse_message(fields: Json, sent_at: float) -> Message:
         key=fields.get("key") or None,
         token=int(fields.get("token", 0)) or None,
         last_error=fields.get("last_error", ""),
+        attributes=fields.get("attributes", {}),
+    )
+
+
+def parse_listed_message(fields: Json) -> ListedMessage:
+    failure = fields.get("error")
+    return ListedMessage(
+        message_id=fields["message_id"],
+        key=fields.get("key") or None,
+        body=binascii.a2b_base64(fields.get("body", "")),
+        attempt=fields.get("attempt", 0),
+        last_error=fields.get("last_error", ""),
+        attributes=fields.get("attributes", {}),
+        priority=fields["priority"],
+        age=int(fields.get("age_ms", 0)) / 1000,
+        delay=int(fields.get("delay_ms", 0)) / 1000,
+        error=create_error(failure["message"], failure["code"]) if failure else None,
     )
 
 

@@ -16,6 +16,7 @@ DEFAULT_TTL = 30.0
 MAX_ERROR_BYTES = 4096
 MAX_FRAME_BYTES = 32 << 20
 MAX_INLINE_STATE_BYTES = 64 << 10
+MAX_MESSAGE_PAGE_SIZE = 1000
 MAX_STATE_BYTES = 1 << 30
 
 # Below the server's limit of 60 s, because a frozen server is noticed only when a poll ends.

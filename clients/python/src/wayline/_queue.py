@@ -1,28 +1,34 @@
 """Messages, tasks and the administration of one queue."""
 
 import contextlib
+import itertools
 import math
 import threading
 import urllib.parse
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from ._backup import Backup
 from ._caller import Caller, Request
 from ._consumer import Consumer
 from ._errors import NotFoundError, create_error
 from ._models import (
+    ListedMessage,
     Message,
+    MessageState,
     NewMessage,
+    Priority,
     QueueSettings,
     QueueStatus,
     Refusal,
     encode_message,
+    parse_listed_message,
     parse_message,
     parse_queue_settings,
     parse_queue_status,
 )
 from ._protocol import (
     DEFAULT_TTL,
+    MAX_MESSAGE_PAGE_SIZE,
     Json,
     compute_expiry,
     encode_nack,
@@ -60,10 +66,12 @@ class Queue:
         *,
         key: str | None = None,
         delay: float = 0,
+        priority: Priority = "normal",
+        attributes: Mapping[str, str] | None = None,
         request_id: str | None = None,
     ) -> str:
         """Enqueues one message, a task if it has a `key`, and returns its ID."""
-        message = NewMessage(body, key=key, delay=delay)
+        message = NewMessage(body, key=key, delay=delay, priority=priority, attributes=attributes)
         return self.enqueue_batch([message], request_id=request_id)[0]
 
     def enqueue_batch(
@@ -213,9 +221,42 @@ class Queue:
         """Makes every dead letter ready again, and returns their count."""
         return self._count_messages(Request("POST", f"{self._path}/redrive"))
 
+    def list_messages(
+        self, state: MessageState = "ready", *, max_messages: int | None = 100
+    ) -> list[ListedMessage]:
+        """Returns up to `max_messages` of the messages in `state`, or all if that is None."""
+        if max_messages is not None and max_messages < 1:
+            raise ValueError(f"max_messages must be at least 1, not {max_messages}")
+        page_size = min(max_messages or MAX_MESSAGE_PAGE_SIZE, MAX_MESSAGE_PAGE_SIZE)
+        return list(itertools.islice(self._iterate_messages(state, page_size), max_messages))
+
+    def redrive_messages(self, message_ids: Iterable[str]) -> list[str]:
+        """Makes the dead letters among up to 1,000 `message_ids` ready, and returns their IDs."""
+        return self._edit_messages("redrive", message_ids)
+
+    def delete_messages(self, message_ids: Iterable[str]) -> list[str]:
+        """Removes up to 1,000 messages, except tasks in flight. Returns the IDs of the removed."""
+        return self._edit_messages("delete-messages", message_ids)
+
     def delete(self) -> int:
         """Like `purge`, and also removes the queue from `Client.list_queues`."""
         return self._count_messages(Request("DELETE", self._path))
+
+    def _iterate_messages(self, state: MessageState, page_size: int) -> Iterator[ListedMessage]:
+        page_token = ""
+        while True:
+            fields = {"state": state, "page_size": page_size, "page_token": page_token}
+            page = self._caller.call_json(Request("GET", f"{self._path}/messages", fields))
+            yield from map(parse_listed_message, page.get("messages", []))
+            if not (page_token := page.get("next_page_token", "")):
+                return
+
+    def _edit_messages(self, operation: str, message_ids: Iterable[str]) -> list[str]:
+        # A redrive without IDs would take every dead letter.
+        if not (ids := list(message_ids)):
+            return []
+        request = Request("POST", f"{self._path}/{operation}", {"message_ids": ids})
+        return list(self._caller.call_json(request).get("message_ids", []))
 
     def _count_messages(self, request: Request) -> int:
         return int(self._caller.call_json(request).get("message_count", 0))

@@ -36,6 +36,7 @@ class Task(LeaseHandle):
         message = parse_message(delivery, sent_at)
         self.message_id = message.message_id
         self.body = message.body
+        self.attributes = message.attributes
         self.attempt = message.attempt
         """The number of this delivery, from 1."""
         self.last_error = message.last_error

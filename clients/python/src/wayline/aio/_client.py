@@ -29,6 +29,9 @@ class Queue(Wrapper[_queue.Queue]):
     configure = wrap_method(_queue.Queue.configure)
     purge = wrap_method(_queue.Queue.purge)
     redrive = wrap_method(_queue.Queue.redrive)
+    list_messages = wrap_method(_queue.Queue.list_messages)
+    redrive_messages = wrap_method(_queue.Queue.redrive_messages)
+    delete_messages = wrap_method(_queue.Queue.delete_messages)
     delete = wrap_method(_queue.Queue.delete)
 
     async def dequeue(

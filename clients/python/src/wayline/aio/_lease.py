@@ -72,6 +72,7 @@ class Task(_LeaseHandle[_task.Task]):
         super().__init__(blocking)
         self.message_id = blocking.message_id
         self.body = blocking.body
+        self.attributes = blocking.attributes
         self.attempt = blocking.attempt
         self.last_error = blocking.last_error
 

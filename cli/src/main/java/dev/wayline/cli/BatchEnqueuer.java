@@ -75,7 +75,10 @@ final class BatchEnqueuer {
       MessageFile.readMessages(
           file,
           message -> {
-            int byteCount = message.getBody().size() + message.getKeyBytes().size();
+            int byteCount =
+                message.getBody().size()
+                    + message.getKeyBytes().size()
+                    + MessageFile.countAttributeBytes(message.getAttributesMap());
             if (openRequest.getMessagesCount() == Limits.MAX_BATCH_COUNT
                 || openBytes + byteCount > Limits.MAX_BATCH_BYTES) {
               closeRequest(output);

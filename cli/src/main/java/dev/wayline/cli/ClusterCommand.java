@@ -102,7 +102,7 @@ final class ClusterCommand extends ClientCommand {
   }
 
   /** Returns text such as {@code 1h2m3s}. */
-  private static String formatMillis(long millis) {
+  static String formatMillis(long millis) {
     return Duration.ofSeconds(millis / 1000)
         .toString()
         .substring("PT".length())

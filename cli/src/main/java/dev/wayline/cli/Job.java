@@ -1,5 +1,6 @@
 package dev.wayline.cli;
 
+import com.google.gson.Gson;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.State;
 import dev.wayline.client.Checkpoint;
@@ -83,6 +84,7 @@ final class Job implements AutoCloseable {
     setVariable("WAYLINE_QUEUE", queue);
     setVariable("WAYLINE_MESSAGE_ID", delivery.getMessageId());
     setVariable("WAYLINE_ATTEMPT", delivery.getAttempt());
+    setVariable("WAYLINE_ATTRIBUTES", new Gson().toJson(delivery.getAttributesMap()));
     setVariable("WAYLINE_BODY_FILE", bodyFile);
     setVariable("WAYLINE_FOLLOW_UPS_FILE", followUpsFile);
   }

@@ -2,6 +2,7 @@ package dev.wayline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Utf8;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonElement;
@@ -17,12 +18,14 @@ import com.google.protobuf.util.JsonFormat;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.lane.MessageTraits;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -52,6 +55,11 @@ final class MessageFile {
           checkLimit("the key's byte count", message.getKeyBytes().size(), Limits.MAX_KEY_BYTES);
           checkLimit(
               "delay_ms", Integer.toUnsignedLong(message.getDelayMs()), Limits.MAX_DELAY_MILLIS);
+          checkArgument(
+              message.getPriority().isEmpty()
+                  || MessageTraits.PRIORITIES_BY_NAME.containsKey(message.getPriority()),
+              "priority must be low, normal or high");
+          checkAttributes(message.getAttributesMap());
           sink.accept(message.build());
         });
   }
@@ -103,6 +111,23 @@ final class MessageFile {
       JsonFormat.parser().merge(object.toString(), builder);
     }
     return builder;
+  }
+
+  private static void checkAttributes(Map<String, String> attributes) {
+    checkLimit("the number of attributes", attributes.size(), Limits.MAX_ATTRIBUTE_COUNT);
+    checkArgument(!attributes.containsKey(""), "an attribute's name is empty");
+    for (String name : attributes.keySet()) {
+      checkLimit(
+          "the byte count of an attribute's name", Utf8.encodedLength(name), Limits.MAX_NAME_BYTES);
+    }
+    checkLimit(
+        "the attributes' byte count", countAttributeBytes(attributes), Limits.MAX_ATTRIBUTE_BYTES);
+  }
+
+  static int countAttributeBytes(Map<String, String> attributes) {
+    return attributes.entrySet().stream()
+        .mapToInt(each -> Utf8.encodedLength(each.getKey()) + Utf8.encodedLength(each.getValue()))
+        .sum();
   }
 
   private static void checkLimit(String subject, long value, long limit) {

@@ -2,6 +2,7 @@ package dev.wayline.cli;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.MapEntry;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
@@ -32,12 +33,10 @@ final class Output {
     StringBuilder text = new StringBuilder();
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
       Object value = message.getField(field);
-      if (field.hasPresence() ? message.hasField(field) : !value.equals("")) {
-        text.append(field.getName())
-            .append(
-                value instanceof Message nested
-                    ? ":\n" + formatFields(nested).indent(2)
-                    : ": " + formatValue(value) + "\n");
+      if (value instanceof List<?> elements) {
+        elements.forEach(element -> text.append(formatField(field.getName(), element)));
+      } else if (field.hasPresence() ? message.hasField(field) : !value.equals("")) {
+        text.append(formatField(field.getName(), value));
       }
     }
     return text.toString();
@@ -72,7 +71,15 @@ final class Output {
         .replaceAll(match -> "\\\\x%02x".formatted((int) match.group().charAt(0)));
   }
 
-  private static String formatValue(Object value) {
+  private static String formatField(String name, Object value) {
+    return switch (value) {
+      case MapEntry<?, ?> entry -> formatField(name, entry.getKey() + "=" + entry.getValue());
+      case Message nested -> name + ":\n" + formatFields(nested).indent(2);
+      default -> name + ": " + formatValue(value) + "\n";
+    };
+  }
+
+  static String formatValue(Object value) {
     if (value instanceof ByteString bytes) {
       return bytes.isValidUtf8()
           ? escapeControls(bytes.toStringUtf8())

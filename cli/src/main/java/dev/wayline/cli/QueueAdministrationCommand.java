@@ -2,24 +2,30 @@ package dev.wayline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesResponse;
+import dev.wayline.api.v1.MessageCountResponse;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.client.Outcome;
+import dev.wayline.client.WaylineException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code wayline queue} commands that act on whole queues. */
+/** The {@code wayline queue} commands for operators. */
 abstract class QueueAdministrationCommand extends ClientCommand {
   @Command(
       name = "configure",
@@ -88,12 +94,45 @@ abstract class QueueAdministrationCommand extends ClientCommand {
     printResult(sendRequest(Request.newBuilder().setPurgeQueue(request)).getPurgeQueue());
   }
 
-  @Command(name = "redrive", description = "Makes every dead letter ready again.")
-  void redriveQueue(@Parameters(paramLabel = "QUEUE") String queue, @Mixin RequestId requestId)
+  @Command(
+      name = "messages",
+      description = "Lists a queue's messages in one state. --json prints their whole contents.")
+  void listMessages(@Parameters(paramLabel = "QUEUE") String queue, @Mixin MessageLister lister)
       throws IOException, InterruptedException {
+    lister.printMessages(this, getClient().getQueue(queue));
+  }
+
+  @Command(name = "redrive", description = "Makes the named dead letters ready again, or else all.")
+  int redriveQueue(
+      @Parameters(index = "0", paramLabel = "QUEUE") String queue,
+      @Parameters(index = "1..*", arity = "0..*", paramLabel = "MESSAGE_ID")
+          @Nullable List<String> ids,
+      @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    if (ids != null) {
+      return printEditedIds(
+          ids,
+          getClient().getQueue(queue).redriveMessages(ids, requestId.value),
+          "not dead letters");
+    }
     RedriveQueueRequest.Builder request =
         RedriveQueueRequest.newBuilder().setQueue(queue).setRequestId(requestId.value);
     printResult(sendRequest(Request.newBuilder().setRedriveQueue(request)).getRedriveQueue());
+    return 0;
+  }
+
+  @Command(
+      name = "delete-messages",
+      description = "Removes the named messages, except tasks in flight.")
+  int deleteMessages(
+      @Parameters(index = "0", paramLabel = "QUEUE") String queue,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "MESSAGE_ID") List<String> ids,
+      @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    return printEditedIds(
+        ids,
+        getClient().getQueue(queue).deleteMessages(ids, requestId.value),
+        "not in the queue, or are tasks in flight");
   }
 
   @Command(name = "delete", description = "Purges a queue and removes it from the list.")
@@ -102,5 +141,22 @@ abstract class QueueAdministrationCommand extends ClientCommand {
     DeleteQueueRequest.Builder request =
         DeleteQueueRequest.newBuilder().setQueue(queue).setRequestId(requestId.value);
     printResult(sendRequest(Request.newBuilder().setDeleteQueue(request)).getDeleteQueue());
+  }
+
+  /** Returns the exit status of {@code NOT_FOUND} unless the outcome has all {@code ids}. */
+  private int printEditedIds(List<String> ids, Outcome<List<String>> outcome, String reason)
+      throws IOException {
+    List<String> editedIds = getResponse(outcome);
+    printResult(
+        MessageCountResponse.newBuilder()
+            .setMessageCount(editedIds.size())
+            .addAllMessageIds(editedIds)
+            .build());
+    List<String> otherIds = ids.stream().filter(id -> !editedIds.contains(id)).toList();
+    String message = "These messages are " + reason + ": " + String.join(" ", otherIds);
+    return otherIds.isEmpty()
+        ? 0
+        : ExitStatus.reportException(
+            new WaylineException(Failures.create(FailureCode.NOT_FOUND, message)), getErrors());
   }
 }

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,17 @@ final class QueueCommand extends QueueAdministrationCommand {
               paramLabel = "KEY",
               description = "Makes it a task: its delivery also acquires this key.")
           @Nullable String key,
+      @Option(
+              names = "--priority",
+              paramLabel = "PRIORITY",
+              defaultValue = "",
+              description = "low, normal or high. Default: normal.")
+          String priority,
+      @Option(
+              names = "--attribute",
+              paramLabel = "NAME=VALUE",
+              description = "Text that is delivered with the message. Repeatable.")
+          @Nullable Map<String, String> attributes,
       @Mixin Delay delay,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
@@ -90,6 +102,8 @@ final class QueueCommand extends QueueAdministrationCommand {
                     : Input.readBytes(
                         file == null ? Input.STANDARD_INPUT : file, Limits.MAX_MESSAGE_BYTES))
             .setKey(key == null ? "" : key)
+            .setPriority(priority)
+            .putAllAttributes(attributes == null ? Map.of() : attributes)
             .setDelayMs(toMillis(delay.value))
             .build();
     new BatchEnqueuer(this, queue, requestId.value, null)
@@ -100,7 +114,7 @@ final class QueueCommand extends QueueAdministrationCommand {
       name = "enqueue-batch",
       description = {
         "Enqueues the messages of a JSON Lines file: all or none, if they fit one request.",
-        "Each line is an object with body_text or body_base64, and optionally key and delay_ms."
+        "Each line is an object with body_text or body_base64, and optionally the other fields of a message, such as key and delay_ms."
       })
   void enqueueBatch(
       @Parameters(paramLabel = "QUEUE") String queue,

@@ -56,7 +56,13 @@ class AuthorizationTest {
   private static final ImmutableSet<String> FILTERED_OPERATIONS =
       ImmutableSet.of("list_queues", "get_cluster_status", "get_cluster_time", "get_routing_table");
   private static final ImmutableSet<String> ADMIN_OPERATIONS =
-      ImmutableSet.of("revoke", "configure_queue", "purge_queue", "redrive_queue", "delete_queue");
+      ImmutableSet.of(
+          "revoke",
+          "configure_queue",
+          "purge_queue",
+          "redrive_queue",
+          "delete_queue",
+          "delete_messages");
   private static final SecurityConfig SECURITY = createSecurity();
 
   @AutoClose private final TestServer server;
@@ -197,6 +203,21 @@ class AuthorizationTest {
     assertThat(server.callHttp("GET /metrics", "", formatHeader("admin")).getText())
         .contains("queue-a")
         .doesNotContain("hidden");
+  }
+
+  @Test
+  void listedContentsAndOtherKeysNeedTheWriteRight() throws Exception {
+    Response page =
+        TextFormat.parse(
+            "list_messages {messages {key: 'key/a' body: 'abc' attributes {key: 'trace' value: '1'}} messages {key: 'hidden'}}",
+            Response.class);
+    server.node.responder = _ -> page;
+    String route = "GET /v1/queues/queue-a/messages";
+    assertThat(server.callHttp(route, "", formatHeader("read")).getText())
+        .contains("key/a", "PERMISSION_DENIED")
+        .doesNotContain("YWJj", "trace", "hidden");
+    assertThat(server.callHttp(route, "", formatHeader("write")).getText())
+        .contains("YWJj", "trace", "hidden");
   }
 
   @Test

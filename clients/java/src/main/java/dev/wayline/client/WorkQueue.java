@@ -3,6 +3,7 @@ package dev.wayline.client;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
@@ -10,6 +11,8 @@ import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.ListMessagesRequest;
+import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.PurgeQueueRequest;
@@ -22,6 +25,7 @@ import dev.wayline.api.v1.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -220,6 +224,73 @@ public final class WorkQueue {
     return client
         .call(Request.newBuilder().setRedriveQueue(request).build())
         .map(response -> response.getRedriveQueue().getMessageCount());
+  }
+
+  /**
+   * Returns one page of the messages in {@code state}. A page can be short, or empty, before the
+   * end.
+   *
+   * @param pageToken empty, or the {@code next_page_token} of the previous page
+   */
+  public Outcome<ListMessagesResponse> listMessages(
+      MessageState state, int pageSize, String pageToken) throws InterruptedException {
+    ListMessagesRequest.Builder request =
+        ListMessagesRequest.newBuilder()
+            .setQueue(name)
+            .setState(state.name().toLowerCase(Locale.ROOT))
+            .setPageSize(pageSize)
+            .setPageToken(pageToken);
+    return client
+        .call(Request.newBuilder().setListMessages(request).build())
+        .map(Response::getListMessages);
+  }
+
+  /** Makes the dead letters among up to 1,000 {@code messageIds} ready, and returns their IDs. */
+  public Outcome<List<String>> redriveMessages(List<String> messageIds)
+      throws InterruptedException {
+    return redriveMessages(messageIds, "");
+  }
+
+  /** Redrives under the caller's {@code requestId}. */
+  public Outcome<List<String>> redriveMessages(List<String> messageIds, String requestId)
+      throws InterruptedException {
+    if (messageIds.isEmpty()) {
+      return new Outcome.Applied<>(List.of());
+    }
+    // Release 0.2.0 would ignore the IDs and redrive all. A listing succeeds only once none runs.
+    Outcome<ListMessagesResponse> listing = listMessages(MessageState.DEAD, 1, "");
+    if (!(listing instanceof Outcome.Applied)) {
+      return listing.map(unused -> List.of());
+    }
+    RedriveQueueRequest.Builder request =
+        RedriveQueueRequest.newBuilder()
+            .setQueue(name)
+            .addAllMessageIds(messageIds)
+            .setRequestId(requestId);
+    return client
+        .call(Request.newBuilder().setRedriveQueue(request).build())
+        .map(response -> response.getRedriveQueue().getMessageIdsList());
+  }
+
+  /** Removes up to 1,000 messages, except tasks in flight, and returns the IDs of the removed. */
+  public Outcome<List<String>> deleteMessages(List<String> messageIds) throws InterruptedException {
+    return deleteMessages(messageIds, "");
+  }
+
+  /** Deletes under the caller's {@code requestId}. */
+  public Outcome<List<String>> deleteMessages(List<String> messageIds, String requestId)
+      throws InterruptedException {
+    if (messageIds.isEmpty()) {
+      return new Outcome.Applied<>(List.of());
+    }
+    DeleteMessagesRequest.Builder request =
+        DeleteMessagesRequest.newBuilder()
+            .setQueue(name)
+            .addAllMessageIds(messageIds)
+            .setRequestId(requestId);
+    return client
+        .call(Request.newBuilder().setDeleteMessages(request).build())
+        .map(response -> response.getDeleteMessages().getMessageIdsList());
   }
 
   /** Purges the queue and removes it from the list. Returns the number of purged messages. */

@@ -156,6 +156,39 @@ class CliCommandsTest extends CliFixture {
   }
 
   @Test
+  void listsRedrivesAndDeletesSingleMessages() throws Exception {
+    shell.runScript(
+        """
+        wayline queue configure single --max-attempts 1
+        jq -nc '{body_text: ("a", "b", "c")}' | wayline queue enqueue-batch single
+        wayline queue dequeue single --max-messages 3 --wait 1m --json | jq -r '.messages[].receipt' |
+          xargs wayline queue nack single --error $'bad \\e[2J input\\nat line 7'
+        wayline queue redrive single 0-1 --json | jq -e '.message_ids == ["0-1"]'
+        wayline queue delete-messages single 0-2
+        wayline queue messages single --json | jq -e '[.messages[].body | @base64d] == ["a"]'
+        """);
+    assertThat(shell.runScript("wayline queue messages single --state dead").lines().skip(1))
+        .singleElement()
+        .asString()
+        .startsWith("0-3 ")
+        .endsWith("bad \\x1b[2J input");
+    shell.assertFailure("wayline queue redrive single 0-1 0-3", 83, "not dead letters: 0-1");
+  }
+
+  @Test
+  void deliversByPriorityWithAttributes() throws Exception {
+    assertThat(
+            shell.runScript(
+                """
+                echo '{"body_text": "", "priority": "low", "attributes": {"name": "second"}}' |
+                  wayline queue enqueue-batch ranked >/dev/null
+                wayline queue enqueue ranked '' --priority high --attribute 'name=a="1"' >/dev/null
+                wayline work ranked --max-messages 2 -- jq -nr 'env.WAYLINE_ATTRIBUTES | fromjson.name'
+                """))
+        .isEqualTo("a=\"1\"\nsecond");
+  }
+
+  @Test
   void prefersAnOptionInAnyPositionToItsVariable() throws Exception {
     assertThat(
             shell.runScript(
@@ -183,6 +216,11 @@ class CliCommandsTest extends CliFixture {
           state put a --token 1                     | 2 | --allow-empty
           queue enqueue q body --key ""             | 2 | --key is empty
           queue enqueue q --file /dev/zero          | 2 | limit of 1048576 bytes
+          queue enqueue q body --priority urgent    | 2 | low, normal, high
+          queue enqueue q body --attribute =a       | 2 | name is empty
+          queue messages q --state failed           | 2 | in_flight or dead
+          queue messages missing                    | 83 | does not exist
+          queue delete-messages q 17                | 2 | not a message ID
           work q --concurrency 0 -- true            | 2 | --concurrency
           """)
   void explainsBadInput(String arguments, int expectedStatus, String expectedError)
