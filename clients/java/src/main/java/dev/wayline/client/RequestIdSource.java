@@ -17,7 +17,8 @@ import java.util.random.RandomGenerator;
  * event loop.
  */
 final class RequestIdSource {
-  private static final int REFRESH_AGE_MILLIS = RequestIds.MAX_EXTRAPOLATION_MILLIS * 3 / 4;
+  private static final int MIN_REFRESH_AGE_MILLIS = RequestIds.MAX_EXTRAPOLATION_MILLIS / 2;
+  private static final int MAX_REFRESH_AGE_MILLIS = RequestIds.MAX_EXTRAPOLATION_MILLIS * 3 / 4;
   private static final SecureRandom SEEDS = new SecureRandom();
   static final Request TIME_REQUEST =
       Request.newBuilder().setGetClusterTime(GetClusterTimeRequest.getDefaultInstance()).build();
@@ -27,6 +28,10 @@ final class RequestIdSource {
 
   /** Splitting also randomizes the increment, so two clients' sequences do not overlap. */
   private final RandomGenerator random = new SplittableRandom(SEEDS.nextLong()).split();
+
+  /** The jitter keeps clients that started together from refreshing together. */
+  private final int refreshAgeMillis =
+      random.nextInt(MIN_REFRESH_AGE_MILLIS, MAX_REFRESH_AGE_MILLIS);
 
   private boolean hasSample;
   private boolean isRefreshing;
@@ -43,7 +48,7 @@ final class RequestIdSource {
   boolean prepareSample() {
     long ageMillis =
         hasSample ? NANOSECONDS.toMillis(clock.readNanos() - sentNanos) : Long.MAX_VALUE;
-    if (ageMillis >= REFRESH_AGE_MILLIS && !isRefreshing) {
+    if (ageMillis >= refreshAgeMillis && !isRefreshing) {
       isRefreshing = true;
       dispatcher.startCall(
           RetryingCall.createInternal(dispatcher, TIME_REQUEST, this::receiveSample));

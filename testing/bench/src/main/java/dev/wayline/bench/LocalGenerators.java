@@ -34,6 +34,11 @@ final class LocalGenerators implements AutoCloseable {
               "--enable-native-access=ALL-UNNAMED",
               "--sun-misc-unsafe-memory-access=allow",
               "-XX:+UseCompactObjectHeaders",
+              // Page faults and TLB misses would add to the measured latencies. Only Linux has the
+              // flag for huge pages.
+              "-XX:+IgnoreUnrecognizedVMOptions",
+              "-XX:+UseTransparentHugePages",
+              "-XX:MaxHeapFreeRatio=100",
               "-XX:MaxNewSize=2g",
               "-XX:MaxTenuringThreshold=1",
               // Less inlining shortens the compiler's work, which every generator repeats.

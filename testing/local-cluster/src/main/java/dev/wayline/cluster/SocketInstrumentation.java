@@ -1,5 +1,8 @@
 package dev.wayline.cluster;
 
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
+import java.util.Collections;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.netty.bootstrap.ChannelInitializerExtension;
@@ -15,6 +18,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * Netty alone, so it also works in the servers of another distribution.
  */
 public final class SocketInstrumentation extends ChannelInitializerExtension {
+  /** Reading each of a fleet's sockets every second would take 1.5% of the server's CPU time. */
+  private static final int MAX_SAMPLES_PER_SECOND = 2000;
+
   private final InstrumentationFile file =
       new InstrumentationFile(Path.of(System.getProperty(InstrumentationFile.PATH_PROPERTY)));
   private final Set<SegmentCounter> counters = ConcurrentHashMap.newKeySet();
@@ -45,9 +51,13 @@ public final class SocketInstrumentation extends ChannelInitializerExtension {
   }
 
   private void sampleCounters() {
+    Iterator<SegmentCounter> round = Collections.emptyIterator();
     while (true) {
       sleepUninterruptibly(Duration.ofSeconds(1));
-      counters.forEach(SegmentCounter::sampleSocket);
+      if (!round.hasNext()) {
+        round = counters.iterator();
+      }
+      Iterators.limit(round, MAX_SAMPLES_PER_SECOND).forEachRemaining(SegmentCounter::sampleSocket);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.wayline.bench.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
@@ -22,7 +23,6 @@ import io.netty.util.concurrent.Future;
 import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -133,6 +133,7 @@ public final class HttpChannel extends ManagedChannel {
 
   private final class ExchangeCall extends BufferedCall<RequestBatch, ResponseBatch> {
     private final Map<Long, Future<?>> openRequests = new HashMap<>();
+    private Future<?> timeRequest = loop.newSucceededFuture(null);
     private float shedFraction;
 
     @Override
@@ -145,11 +146,24 @@ public final class HttpChannel extends ManagedChannel {
       if (batch.getRequestsCount() + batch.getCancelledCallIdsCount() == 0) {
         sendPing();
       }
-      batch.getRequestsList().forEach(this::sendRequest);
-      batch.getCancelledCallIdsList().stream()
-          .map(openRequests::get)
-          .filter(Objects::nonNull)
-          .forEach(http -> http.cancel(false));
+      // The Java library refreshes its cluster time beside a call, which needs a second HTTP
+      // socket.
+      // The Python library does so before the call, on the same socket. See journal/fleet-http.md.
+      for (Request request : batch.getRequestsList()) {
+        if (request.hasGetClusterTime()) {
+          timeRequest = sendRequest(request);
+        }
+      }
+      for (Request request : batch.getRequestsList()) {
+        if (!request.hasGetClusterTime()) {
+          sendRequest(request);
+        }
+      }
+      for (long callId : batch.getCancelledCallIdsList()) {
+        if (openRequests.get(callId) instanceof Future<?> http) {
+          http.cancel(false);
+        }
+      }
     }
 
     private void sendPing() {
@@ -169,8 +183,10 @@ public final class HttpChannel extends ManagedChannel {
           });
     }
 
-    private void sendRequest(Request request) {
-      Future<FullHttpResponse> http = sockets.sendRequest(HttpCodec.encodeRequest(request));
+    @CanIgnoreReturnValue
+    private Future<?> sendRequest(Request request) {
+      Future<FullHttpResponse> http =
+          sockets.sendRequestAfter(timeRequest, HttpCodec.encodeRequest(request));
       openRequests.put(request.getCallId(), http);
       http.addListener(
           _ -> {
@@ -182,6 +198,7 @@ public final class HttpChannel extends ManagedChannel {
             var response = readResponse(request, http).toBuilder().setCallId(request.getCallId());
             listener.onMessage(createBatch(http).addResponses(response).build());
           });
+      return http;
     }
 
     private ResponseBatch.Builder createBatch(Future<FullHttpResponse> http) {

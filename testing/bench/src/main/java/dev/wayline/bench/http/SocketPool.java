@@ -83,13 +83,34 @@ final class SocketPool {
    * RejectedExecutionException}.
    */
   Future<FullHttpResponse> sendRequest(FullHttpRequest request) {
+    Promise<FullHttpResponse> response = loop.newPromise();
+    startRequest(request, response);
+    return response;
+  }
+
+  /** As {@link #sendRequest}, once {@code predecessor} has ended and so has freed its socket. */
+  Future<FullHttpResponse> sendRequestAfter(Future<?> predecessor, FullHttpRequest request) {
+    if (predecessor.isDone()) {
+      return sendRequest(request);
+    }
+    Promise<FullHttpResponse> response = loop.newPromise();
+    predecessor.addListener(
+        _ -> {
+          if (!response.isCancelled()) {
+            startRequest(request, response);
+          }
+        });
+    return response;
+  }
+
+  private void startRequest(FullHttpRequest request, Promise<FullHttpResponse> response) {
     ChannelFuture connection = acquireSocket();
     if (connection == null) {
-      return loop.newFailedFuture(
+      response.tryFailure(
           new RejectedExecutionException("the generator has reached its open-file limit"));
+      return;
     }
     request.headers().add(commonHeaders);
-    Promise<FullHttpResponse> response = loop.newPromise();
     Channel socket = connection.channel();
     connection.addListener(
         _ -> {
@@ -100,7 +121,7 @@ final class SocketPool {
             response.tryFailure(connection.cause());
           }
         });
-    return response.addListener(
+    response.addListener(
         _ -> {
           if (response.isSuccess() && HttpUtil.isKeepAlive(response.getNow())) {
             idleSockets.push(socket);
