@@ -24,6 +24,17 @@ cannot tell a new standby connection from a needed one, so any new connection re
 When none is idle, it takes one of 512 excess slots from the oldest occupant, and serves only urgent operations. Standby connections can therefore replace each
 other at a full server, every few seconds; only a client can stop that.
 
+### The store's descriptors
+
+The store client could open 8,192 connections, although 17,500 clients leave only 2,500 of 20,000 descriptors. A slow store during a failover could therefore use them up, and
+then a peer connection or a credential file could not be opened either.
+
+| Option | Verdict |
+|---|---|
+| Limit the store to what the clients' maximum leaves | Not built. That is 1,476, or 73 for each of 20 pools, and a pool needs 56 on average at 15,000 requests/s (calculated) |
+| Lower the clients' maximum to 10,800 | Not built. Two survivors of three servers must hold 15,000 each |
+| **The store borrows the clients' unused permits** | Chosen. It has its 1,476 in any case. It leaves 3% of the permits free, and closes a borrowed connection after its request while half of those are taken |
+
 ## Storms
 
 Four processes opened 12,000 connections and sent a ClientHello on each (RSA 2048), against two loops, while one connection renewed every 10 ms. Three storms each:

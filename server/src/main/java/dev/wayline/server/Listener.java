@@ -40,12 +40,12 @@ final class Listener extends ChannelInitializer<Channel> {
 
   Listener(
       ServerConfig config,
+      Semaphore permits,
       ImmutableMap<EventLoop, Gateway> gateways,
       Metrics metrics,
       Function<ClientConnection, ChannelHandler> createHandler) {
     this.config = config;
     this.createHandler = createHandler;
-    Semaphore permits = new Semaphore(config.maxConnectionCount());
     this.managers =
         ImmutableMap.copyOf(
             Maps.transformValues(

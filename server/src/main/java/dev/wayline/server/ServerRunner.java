@@ -7,7 +7,9 @@ import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.Format;
+import dev.wayline.server.connection.ConnectionLimit;
 import dev.wayline.server.peer.PeerNetwork;
+import dev.wayline.store.DescriptorBudget;
 import dev.wayline.store.NettyTransport;
 import dev.wayline.store.ProbeResult;
 import dev.wayline.store.RoutingCheck;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -55,8 +58,10 @@ record ServerRunner(
         .log("Starting");
     EventLoopGroup group = NettyTransport.createEventLoopGroup(threadCount, "wayline");
     EventLoopGroup controlGroup = NettyTransport.createEventLoopGroup(1, "wayline-control");
-    try (S3StoreFactory stores = new S3StoreFactory(storeConfig)) {
-      return startNode(group, NettyLoop.wrapGroup(controlGroup).getFirst(), stores);
+    DescriptorBudget descriptors = ConnectionLimit.createBudget(config.maxConnectionCount());
+    try (S3StoreFactory stores = new S3StoreFactory(storeConfig, descriptors)) {
+      return startNode(
+          group, NettyLoop.wrapGroup(controlGroup).getFirst(), stores, descriptors.clientPermits());
     } catch (UnusableBucketException exception) {
       LOGGER.error("Cannot use the bucket {}: {}", storeConfig.getUrl(), exception.getMessage());
       return ExitCode.SOFTWARE;
@@ -73,7 +78,11 @@ record ServerRunner(
     }
   }
 
-  private int startNode(EventLoopGroup group, NettyLoop controlLoop, S3StoreFactory stores)
+  private int startNode(
+      EventLoopGroup group,
+      NettyLoop controlLoop,
+      S3StoreFactory stores,
+      Semaphore connectionPermits)
       throws IOException, InterruptedException, UnusableBucketException {
     List<NettyLoop> loops = NettyLoop.wrapGroup(group);
     List<Node.LoopResources> resources = new ArrayList<>();
@@ -99,7 +108,8 @@ record ServerRunner(
         hooks.decorateNode(
             new WaylineNode(nodeConfig, resources, FeatureLevel.LATEST, config.memory()));
     peers.followStoreLatency(node::getStoreLatencyMicros);
-    return serveUntilSignal(new WaylineServer(config, group, loops, peers, node), nodeConfig);
+    return serveUntilSignal(
+        new WaylineServer(config, connectionPermits, group, loops, peers, node), nodeConfig);
   }
 
   static void checkRouting(S3StoreFactory stores, NettyLoop loop)

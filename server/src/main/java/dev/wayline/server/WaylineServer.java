@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ final class WaylineServer {
   /** {@code loops} has the node's loops but the control loop, in the order of their indexes. */
   WaylineServer(
       ServerConfig config,
+      Semaphore connectionPermits,
       EventLoopGroup group,
       List<NettyLoop> loops,
       PeerNetwork peers,
@@ -83,6 +85,7 @@ final class WaylineServer {
     this.listener =
         new Listener(
             config,
+            connectionPermits,
             gateways,
             metrics,
             connection ->

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -84,6 +85,7 @@ final class TestServer implements AutoCloseable {
                 memory,
                 stallTimeoutMillis,
                 DRAIN_DELAY),
+            new Semaphore(maxConnectionCount),
             group,
             loops,
             new PeerNetwork(controlGroup.next(), security),

@@ -74,6 +74,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  void close() {
+    isClosing = true;
+    getChannel().close();
+  }
+
   boolean isActive() {
     return !isClosing && getChannel().isActive();
   }
@@ -157,8 +162,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void closeWithFailure(String reason) {
     Exchange failed = takeExchange();
-    isClosing = true;
-    getChannel().close();
+    close();
     if (failed != null) {
       // Deferred, because a write can fail inside sendRequest.
       getChannel().eventLoop().execute(() -> failed.reportFailure(new Failed(true, reason)));

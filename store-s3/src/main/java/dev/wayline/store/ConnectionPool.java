@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntSupplier;
 
 /**
  * The keep-alive connections from one event loop to one endpoint. Only that loop may use it.
@@ -40,7 +39,7 @@ final class ConnectionPool {
   private final RequestSigner signer;
   private final CredentialsCache credentials;
   private final ClientLimits limits;
-  private final IntSupplier maxConnectionCount;
+  private final ConnectionQuota quota;
 
   private final Set<Connection> connections = new HashSet<>();
   private final Deque<Connection> idleConnections = new ArrayDeque<>();
@@ -54,13 +53,13 @@ final class ConnectionPool {
       RequestSigner signer,
       CredentialsCache credentials,
       ClientLimits limits,
-      IntSupplier maxConnectionCount) {
+      ConnectionQuota quota) {
     this.loop = loop;
     this.connector = connector;
     this.signer = signer;
     this.credentials = credentials;
     this.limits = limits;
-    this.maxConnectionCount = maxConnectionCount;
+    this.quota = quota;
   }
 
   /** Sends the request at most once. No callback runs before this call has returned. */
@@ -95,6 +94,10 @@ final class ConnectionPool {
   }
 
   private void addIdleConnection(Connection connection) {
+    if (quota.mustShrink()) {
+      connection.close();
+      return;
+    }
     idleConnections.addLast(connection);
     dispatchWaiters();
   }
@@ -110,8 +113,7 @@ final class ConnectionPool {
         connection.sendRequest(exchange, head, limits.baseTimeout().toNanos());
       }
     }
-    while (connectingCount < Math.min(waiters.size(), MAX_CONNECTING_COUNT)
-        && connectingCount + connections.size() < maxConnectionCount.getAsInt()) {
+    while (connectingCount < Math.min(waiters.size(), MAX_CONNECTING_COUNT) && quota.tryAcquire()) {
       openConnection();
     }
   }
@@ -125,7 +127,10 @@ final class ConnectionPool {
           connectingCount--;
           if (opened.isSuccess()) {
             addConnection(connection, opened.getNow());
-          } else if (waiters.size() > connectingCount) {
+            return;
+          }
+          quota.release();
+          if (waiters.size() > connectingCount) {
             Throwable cause = Throwables.getRootCause(opened.cause());
             rejectExchange(waiters.removeFirst().exchange(), "cannot connect: " + cause);
             dispatchWaiters();
@@ -140,6 +145,7 @@ final class ConnectionPool {
         .addListener(
             _ -> {
               connections.remove(connection);
+              quota.release();
               dispatchWaiters();
             });
     scheduleScan();

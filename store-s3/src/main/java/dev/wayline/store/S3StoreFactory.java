@@ -24,6 +24,7 @@ public final class S3StoreFactory implements AutoCloseable {
   private final StoreConfig config;
   private final CredentialsCache credentials;
   private final ClientLimits limits;
+  private final DescriptorBudget descriptors;
   private final List<Connector> connectors = new ArrayList<>();
   private final AtomicInteger poolCount = new AtomicInteger();
 
@@ -32,12 +33,18 @@ public final class S3StoreFactory implements AutoCloseable {
    * until the chain supplies credentials.
    */
   public S3StoreFactory(StoreConfig config) {
+    this(config, DescriptorBudget.UNLIMITED);
+  }
+
+  /** Creates the factory of a server, whose clients need file descriptors too. */
+  public S3StoreFactory(StoreConfig config, DescriptorBudget descriptors) {
     this(
         config,
         new CredentialsCache(
             DefaultCredentialsProvider.builder().build(), CREDENTIALS_POLL_INTERVAL),
         SslContextBuilder.forClient(),
-        ClientLimits.DEFAULT);
+        ClientLimits.DEFAULT,
+        descriptors);
   }
 
   S3StoreFactory(
@@ -45,7 +52,17 @@ public final class S3StoreFactory implements AutoCloseable {
       CredentialsCache credentials,
       SslContextBuilder tls,
       ClientLimits limits) {
+    this(config, credentials, tls, limits, DescriptorBudget.UNLIMITED);
+  }
+
+  S3StoreFactory(
+      StoreConfig config,
+      CredentialsCache credentials,
+      SslContextBuilder tls,
+      ClientLimits limits,
+      DescriptorBudget descriptors) {
     this.config = config;
+    this.descriptors = descriptors;
     this.credentials = credentials;
     this.limits = limits;
     for (Endpoint endpoint : Endpoint.listEndpoints(config)) {
@@ -79,15 +96,10 @@ public final class S3StoreFactory implements AutoCloseable {
     for (Connector connector : connectors) {
       RequestSigner signer =
           new RequestSigner(connector.getEndpoint(), config.region(), InstantSource.system());
-      pools.add(
-          new ConnectionPool(loop, connector, signer, credentials, limits, this::getPoolLimit));
+      var quota = new ConnectionQuota(limits.maxConnectionCount(), descriptors, poolCount::get);
+      pools.add(new ConnectionPool(loop, connector, signer, credentials, limits, quota));
     }
     return pools;
-  }
-
-  /** Equal shares keep an endpoint that hangs from taking the other endpoints' connections. */
-  private int getPoolLimit() {
-    return Math.max(1, limits.maxConnectionCount() / Math.max(1, poolCount.get()));
   }
 
   private static SslContext buildSslContext(SslContextBuilder builder) {

@@ -1,9 +1,12 @@
 package dev.wayline.server.connection;
 
+import com.google.common.primitives.Ints;
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.wayline.store.DescriptorBudget;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.Semaphore;
 
-/** The number of client connections that a process can afford. */
+/** Divides the file descriptors and the heap of a process between client and store connections. */
 public final class ConnectionLimit {
   /** A connection takes a quarter of this on the heap, and with TLS as much again outside it. */
   private static final long HEAP_BYTES_PER_CONNECTION = 32 << 10;
@@ -11,14 +14,36 @@ public final class ConnectionLimit {
   private static final long MIN_RESERVED_DESCRIPTOR_COUNT =
       1024 + ConnectionManager.MAX_EXCESS_COUNT;
 
+  /** For jars, event loops, credential files and the connections between servers. */
+  private static final int OTHER_DESCRIPTOR_COUNT = 512;
+
   private ConnectionLimit() {}
 
   public static int computeDefault() {
-    long descriptorCount =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-            ? system.getMaxFileDescriptorCount()
-            : Integer.MAX_VALUE;
-    return computeLimit(descriptorCount, Runtime.getRuntime().maxMemory());
+    return computeLimit(readDescriptorLimit(), Runtime.getRuntime().maxMemory());
+  }
+
+  /** Returns what {@code maxClientCount} client connections leave for the store. */
+  public static DescriptorBudget createBudget(int maxClientCount) {
+    return createBudget(readDescriptorLimit(), maxClientCount);
+  }
+
+  static DescriptorBudget createBudget(long descriptorCount, int maxClientCount) {
+    long unusedCount =
+        descriptorCount
+            - maxClientCount
+            - ConnectionManager.MAX_EXCESS_COUNT
+            - OTHER_DESCRIPTOR_COUNT;
+    return new DescriptorBudget(
+        Ints.saturatedCast(Math.max(unusedCount, descriptorCount / 16)),
+        new Semaphore(maxClientCount),
+        Math.ceilDiv(maxClientCount, 32));
+  }
+
+  private static long readDescriptorLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? system.getMaxFileDescriptorCount()
+        : Integer.MAX_VALUE;
   }
 
   /** Leaves an eighth of the descriptors for the store, for peers and for excess connections. */

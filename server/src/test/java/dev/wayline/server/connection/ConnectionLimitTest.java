@@ -12,4 +12,12 @@ class ConnectionLimitTest {
     assertThat(ConnectionLimit.computeLimit(descriptorCount, heapMebibytes << 20))
         .isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1024,256,64", "4096,2560,512", "20000,17500,1476", "20000,100,18876"})
+  void storeGetsTheDescriptorsThatClientsLeave(
+      long descriptorCount, int clientCount, int expected) {
+    assertThat(ConnectionLimit.createBudget(descriptorCount, clientCount).reservedCount())
+        .isEqualTo(expected);
+  }
 }

@@ -1,15 +1,15 @@
 package dev.wayline.cluster;
 
-import com.google.common.collect.Iterators;
-import java.util.Iterator;
-import java.util.Collections;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.Iterators;
 import io.netty.bootstrap.ChannelInitializerExtension;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.UnixChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
