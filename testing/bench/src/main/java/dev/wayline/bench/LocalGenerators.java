@@ -34,11 +34,15 @@ final class LocalGenerators implements AutoCloseable {
               "--enable-native-access=ALL-UNNAMED",
               "--sun-misc-unsafe-memory-access=allow",
               "-XX:+UseCompactObjectHeaders",
-              // Page faults and TLB misses would add to the measured latencies. Only Linux has the
-              // flag for huge pages.
+              // As in the launcher, so that page faults do not add to the measured latencies. Only
+              // Linux has the flag for huge pages.
               "-XX:+IgnoreUnrecognizedVMOptions",
               "-XX:+UseTransparentHugePages",
+              "-XX:+AlwaysPreTouch",
+              "-XX:InitialRAMPercentage=" + 12.0 / generatorCount,
+              "-XX:MinHeapFreeRatio=0",
               "-XX:MaxHeapFreeRatio=100",
+              "-XX:GCTimeRatio=1",
               "-XX:MaxNewSize=2g",
               "-XX:MaxTenuringThreshold=1",
               // Less inlining shortens the compiler's work, which every generator repeats.

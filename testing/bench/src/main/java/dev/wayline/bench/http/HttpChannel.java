@@ -160,7 +160,8 @@ public final class HttpChannel extends ManagedChannel {
         }
       }
       for (long callId : batch.getCancelledCallIdsList()) {
-        if (openRequests.get(callId) instanceof Future<?> http) {
+        Future<?> http = openRequests.get(callId);
+        if (http != null) {
           http.cancel(false);
         }
       }
