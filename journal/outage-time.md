@@ -1,5 +1,7 @@
 # Time during an outage
 
+The stopped clock is still in use. [One rule](expiry-rule.md) has since replaced the grace periods that this entry describes.
+
 A store outage of 20 s killed 16 of 30 long jobs. The servers kept their roots in memory, expired the leases on time, and committed those
 expiries when the store came back. `OutageTest` runs a lease, a task and a plain message through each kind of outage; 31 of its first 38 cases
 failed. Two were wrong answers: after an outage longer than the records' retention, a retried dequeue took another message, and a

@@ -14,11 +14,10 @@ from pathlib import Path
 from .checks import check_directory
 from .cluster import Cluster
 from .counters import sum_counters
-from .faults import MILD_STORE_FAULTS, inject_faults, restore_backup
+from .faults import FAULT_PLANS, MILD_STORE_FAULTS, inject_faults, restore_backup
 from .load import run_load
 
 REPOSITORY = Path(__file__).resolve().parents[3]
-CONCURRENT_FAULT_COUNT = 2
 
 
 def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
@@ -40,10 +39,12 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
         ]
         stop = threading.Event()
         with subprocess.Popen(load_command) as load, ThreadPoolExecutor() as executor:
-            first_seed = options.seed * CONCURRENT_FAULT_COUNT
+            plan = FAULT_PLANS[options.faults]
+            first_seed = options.seed * plan.concurrent_count
+            log_path = directory / "faults.jsonl"
             injectors = [
-                executor.submit(inject_faults, cluster, seed, stop, directory / "faults.jsonl")
-                for seed in range(first_seed, first_seed + CONCURRENT_FAULT_COUNT)
+                executor.submit(inject_faults, cluster, plan, seed, stop, log_path)
+                for seed in range(first_seed, first_seed + plan.concurrent_count)
             ]
             load_ended = threading.Event()
             addresses = [server.address for server in cluster.servers]
@@ -85,6 +86,7 @@ def parse_options() -> argparse.Namespace:
     local.add_argument("--layout", choices=["objects", "packed"], default="objects")
     local.add_argument("--tags", choices=["md5", "opaque"], default="md5", help="the store's tags")
     local.add_argument("--profile", default="s3-express", help="the store's latency profile")
+    local.add_argument("--faults", choices=FAULT_PLANS, default="mixed", help="default: mixed")
     local.add_argument("--seed", type=int, default=1, help="selects the sequence of faults")
     local.add_argument(
         "--restore", action="store_true", help="moves to a restored backup during the load"

@@ -4,8 +4,9 @@ import json
 import signal
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
@@ -128,12 +129,23 @@ def kill_store(cluster: Cluster, random: Random) -> Iterator[str]:
 
 
 @contextmanager
-def degrade_store(cluster: Cluster, random: Random) -> Iterator[str]:
-    faults = random.choice(TEMPORARY_STORE_FAULTS)
+def apply_store_faults(cluster: Cluster, faults: Json) -> Iterator[str]:
     with cluster.store.lock:
         cluster.set_store_faults(MILD_STORE_FAULTS | faults)
         yield str(faults)
         cluster.set_store_faults(MILD_STORE_FAULTS)
+
+
+@contextmanager
+def degrade_store(cluster: Cluster, random: Random) -> Iterator[str]:
+    with apply_store_faults(cluster, random.choice(TEMPORARY_STORE_FAULTS)) as description:
+        yield description
+
+
+@contextmanager
+def interrupt_store(cluster: Cluster, _: Random) -> Iterator[str]:
+    with apply_store_faults(cluster, STORE_OUTAGE) as description:
+        yield description
 
 
 def restore_backup(cluster: Cluster) -> None:
@@ -142,27 +154,47 @@ def restore_backup(cluster: Cluster) -> None:
         cluster.replace_bucket_with_backup()
 
 
-FAULTS = [
-    kill_server,
-    terminate_server,
-    kill_all_servers,
-    kill_store,
-    *[freeze_server, partition_store] * 2,
-    *[partition_peers, degrade_store] * 4,
-]
+@dataclass(frozen=True)
+class FaultPlan:
+    faults: list[Callable[[Cluster, Random], AbstractContextManager[str]]]
+    durations_seconds: list[float]
+    min_gap_seconds: float
+    concurrent_count: int
 
 
-def inject_faults(cluster: Cluster, seed: int, stop: threading.Event, log_path: Path) -> None:
+FAULT_PLANS = {
+    "mixed": FaultPlan(
+        faults=[
+            kill_server,
+            terminate_server,
+            kill_all_servers,
+            kill_store,
+            *[freeze_server, partition_store] * 2,
+            *[partition_peers, degrade_store] * 4,
+        ],
+        durations_seconds=[0.3, 1, 2, 2, 4, 4, 12],
+        min_gap_seconds=1,
+        concurrent_count=2,
+    ),
+    "brief-outages": FaultPlan(
+        faults=[interrupt_store], durations_seconds=[1.6, 2], min_gap_seconds=4, concurrent_count=1
+    ),
+}
+
+
+def inject_faults(
+    cluster: Cluster, plan: FaultPlan, seed: int, stop: threading.Event, log_path: Path
+) -> None:
     """Runs one fault at a time until `stop` is set. A wall clock jumps before each."""
     random = Random(seed)
     while True:
-        for fault in random.sample(FAULTS, len(FAULTS)):
-            if stop.wait(random.uniform(1, 6)):
+        for fault in random.sample(plan.faults, len(plan.faults)):
+            if stop.wait(random.uniform(plan.min_gap_seconds, 6)):
                 return
             random.choice(cluster.servers).set_clock_offset(random.choice(CLOCK_OFFSETS_SECONDS))
             with fault(cluster, random) as description:
                 start = time.monotonic()
-                stop.wait(random.choice([0.3, 1, 2, 2, 4, 4, 12]))
+                stop.wait(random.choice(plan.durations_seconds))
                 end = time.monotonic()
             entry = {
                 "fault": fault.__name__,

@@ -173,6 +173,7 @@ final class HeartbeatExchange {
       peer.clearRefusals();
     } else if (response.hasHeartbeat() && admission.tryAdmit(heartbeat.getProcessId())) {
       if (heartbeat.getAddress().equals(peer.address)) {
+        recordResponseGap(peer, heartbeat);
         peer.markReachable();
         peer.reportedOwners = heartbeat.getOwnersList();
         peer.reportedOwners.forEach(owner -> addPeer(owner.getAddress()));
@@ -192,6 +193,15 @@ final class HeartbeatExchange {
       }
     }
     markUnreachable(peer.address);
+  }
+
+  /** While a peer was silent, the renewals that it had received could not arrive either. */
+  private void recordResponseGap(Peer peer, Heartbeat heartbeat) {
+    long nowMillis = loop.getMonotonicMillis();
+    if (heartbeat.getProcessId() == peer.heartbeat.getProcessId()) {
+      storage.stalls().recordTick(peer.lastResponseMillis, Membership.TICK_MILLIS, nowMillis);
+    }
+    peer.lastResponseMillis = nowMillis;
   }
 
   /** Adopts the sender's active level, and returns whether both servers support the higher one. */

@@ -1,5 +1,6 @@
 package dev.wayline.core.membership;
 
+import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.OutageReport;
 import dev.wayline.core.runtime.Outage;
@@ -29,7 +30,7 @@ final class OutageTracker {
 
   Outage getOutage() {
     long graceEndMillis =
-        endMillis == Outage.ONGOING ? Long.MIN_VALUE : endMillis + Outage.GRACE_MILLIS;
+        endMillis == Outage.ONGOING ? Long.MIN_VALUE : endMillis + GracePeriods.MAX_GRACE_MILLIS;
     return new Outage(startMillis, endMillis, Math.max(graceEndMillis, ownGraceEndMillis));
   }
 
@@ -41,13 +42,13 @@ final class OutageTracker {
     long nowMillis = loop.getMonotonicMillis();
     if (silentMillis > 0) {
       // Unless holders had time to renew in between, the previous outage continues.
-      if (nowMillis - silentMillis - Outage.GRACE_MILLIS > endMillis) {
+      if (nowMillis - silentMillis - GracePeriods.MAX_GRACE_MILLIS > endMillis) {
         startMillis = nowMillis - silentMillis;
         isStartKnown = true;
       }
       endMillis = Outage.ONGOING;
       // No report cancels this grace period: an idle or paused peer may have missed the outage.
-      ownGraceEndMillis = nowMillis + Outage.GRACE_MILLIS;
+      ownGraceEndMillis = nowMillis + GracePeriods.MAX_GRACE_MILLIS;
     } else {
       endMillis = Math.min(endMillis, nowMillis);
     }

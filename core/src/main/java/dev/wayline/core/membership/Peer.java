@@ -29,6 +29,7 @@ final class Peer {
   List<Heartbeat.Owner> reportedOwners = List.of();
 
   long roundTripMillis;
+  long lastResponseMillis;
   @Nullable Cancellable pendingCall;
   private boolean isReachable;
   private int silentTickCount;

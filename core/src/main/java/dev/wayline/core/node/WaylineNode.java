@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.clock.ProcessClocks;
+import dev.wayline.core.clock.ServerStalls;
 import dev.wayline.core.frontend.ChunkCache;
 import dev.wayline.core.frontend.Frontend;
 import dev.wayline.core.gc.Sweeper;
@@ -91,6 +92,7 @@ public final class WaylineNode implements Node {
     ClusterClock clusterClock = new ClusterClock();
     clusterClock.advanceTo(controlLoop, Math.max(1, controlLoop.getWallMillis()));
     ProcessClocks processClocks = new ProcessClocks(controlLoop.getRandom().nextLong());
+    ServerStalls stalls = new ServerStalls();
     StateMemory stateMemory = new StateMemory(config.limits().stateBytes());
     FeatureLevel featureLevel = new FeatureLevel(maxFeatureLevel);
     // The last third is for blocks of rows.
@@ -104,6 +106,7 @@ public final class WaylineNode implements Node {
               counters,
               clusterClock,
               processClocks,
+              stalls,
               stateMemory,
               featureLevel,
               rollbackDetector,

@@ -2,6 +2,7 @@ package dev.wayline.core.objectstore;
 
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.clock.ProcessClocks;
+import dev.wayline.core.clock.ServerStalls;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.port.Loop;
@@ -15,6 +16,7 @@ public record Storage(
     Counters counters,
     ClusterClock clusterClock,
     ProcessClocks processClocks,
+    ServerStalls stalls,
     StateMemory stateMemory,
     FeatureLevel featureLevel,
     long cacheBytes,
@@ -29,6 +31,7 @@ public record Storage(
       Counters counters,
       ClusterClock clusterClock,
       ProcessClocks processClocks,
+      ServerStalls stalls,
       StateMemory stateMemory,
       FeatureLevel featureLevel,
       StoreGuard guard,
@@ -40,6 +43,7 @@ public record Storage(
         counters,
         clusterClock,
         processClocks,
+        stalls,
         stateMemory,
         featureLevel,
         cacheBytes,

@@ -11,6 +11,4 @@ final class Batch {
 
   /** A key whose release is likely to follow the replies at once. */
   @Nullable String expectedReleaseKey;
-
-  boolean hasExpiry;
 }

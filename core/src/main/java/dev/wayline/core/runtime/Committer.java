@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -52,7 +53,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private final Storage storage;
   private final Loop loop;
   private final EvictionTimer eviction;
-  private final CommitStalls stalls = new CommitStalls();
+  private final RootStalls stalls;
 
   /** The calls without a confirmed reply, in order of arrival. */
   private final Set<Call> openCalls = new LinkedHashSet<>(4);
@@ -70,7 +71,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private @Nullable MemoryWait memoryWait;
   private boolean isCommitRequested;
   private boolean isRetiring;
-  private boolean isTakeoverPending;
+
   private long knownSequence;
   private long minSequence;
   private int failureCount;
@@ -97,11 +98,12 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     this.loop = storage.loop();
     this.knownSequence = context.knownVersions().getSequence(id);
     this.eviction = new EvictionTimer(id, loop, storage.stateMemory().getLoadLimit(), this);
+    this.stalls = new RootStalls(storage.stalls(), loop.getMonotonicMillis());
   }
 
-  /** {@code hasMoved} tells whether the root has just changed its owner. */
-  void start(Priority priority, boolean hasMoved) {
-    isTakeoverPending = hasMoved;
+  /** {@code moveMillis} is when the root changed its owner, if that was recently. */
+  void start(Priority priority, OptionalLong moveMillis) {
+    moveMillis.ifPresent(millis -> stalls.recordMove(millis, loop.getMonotonicMillis()));
     loadRoot(priority);
     eviction.start();
   }
@@ -202,6 +204,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
             && openCalls.isEmpty()
             && (newestRoot == null || newestRoot.isEvictable());
     if (isEvictable) {
+      stalls.recordEviction(loop.getMonotonicMillis());
       close();
     }
     return isEvictable;
@@ -225,7 +228,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     }
     phase = Phase.AWAITING_MEMORY;
     List.copyOf(openCalls).forEach(Committer::refuseForMemory);
-    stalls.recordStart(loop.getMonotonicMillis());
+    stalls.recordLoadStart(loop.getMonotonicMillis());
     if (memoryWait == null) {
       memoryWait =
           new MemoryWait(
@@ -244,20 +247,6 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private static void refuseForMemory(Call call) {
     call.sendFailure(
         FailureCode.OVERLOADED, "needs a root that does not fit in its owner's memory now");
-  }
-
-  /**
-   * Loads the root again if rows have expired since its last commit. An outage is noticed a second
-   * after its start, and the holders of the leases that ended meanwhile could not renew them.
-   */
-  void discardUnconfirmedExpiries() {
-    if (root != null
-        && (root.hasUncommittedExpiry()
-            || unconfirmedBatches.stream().anyMatch(batch -> batch.hasExpiry))) {
-      activity.cancel();
-      discardRoot();
-      reloadAfterBackoff();
-    }
   }
 
   /** Gives the root up. A write in flight may finish first, so that its calls get true replies. */
@@ -281,7 +270,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
             this::onLoaded,
             this::onLoadFailure);
     activity = loader;
-    stalls.recordStart(loop.getMonotonicMillis());
+    stalls.recordLoadStart(loop.getMonotonicMillis());
     loader.start(knownSequence, minSequence, priority);
   }
 
@@ -297,12 +286,8 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
       return;
     }
     endMemoryWait();
-    stalls.recordSuccess(loop.getMonotonicMillis());
-    if (isTakeoverPending && !loaded.getTable().getExpiries().isEmpty()) {
-      stalls.recordTakeover(loop.getMonotonicMillis());
-    }
-    // Only the first load counts, so leases expire even if two servers write alternately.
-    isTakeoverPending = false;
+    boolean hasDeadlines = !loaded.getTable().getExpiries().isEmpty();
+    stalls.recordLoad(hasDeadlines, loop.getMonotonicMillis());
     becomeReady();
     List.copyOf(openCalls).forEach(loaded::applyCall);
   }
@@ -372,7 +357,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     unconfirmedBatches.add(commit.batch());
 
     long startMillis = loop.getMonotonicMillis();
-    stalls.recordStart(startMillis);
+    stalls.recordCommitStart(startMillis);
     RootWriter writer =
         new RootWriter(
             id,
@@ -383,7 +368,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
                 case Committed(String tag) -> {
                   recordSequence(commit.sequence());
                   long endMillis = loop.getMonotonicMillis();
-                  stalls.recordSuccess(endMillis);
+                  stalls.recordCommit(startMillis, endMillis);
                   onCommitted(tag, endMillis - startMillis);
                 }
                 case Predicted(String tag) -> onPredicted(tag);

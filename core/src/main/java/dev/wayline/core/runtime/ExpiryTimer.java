@@ -1,6 +1,5 @@
 package dev.wayline.core.runtime;
 
-import com.google.common.primitives.Longs;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
@@ -8,53 +7,57 @@ import dev.wayline.core.table.ExpiryIndex;
 import dev.wayline.core.table.RowKey;
 import java.util.function.Consumer;
 
-/** Reports a root's rows at their deadlines, or after the grace period that follows an outage. */
+/** Reports a root's rows once their deadlines have passed and {@link RootStalls} allows it. */
 final class ExpiryTimer implements Cancellable {
-  private static final long OVERDUE_CHECK_MILLIS = 200;
+  private static final long MIN_POLL_MILLIS = 10;
+  private static final long MAX_POLL_MILLIS = 200;
 
   private final Loop loop;
-  private final ServiceClock serviceClock;
   private final TaskScope scope;
   private final RootClock clock;
-  private final CommitStalls stalls;
+  private final RootStalls stalls;
   private final ExpiryIndex expiries;
+  private final Runnable requestCommit;
   private final Consumer<RowKey> onExpired;
   private Cancellable timer = Cancellable.NONE;
   private long timerMillis = Long.MAX_VALUE;
-  private long skippedGraceEndMillis = Long.MIN_VALUE;
 
   ExpiryTimer(
-      LoopContext context,
+      Loop loop,
       TaskScope scope,
       RootClock clock,
-      CommitStalls stalls,
+      RootStalls stalls,
       ExpiryIndex expiries,
+      Runnable requestCommit,
       Consumer<RowKey> onExpired) {
-    this.loop = context.storage().loop();
-    this.serviceClock = context.serviceClock();
+    this.loop = loop;
     this.scope = scope;
     this.clock = clock;
     this.stalls = stalls;
     this.expiries = expiries;
+    this.requestCommit = requestCommit;
     this.onExpired = onExpired;
   }
 
   /** Starts the timer, once the root's rows are loaded. */
   void start() {
-    // A root that is loaded without deadlines has no holder that the grace period could serve.
-    if (expiries.isEmpty()) {
-      skippedGraceEndMillis = serviceClock.getGraceEndMillis(loop.getMonotonicMillis());
-    }
     expiries.setListener(this::scheduleExpiry);
   }
 
   void expireDueRows() {
-    long clockMillis = clock.getMillis();
-    if (expiries.getNextMillis() <= clockMillis && getRemainingGraceMillis() == 0) {
-      long delayMillis = stalls.getExpiryDelayMillis(loop.getMonotonicMillis());
-      while (expiries.getNextMillis() <= clockMillis - delayMillis) {
-        onExpired.accept(expiries.pollNext());
+    if (expiries.getNextMillis() > clock.getMillis() || clock.isStopped()) {
+      return;
+    }
+    long horizonMillis = stalls.getHorizonMillis(loop.getMonotonicMillis());
+    while (expiries.getNextMillis() <= clock.getMillis()) {
+      long deadlineMillis = clock.toMonotonicMillis(expiries.getNextMillis());
+      if (deadlineMillis > horizonMillis) {
+        if (stalls.needsCommit(deadlineMillis)) {
+          requestCommit.run();
+        }
+        return;
       }
+      onExpired.accept(expiries.pollNext());
     }
   }
 
@@ -63,28 +66,28 @@ final class ExpiryTimer implements Cancellable {
     timer.cancel();
   }
 
-  private long getRemainingGraceMillis() {
-    long nowMillis = loop.getMonotonicMillis();
-    long endMillis = serviceClock.getGraceEndMillis(nowMillis);
-    return endMillis > Math.max(nowMillis, skippedGraceEndMillis) ? endMillis - nowMillis : 0;
-  }
-
   private void scheduleExpiry(long expiryMillis) {
     if (expiryMillis < timerMillis) {
       timer.cancel();
       timerMillis = expiryMillis;
-      boolean isDelayed = stalls.getExpiryDelayMillis(loop.getMonotonicMillis()) > 0;
       timer =
           scope.scheduleTask(
-              Longs.max(
-                  expiryMillis - clock.getMillis(),
-                  getRemainingGraceMillis(),
-                  isDelayed ? OVERDUE_CHECK_MILLIS : 0),
+              computeDelayMillis(expiryMillis - clock.getMillis()),
               () -> {
                 timerMillis = Long.MAX_VALUE;
                 expireDueRows();
                 scheduleExpiry(expiries.getNextMillis());
               });
     }
+  }
+
+  /** An overdue row is polled, less often the longer it has waited: other loops end stalls too. */
+  private long computeDelayMillis(long remainingMillis) {
+    if (clock.isStopped()) {
+      return Math.max(remainingMillis, MAX_POLL_MILLIS);
+    }
+    return remainingMillis > 0
+        ? remainingMillis
+        : Math.clamp(-remainingMillis / 8, MIN_POLL_MILLIS, MAX_POLL_MILLIS);
   }
 }

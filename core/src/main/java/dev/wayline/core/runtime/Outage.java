@@ -10,9 +10,6 @@ package dev.wayline.core.runtime;
 public record Outage(long startMillis, long endMillis, long graceEndMillis) {
   public static final long ONGOING = Long.MAX_VALUE;
 
-  /** The time that holders get to reconnect and renew once a server can commit again. */
-  public static final long GRACE_MILLIS = 3000;
-
   static final Outage NONE = new Outage(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
 
   public boolean isOngoing() {

@@ -71,7 +71,7 @@ public final class Root {
   /** A version that is ready to be written. */
   record Commit(long sequence, ByteString body, Batch batch) {}
 
-  Root(RootId id, LoopContext context, Writer writer, CommitStalls stalls, RootVersion version) {
+  Root(RootId id, LoopContext context, Writer writer, RootStalls stalls, RootVersion version) {
     Storage storage = context.storage();
     this.context = context;
     this.writer = writer;
@@ -80,7 +80,13 @@ public final class Root {
     clock = new RootClock(storage, context.serviceClock(), version);
     expiryTimer =
         new ExpiryTimer(
-            context, scope, clock, stalls, content.getTable().getExpiries(), this::expireRow);
+            storage.loop(),
+            scope,
+            clock,
+            stalls,
+            content.getTable().getExpiries(),
+            this::requestCommit,
+            this::expireRow);
     deduplicator = new Deduplicator(storage, content.getRecords(), clock, this::confirmReply);
     compactor = new Compactor(content, storage, scope, this::onCompacted);
     term = version.getSequence() + 1;
@@ -270,10 +276,6 @@ public final class Root {
     return commit;
   }
 
-  boolean hasUncommittedExpiry() {
-    return batch.hasExpiry;
-  }
-
   void markConfirmed() {
     isConfirmed = true;
   }
@@ -316,7 +318,6 @@ public final class Root {
   }
 
   private void expireRow(RowKey key) {
-    batch.hasExpiry = true;
     machine.expireRow(key, requireNonNull(getTable().getResident(key)));
   }
 }

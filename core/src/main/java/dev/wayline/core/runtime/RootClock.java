@@ -35,6 +35,10 @@ final class RootClock {
     return nowMillis - serviceClock.getPausedMillis(nowMillis) + offsetMillis;
   }
 
+  boolean isStopped() {
+    return serviceClock.getOutage().isOngoing();
+  }
+
   /** Returns the earliest monotonic time at which this clock can show {@code clockMillis}. */
   long toMonotonicMillis(long clockMillis) {
     long pausedMillis = serviceClock.getPausedMillis(storage.loop().getMonotonicMillis());

@@ -2,11 +2,11 @@ package dev.wayline.core.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.ObjectNames;
@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,11 +48,13 @@ public final class RootHost {
   private final Map<RootId, Committer> committers = new HashMap<>();
   private final SequencedSet<Committer> recentKeys = new LinkedHashSet<>();
 
-  /** Matches the roots that changed their owner in the last {@link Outage#GRACE_MILLIS}. */
-  private final Deque<Predicate<RootId>> recentMoves = new ArrayDeque<>();
+  /** The changes of owners in the last {@link GracePeriods#MAX_GRACE_MILLIS}. */
+  private final Deque<Move> recentMoves = new ArrayDeque<>();
 
   private long openBytes;
   private long nextEvictionMillis = Long.MIN_VALUE;
+
+  private record Move(Predicate<RootId> hasMoved, long timeMillis) {}
 
   /** Creates a host that passes the calls of a root that it has given up to {@code rerouter}. */
   public RootHost(
@@ -65,7 +68,7 @@ public final class RootHost {
             storage,
             format,
             machines,
-            new ServiceClock(storage.loop()),
+            new ServiceClock(storage.loop(), storage.stalls()),
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
             new BlockCache(cacheBytes / 2),
             new CleanupRateLimiter(storage.loop()),
@@ -85,7 +88,7 @@ public final class RootHost {
       RootId id = call.getRootId();
       committer = new Committer(id, context, (closed, calls) -> onClosed(id, closed, calls));
       committers.put(call.getRootId(), committer);
-      committer.start(call.getPriority(), Iterables.any(recentMoves, move -> move.test(id)));
+      committer.start(call.getPriority(), findMoveMillis(id));
     }
     Committer target = committer;
     openBytes += dataBytes + CALL_OVERHEAD_BYTES;
@@ -112,16 +115,12 @@ public final class RootHost {
 
   /** Stops the roots' clocks while {@code outage} lasts. */
   public void setOutage(Outage outage) {
-    boolean hasStarted = outage.isOngoing() && !context.serviceClock().getOutage().isOngoing();
     context.serviceClock().setOutage(outage);
-    if (hasStarted) {
-      committers.values().forEach(Committer::discardUnconfirmedExpiries);
-    }
   }
 
   public void onOwnersChanged(Predicate<RootId> hasMoved) {
-    recentMoves.addLast(hasMoved);
-    storage.loop().schedule(Outage.GRACE_MILLIS, recentMoves::removeFirst);
+    recentMoves.addLast(new Move(hasMoved, storage.loop().getMonotonicMillis()));
+    storage.loop().schedule(GracePeriods.MAX_GRACE_MILLIS, recentMoves::removeFirst);
     committers.values().forEach(committer -> committer.onOwnersChanged(hasMoved));
   }
 
@@ -148,6 +147,15 @@ public final class RootHost {
         .putMemoryBytes(
             "cache", context.blockCache().getUsedBytes() + storage.reader().getCacheMemoryBytes())
         .build();
+  }
+
+  private OptionalLong findMoveMillis(RootId id) {
+    for (Move move : recentMoves.reversed()) {
+      if (move.hasMoved.test(id)) {
+        return OptionalLong.of(move.timeMillis);
+      }
+    }
+    return OptionalLong.empty();
   }
 
   private void evictUnderPressure() {

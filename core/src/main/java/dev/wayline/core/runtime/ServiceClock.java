@@ -1,27 +1,29 @@
 package dev.wayline.core.runtime;
 
+import dev.wayline.core.clock.GracePeriods;
+import dev.wayline.core.clock.ServerStalls;
 import dev.wayline.core.port.Loop;
 
 /**
  * One loop's monotonic time, stopped during each {@link Outage}. The loop's {@link RootClock}s run
  * on it. It can only fall behind monotonic time, so it makes nothing expire early. That needs one
  * instance for each loop: a stop or a restart that another thread published late would move it.
+ *
+ * <p>It reports the outages, and the pauses of its loop, to {@link ServerStalls}.
  */
 final class ServiceClock {
   private static final long TICK_MILLIS = 500;
 
-  /** A loop that was blocked for this long may have renewals in its sockets. */
-  private static final long STALL_MILLIS = 1500;
-
   private final Loop loop;
+  private final ServerStalls stalls;
   private Outage outage = Outage.NONE;
   private long pauseStartMillis;
   private long endedPauseMillis;
-  private long graceEndMillis = Long.MIN_VALUE;
   private long tickMillis;
 
-  ServiceClock(Loop loop) {
+  ServiceClock(Loop loop, ServerStalls stalls) {
     this.loop = loop;
+    this.stalls = stalls;
     this.tickMillis = loop.getMonotonicMillis();
     loop.execute(this::runTick);
   }
@@ -31,7 +33,7 @@ final class ServiceClock {
     endedPauseMillis = getPausedMillis(nowMillis);
     pauseStartMillis = nowMillis;
     outage = newOutage;
-    graceEndMillis = Math.max(graceEndMillis, outage.graceEndMillis());
+    stalls.addGracePeriod(GracePeriods.UNKNOWN_START, outage.graceEndMillis(), nowMillis);
   }
 
   Outage getOutage() {
@@ -43,25 +45,11 @@ final class ServiceClock {
     return endedPauseMillis + (outage.isOngoing() ? nowMillis - pauseStartMillis : 0);
   }
 
-  /** Returns the monotonic time before which no lease from before the last outage may expire. */
-  long getGraceEndMillis(long nowMillis) {
-    // After a stall, a call or an expiry timer can run before the late tick.
-    if (outage.isOngoing() || isStalled(nowMillis)) {
-      return nowMillis + Outage.GRACE_MILLIS;
-    }
-    return graceEndMillis;
-  }
-
-  private boolean isStalled(long nowMillis) {
-    return nowMillis - tickMillis > TICK_MILLIS + STALL_MILLIS;
-  }
-
+  /** A loop that was blocked may have renewals in its sockets, for the roots of any loop. */
   private void runTick() {
     loop.schedule(TICK_MILLIS, this::runTick);
     long nowMillis = loop.getMonotonicMillis();
-    if (isStalled(nowMillis)) {
-      graceEndMillis = nowMillis + Outage.GRACE_MILLIS;
-    }
+    stalls.recordTick(tickMillis, TICK_MILLIS, nowMillis);
     tickMillis = nowMillis;
   }
 }

@@ -3,6 +3,7 @@ package dev.wayline.core.objectstore;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.clock.ProcessClocks;
+import dev.wayline.core.clock.ServerStalls;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.port.Cancellable;
@@ -68,6 +69,7 @@ public final class ScriptedStore implements ObjectStore, Loop {
         new Counters(),
         new ClusterClock(),
         new ProcessClocks(1),
+        new ServerStalls(),
         new StateMemory(limits.stateBytes()),
         new FeatureLevel(FeatureLevel.LATEST),
         StoreGuard.NONE,

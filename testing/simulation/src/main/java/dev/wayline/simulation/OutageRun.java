@@ -1,17 +1,34 @@
 package dev.wayline.simulation;
 
 import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.Message;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.Response;
 import dev.wayline.checker.HistoryRecorder;
 import dev.wayline.core.objectstore.ObjectNames;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Verifies that a lease, a task and a plain message outlive a period without commits. */
 final class OutageRun {
+  /** Outlasts an idle holder's lease by the second that earns the full grace period. */
+  static final int MIN_IDLE_OUTAGE_MILLIS = 2_000;
+
+  private static final int IDLE_TTL_MILLIS = 900;
+
+  /** Within the grace period of 3 s, whatever the clocks' rates. */
+  private static final int IDLE_RENEWAL_DELAY_MILLIS = 2_800;
+
   private static final String LEASE_KEY = "outage-lease";
   private static final String TASK_KEY = "outage-task";
   private static final int READ_INTERVAL_MILLIS = 200;
@@ -30,7 +47,12 @@ final class OutageRun {
     /** A process that has not seen the outage begin takes roots over. */
     STORE_AND_ONE_CRASH,
     TOTAL_CRASH,
-    TOTAL_PAUSE
+    TOTAL_PAUSE;
+
+    /** A shorter network fault only loses a renewal on its way, of which the owner sees nothing. */
+    int getMinMillis() {
+      return this == NETWORK ? 1_500 : 100;
+    }
   }
 
   private final Simulation simulation;
@@ -46,13 +68,31 @@ final class OutageRun {
     this.clients = simulation.clients;
   }
 
-  /** Runs three jobs through {@code outage} to their ends, and returns them. */
+  void runRandomOutage() {
+    RandomSource random = scheduler.getRandom();
+    Outage outage = random.drawElement(List.of(Outage.values()));
+    int outageMillis =
+        random.nextBoolean()
+            ? random.nextInt(outage.getMinMillis(), 3_000)
+            : random.nextInt(3_000, 30_000);
+    if (outageMillis >= MIN_IDLE_OUTAGE_MILLIS && random.drawBoolean(0.3)) {
+      runIdleHolders(outage, outageMillis, List.of("outage-idle"));
+    }
+    runJobs(outage, outageMillis, random.drawLogUniform(500, 10_000));
+  }
+
+  /** Runs a job of each kind through {@code outage} to its end, and returns them. */
   List<SuspendingJob> runJobs(Outage outage, int outageMillis, int ttlMillis) {
-    List<SuspendingJob> jobs =
+    List<Supplier<SuspendingJob>> starters =
         List.of(
-            SuspendingJob.acquireKey(simulation, LEASE_KEY, ttlMillis),
-            startDelivery("outage-tasks", TASK_KEY, ttlMillis),
-            startDelivery("outage-messages", "", ttlMillis));
+            () -> SuspendingJob.acquireKey(simulation, LEASE_KEY, ttlMillis),
+            () -> startDelivery("outage-tasks", TASK_KEY, ttlMillis),
+            () -> startDelivery("outage-messages", "", ttlMillis));
+    // A small memory budget fills with one job's renewal records, and then admits no second job.
+    List<SuspendingJob> jobs =
+        cluster.getScenario().lacksMemory()
+            ? List.of(scheduler.getRandom().drawElement(starters).get())
+            : starters.stream().map(Supplier::get).toList();
     scheduler.runForMillis(1_000 + scheduler.getRandom().nextInt(ttlMillis));
     readLeases();
     injectOutage(outage, outageMillis);
@@ -68,6 +108,47 @@ final class OutageRun {
           outageMillis);
     }
     return jobs;
+  }
+
+  /**
+   * Verifies that leases on {@code keys}, whose deadlines pass during {@code outage} without any
+   * call, can be renewed late in the grace period.
+   */
+  void runIdleHolders(Outage outage, int outageMillis, List<String> keys) {
+    Map<String, Response> grants =
+        callAll(keys, key -> AcquireRequest.newBuilder().setKey(key).setTtlMs(IDLE_TTL_MILLIS));
+    injectOutage(outage, outageMillis);
+    scheduler.runForMillis(IDLE_RENEWAL_DELAY_MILLIS);
+    callAll(
+            keys,
+            key ->
+                RenewRequest.newBuilder()
+                    .setKey(key)
+                    .setToken(requireNonNull(grants.get(key)).getAcquire().getToken()))
+        .forEach(
+            (key, renewal) ->
+                verify(
+                    !renewal.hasFailure(),
+                    "Early expiry: the lease on %s did not outlive %s for %s ms: %s",
+                    key,
+                    outage,
+                    outageMillis,
+                    renewal.getFailure().getCode()));
+  }
+
+  private Map<String, Response> callAll(
+      List<String> keys, Function<String, Message.Builder> createOperation) {
+    Map<String, Response> responses = new TreeMap<>();
+    for (String key : keys) {
+      clients
+          .createCall(createOperation.apply(key))
+          .start(response -> responses.put(key, response));
+    }
+    verify(
+        scheduler.runUntil(() -> responses.size() == keys.size(), 600_000),
+        "No progress: calls on %s are still open",
+        keys);
+    return responses;
   }
 
   /** Returns when the cause of {@code outage} has ended. */

@@ -122,15 +122,10 @@ final class Simulation {
     audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
     audit.awaitLongLeases(workload.getLongLeaseKeys());
     new MoveAudit(scheduler, clients).verifyCountsAndPurge();
-    // A small budget fills with the first job's renewal records, and refuses the other jobs.
-    if (random.drawBoolean(0.25) && !cluster.getScenario().lacksMemory()) {
+    if (random.drawBoolean(0.25)) {
       // Servers that have just been started must find each other first.
       scheduler.runForMillis(5_000);
-      new OutageRun(this)
-          .runJobs(
-              random.drawElement(List.of(OutageRun.Outage.values())),
-              random.nextInt(3_000, 30_000),
-              random.nextInt(1_500, 10_000));
+      new OutageRun(this).runRandomOutage();
     }
     finishAudit(workload.getKeys(), workload.getQueues());
   }

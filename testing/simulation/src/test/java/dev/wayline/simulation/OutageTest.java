@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestReporter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -63,6 +65,37 @@ final class OutageTest {
     assertThat(run.runJobs(outage, OUTAGE_MILLIS, 1_500))
         .allMatch(job -> job.getResumptionCount() > 0);
     script.clients.checkFinalHistory();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBriefOutages")
+  void jobsOutliveABriefOutage(Outage outage, int outageMillis) {
+    run.runJobs(outage, outageMillis, /* ttlMillis= */ 400);
+    script.clients.checkFinalHistory();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void idleHoldersCanRenewAfterABriefOutage(Outage outage) {
+    run.runIdleHolders(outage, OutageRun.MIN_IDLE_OUTAGE_MILLIS, KEYS);
+    script.clients.checkFinalHistory();
+  }
+
+  /** A waiter gets the key of a dead holder after a few writes, whatever their latency. */
+  @ParameterizedTest
+  @CsvSource({"0, 700", "400, 3000", "900, 8000"})
+  void deadHoldersLeaseEndsSoonAfterItsDeadline(
+      int writeDelayMillis, long maxDelayMillis, TestReporter reporter) {
+    script.cluster.setWriteDelayMillis(writeDelayMillis);
+    script.scheduler.runForMillis(10_000);
+    var acquire = AcquireRequest.newBuilder().setKey("key").setTtlMs(20_000).setWaitMs(60_000);
+    ClientCall grant = script.clients.createCall(acquire);
+    long validMillis = grant.awaitSuccess().getAcquire().getValidForMs();
+    long deadlineMillis = grant.getAttemptMillis() + validMillis;
+    script.clients.createCall(acquire).awaitSuccess();
+    long delayMillis = script.scheduler.getMillis() - deadlineMillis;
+    reporter.publishEntry("delay_ms", Long.toString(delayMillis));
+    assertThat(delayMillis).isLessThan(maxDelayMillis);
   }
 
   /** After the outage, a write that was sent during it still waits for its timeout. */
@@ -160,6 +193,15 @@ final class OutageTest {
     assertThat(dequeue.awaitSuccess().getDequeue().getMessagesList())
         .extracting(Delivery::getReceipt)
         .containsExactly(receipt);
+  }
+
+  static Stream<Arguments> listBriefOutages() {
+    return Stream.of(Outage.values())
+        .flatMap(
+            outage ->
+                Stream.of(500, 900, 1_600)
+                    .filter(millis -> millis >= outage.getMinMillis())
+                    .map(millis -> Arguments.of(outage, millis)));
   }
 
   static Stream<Arguments> listHandOvers() {

@@ -1,0 +1,56 @@
+package dev.wayline.core.clock;
+
+/**
+ * The stalls that delay the expiries of all of a server's roots: outages, pauses of a loop or a
+ * peer, and times in which commits were pending and none succeeded. Times are monotonic.
+ * Thread-safe.
+ */
+public final class ServerStalls {
+  private static final long NONE = Long.MAX_VALUE;
+
+  private final GracePeriods gracePeriods = new GracePeriods();
+
+  /** No commit that started at or after this time has succeeded, although one is pending. */
+  private long stallStartMillis = NONE;
+
+  private long latestCommitStartMillis = Long.MIN_VALUE;
+
+  public synchronized void recordCommitStart(long nowMillis) {
+    stallStartMillis = Math.min(stallStartMillis, nowMillis);
+    latestCommitStartMillis = Math.max(latestCommitStartMillis, nowMillis);
+  }
+
+  /** A reply can be late, so a success proves only that the store worked at {@code startMillis}. */
+  public synchronized void recordCommit(long startMillis, long nowMillis) {
+    if (startMillis >= stallStartMillis) {
+      long graceEndMillis = GracePeriods.computeGraceEndMillis(stallStartMillis, nowMillis);
+      addGracePeriod(stallStartMillis, graceEndMillis, nowMillis);
+      stallStartMillis = latestCommitStartMillis > startMillis ? startMillis + 1 : NONE;
+    }
+  }
+
+  /** Counts the lateness of an event that was due {@code intervalMillis} after the previous one. */
+  public void recordTick(long previousMillis, long intervalMillis, long nowMillis) {
+    long graceEndMillis =
+        GracePeriods.computeGraceEndMillis(previousMillis + intervalMillis, nowMillis);
+    addGracePeriod(previousMillis, graceEndMillis, nowMillis);
+  }
+
+  /** As {@link GracePeriods#addPeriod}. */
+  public synchronized void addGracePeriod(long startMillis, long graceEndMillis, long nowMillis) {
+    gracePeriods.addPeriod(startMillis, graceEndMillis, nowMillis);
+  }
+
+  /**
+   * Returns the latest deadline that no stall, as far as it is known now, delays at {@code
+   * timeMillis}.
+   */
+  public synchronized long getHorizonMillis(long timeMillis) {
+    return Math.min(stallStartMillis, gracePeriods.getHorizonMillis(timeMillis));
+  }
+
+  /** Returns when the grace periods of all stalls that have ended will be over. */
+  public synchronized long getGraceEndMillis() {
+    return gracePeriods.getLatestEndMillis();
+  }
+}

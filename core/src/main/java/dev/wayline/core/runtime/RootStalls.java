@@ -1,0 +1,94 @@
+package dev.wayline.core.runtime;
+
+import com.google.common.primitives.Longs;
+import dev.wayline.core.clock.GracePeriods;
+import dev.wayline.core.clock.ServerStalls;
+
+/**
+ * Applies {@link GracePeriods} to one root, across its reloads. Its own loads and commits are
+ * stalls too, since one endpoint may be down, or one prefix throttled, while other roots commit.
+ *
+ * <p>Only a write reveals an outage, so any time since the start of the root's last successful
+ * commit may belong to one. A deadline in that time waits for the next commit. Times are monotonic.
+ */
+final class RootStalls {
+  private static final long NONE = Long.MAX_VALUE;
+
+  private final ServerStalls serverStalls;
+  private final GracePeriods gracePeriods = new GracePeriods();
+
+  /** The latest time at which the root is known to have been able to commit. */
+  private long provenMillis;
+
+  private long pendingSinceMillis = NONE;
+
+  /** The grace periods that end by this time do not apply to the root. */
+  private long skippedGraceEndMillis = Long.MIN_VALUE;
+
+  RootStalls(ServerStalls serverStalls, long nowMillis) {
+    this.serverStalls = serverStalls;
+    // A renewal would have loaded the root, so a lease that ended earlier needs no commit first.
+    this.provenMillis = Math.min(nowMillis, serverStalls.getHorizonMillis(nowMillis));
+  }
+
+  /** Notes a change of owner. The previous owner's commits may have been stalled for any time. */
+  void recordMove(long moveMillis, long nowMillis) {
+    provenMillis = GracePeriods.UNKNOWN_START;
+    gracePeriods.addPeriod(provenMillis, moveMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
+  }
+
+  /** After a failure, the stall counts from the first load or commit. */
+  void recordLoadStart(long nowMillis) {
+    pendingSinceMillis = Math.min(pendingSinceMillis, nowMillis);
+  }
+
+  void recordLoad(boolean hasDeadlines, long nowMillis) {
+    endStall(nowMillis);
+    // Without a deadline, no holder was affected by the stalls so far.
+    skippedGraceEndMillis =
+        hasDeadlines
+            ? Long.MIN_VALUE
+            : Math.max(gracePeriods.getLatestEndMillis(), serverStalls.getGraceEndMillis());
+  }
+
+  void recordCommitStart(long nowMillis) {
+    pendingSinceMillis = Math.min(pendingSinceMillis, nowMillis);
+    serverStalls.recordCommitStart(nowMillis);
+  }
+
+  void recordCommit(long startMillis, long nowMillis) {
+    endStall(nowMillis);
+    provenMillis = startMillis;
+    serverStalls.recordCommit(startMillis, nowMillis);
+  }
+
+  /** Passes the stall of a root that is evicted during its load on to the root's next load. */
+  void recordEviction(long nowMillis) {
+    if (pendingSinceMillis != NONE) {
+      serverStalls.addGracePeriod(provenMillis, computeGraceEndMillis(nowMillis), nowMillis);
+    }
+  }
+
+  /** Returns whether {@code deadlineMillis} waits for a commit that nothing has started. */
+  boolean needsCommit(long deadlineMillis) {
+    return deadlineMillis > provenMillis && pendingSinceMillis == NONE;
+  }
+
+  /** Returns the latest deadline whose row may expire now. */
+  long getHorizonMillis(long nowMillis) {
+    long timeMillis = Math.max(nowMillis, skippedGraceEndMillis);
+    return Longs.min(
+        provenMillis,
+        gracePeriods.getHorizonMillis(timeMillis),
+        serverStalls.getHorizonMillis(timeMillis));
+  }
+
+  private void endStall(long nowMillis) {
+    gracePeriods.addPeriod(provenMillis, computeGraceEndMillis(nowMillis), nowMillis);
+    pendingSinceMillis = NONE;
+  }
+
+  private long computeGraceEndMillis(long nowMillis) {
+    return GracePeriods.computeGraceEndMillis(pendingSinceMillis, nowMillis);
+  }
+}

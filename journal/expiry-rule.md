@@ -1,0 +1,50 @@
+# One rule for delaying expiry
+
+## Problem
+
+The audit found leases that expired in store outages of 1.6 and 2 s. Four mechanisms delayed expiry, each above its own threshold: the outage clock
+(1.2 s without any answer), a stuck commit (1 s), a blocked loop (1.5 s) and a change of owner (1 s of grace). Reading them showed three gaps.
+
+1. Below each threshold there was no grace at all.
+2. An idle root expired a lease in memory when its deadline came, and then retried that commit until the store was back. The commit's own stall came too late.
+3. One late reply to a write from before the outage restarted the count of 1.2 s.
+
+With TTLs of 400 ms and outages of 0.5 to 1.6 s, 26 of 42 directed cases in `OutageTest` interrupted a job, and 2 of 14 expired an idle holder's lease.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Lower the thresholds | Not built. It moves gap 1, and leaves gap 2 |
+| Give the whole server 3 s after any failed or slow write | Not built. At 8,000 cycles a second that is always, so every dead holder would keep its key 3 s longer |
+| Stop the clock during every commit | Not built. A busy shard is always committing, so nothing would expire |
+| A grace period of three times each stall, after a commit that started after the deadline | No directed case failed. A dead holder's key was free 345 and 544 ms late, and `ExpiryAcrossOwnersTest` missed its bound by 45 ms |
+| **The same, with a factor that grows from 1 to 3 at one second** | Chosen |
+
+A stall of a normal commit needs only its own length: the holder gets the reply and renews at once. The factor of 3 is for clients that have backed off.
+
+The server-wide stall ends only at the success of a commit that *started* in it, which closes gap 3. A single slow write among many does not start one, since later commits succeed.
+It costs two uncontended locks for each commit. The outage clock stays, because request records and long TTLs need it, but it only reports a stall now.
+Discarding a root with uncommitted expiries is no longer needed.
+
+A change of owner first kept its 1 s. In 3,000 random outages, 7 idle holders then lost their leases after a network fault, because their roots moved to a server that had sent no write.
+It now gets the full 3 s, counted from the move and not from the load. That left 4 in 1,500, where the root had moved at the start of the fault. So the silence of a
+peer that returns is a stall too.
+
+## Cost
+
+The time from a dead holder's deadline to its waiter's grant, on the virtual clock, one run each in `objects` and `packed`:
+
+| Store writes | Before, ms | After, ms |
+|---|--:|--:|
+| S3 Standard | 193, 59 | 313, 212 |
+| 400 ms slower | 613, 460 | 1,897, 1,961 |
+| 2 s slower | 5,801, 11,912 | 10,156, 22,784 |
+
+With 2 s writes, each write of an idle server counts as an outage and stops the clock, before and after. The first bound that was written for that case, 12 s, was a wrong guess; the test now uses 900 ms.
+An expiry on an idle root costs one more write. So does the deadline of a long task's row in an idle partition, once for each visibility timeout.
+
+## What no server can see
+
+- A server that sends no write during an outage does not notice it. No renewal was waiting there.
+- A renewal that is lost on its way to the owner looks like a dead holder. Two of the 3,000 runs lost a TTL of about 700 ms to a network fault of 370 ms, so seeds draw that fault from 1.5 s.
