@@ -4,6 +4,7 @@ from ._client import Client
 from ._errors import (
     AccessDeniedError,
     DataCorruptedError,
+    GroupClosedError,
     InvalidRequestError,
     LeaseHeldError,
     LeaseLostError,
@@ -13,6 +14,7 @@ from ._errors import (
     VersionMismatchError,
     WaylineError,
 )
+from ._group import Group, GroupStatus
 from ._lease import Lease, LeaseHandle
 from ._models import (
     Completion,
@@ -38,6 +40,9 @@ __all__ = [
     "Completion",
     "DataCorruptedError",
     "FollowUp",
+    "Group",
+    "GroupClosedError",
+    "GroupStatus",
     "InvalidRequestError",
     "Lease",
     "LeaseHandle",

@@ -11,6 +11,7 @@ from ._backup import Backup
 from ._caller import Caller, Request
 from ._clock import read_clock
 from ._errors import LeaseHeldError, LeaseLostError
+from ._group import Group
 from ._lease import Lease
 from ._models import (
     LeaseInfo,
@@ -130,6 +131,10 @@ class Client:
     def get_queue(self, name: str) -> Queue:
         """Returns a handle for the queue `name`, without a request."""
         return Queue(self._caller, name, self._get_owner, self._backup)
+
+    def get_group(self, name: str) -> Group:
+        """Returns a handle for the group `name`, without a request."""
+        return Group(self._caller, name)
 
     def list_queues(self, prefix: str = "") -> dict[str, QueueSettings]:
         """Returns the settings of each queue whose name starts with `prefix`."""

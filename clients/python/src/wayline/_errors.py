@@ -35,7 +35,11 @@ class VersionMismatchError(WaylineError):
 
 
 class NotFoundError(WaylineError):
-    """The queue or state does not exist."""
+    """The queue, group or state does not exist."""
+
+
+class GroupClosedError(WaylineError):
+    """The group accepts no such message any more, or has finished and cannot be cancelled."""
 
 
 class InvalidRequestError(WaylineError):
@@ -59,6 +63,7 @@ _ERROR_TYPES = {
     "VERSION_MISMATCH": VersionMismatchError,
     "SUPERSEDED": VersionMismatchError,
     "NOT_FOUND": NotFoundError,
+    "GROUP_CLOSED": GroupClosedError,
     "INVALID_ARGUMENT": InvalidRequestError,
     "TOO_LARGE": InvalidRequestError,
     "REQUEST_ID_CONFLICT": InvalidRequestError,

@@ -9,7 +9,7 @@ from typing import Literal
 
 from ._clock import read_clock
 from ._errors import WaylineError, create_error
-from ._protocol import Json, compute_expiry, encode_bytes, encode_duration
+from ._protocol import Json, compute_expiry, encode_bytes, encode_duration, encode_ttl
 
 MessageState = Literal["ready", "delayed", "blocked", "in_flight", "dead"]
 Priority = Literal["low", "normal", "high"]
@@ -45,7 +45,10 @@ class LeaseInfo:
 
 @dataclass(frozen=True)
 class NewMessage:
-    """A message to enqueue. With a `key` it is a task."""
+    """A message to enqueue. With a `key` it is a task.
+
+    The queue adds no other message with its `unique_id` for `unique_for` seconds (default: a day).
+    """
 
     body: bytes
     _: KW_ONLY
@@ -53,11 +56,14 @@ class NewMessage:
     delay: float = 0
     priority: Priority = "normal"
     attributes: Mapping[str, str] | None = None
+    group: str | None = None
+    unique_id: str | None = None
+    unique_for: float | None = None
 
 
 @dataclass(frozen=True)
 class FollowUp:
-    """A message that is enqueued exactly once if its task completes."""
+    """A message that is enqueued exactly once if its task completes, or its group finishes."""
 
     queue: str
     body: bytes
@@ -66,6 +72,7 @@ class FollowUp:
     delay: float = 0
     priority: Priority = "normal"
     attributes: Mapping[str, str] | None = None
+    group: str | None = None
 
 
 @dataclass(frozen=True)
@@ -90,6 +97,7 @@ class Message:
     token: int | None
     last_error: str = ""
     attributes: Mapping[str, str] = field(default_factory=dict)
+    group: str | None = None
 
     @property
     def is_valid(self) -> bool:
@@ -112,6 +120,7 @@ class ListedMessage:
     last_error: str
     attributes: Mapping[str, str]
     priority: Priority
+    group: str | None
     age: float
     delay: float
     error: WaylineError | None
@@ -132,6 +141,8 @@ class QueueSettings:
     partitions: int
     max_attempts: int
     max_messages_per_item: int
+    ordered_by_key: bool = False
+    max_in_flight: int = 0
 
 
 @dataclass(frozen=True)
@@ -162,9 +173,21 @@ def encode_message(message: bytes | NewMessage | FollowUp) -> Json:
         fields["priority"] = message.priority
     if message.attributes:
         fields["attributes"] = dict(message.attributes)
+    _add_name(fields, "group", message.group)
     if isinstance(message, FollowUp):
         fields["queue"] = message.queue
+    else:
+        _add_name(fields, "unique_id", message.unique_id)
+        if message.unique_for is not None:
+            fields["unique_for_ms"] = encode_ttl("unique_for", message.unique_for)
     return fields
+
+
+def _add_name(fields: Json, field_name: str, name: str | None) -> None:
+    if name == "":
+        raise ValueError(f"{field_name} must not be empty: pass None for a message without one")
+    if name is not None:
+        fields[field_name] = name
 
 
 # The JSON mapping may omit a field that has its default value, and quotes 64-bit integers.
@@ -181,6 +204,7 @@ def parse_message(fields: Json, sent_at: float) -> Message:
         token=int(fields.get("token", 0)) or None,
         last_error=fields.get("last_error", ""),
         attributes=fields.get("attributes", {}),
+        group=fields.get("group") or None,
     )
 
 
@@ -193,6 +217,7 @@ def parse_listed_message(fields: Json) -> ListedMessage:
         attempt=fields.get("attempt", 0),
         last_error=fields.get("last_error", ""),
         attributes=fields.get("attributes", {}),
+        group=fields.get("group") or None,
         priority=fields["priority"],
         age=int(fields.get("age_ms", 0)) / 1000,
         delay=int(fields.get("delay_ms", 0)) / 1000,
@@ -217,6 +242,8 @@ def parse_queue_settings(fields: Json) -> QueueSettings:
         partitions=settings.get("partitions") or 1,
         max_attempts=settings.get("max_attempts", 0),
         max_messages_per_item=settings.get("max_messages_per_item", 0),
+        ordered_by_key=settings.get("ordered_by_key", False),
+        max_in_flight=settings.get("max_in_flight", 0),
     )
 
 

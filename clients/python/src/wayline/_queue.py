@@ -68,10 +68,22 @@ class Queue:
         delay: float = 0,
         priority: Priority = "normal",
         attributes: Mapping[str, str] | None = None,
+        group: str | None = None,
+        unique_id: str | None = None,
+        unique_for: float | None = None,
         request_id: str | None = None,
     ) -> str:
         """Enqueues one message, a task if it has a `key`, and returns its ID."""
-        message = NewMessage(body, key=key, delay=delay, priority=priority, attributes=attributes)
+        message = NewMessage(
+            body,
+            key=key,
+            delay=delay,
+            priority=priority,
+            attributes=attributes,
+            group=group,
+            unique_id=unique_id,
+            unique_for=unique_for,
+        )
         return self.enqueue_batch([message], request_id=request_id)[0]
 
     def enqueue_batch(
@@ -195,6 +207,8 @@ class Queue:
         partitions: int | None = None,
         max_attempts: int | None = None,
         max_messages_per_item: int | None = None,
+        ordered_by_key: bool | None = None,
+        max_in_flight: int | None = None,
     ) -> QueueSettings:
         """Creates the queue, or changes the given settings and keeps the others.
 
@@ -208,6 +222,8 @@ class Queue:
             "partitions": partitions or 0,
             "max_attempts": max_attempts,
             "max_messages_per_item": max_messages_per_item,
+            "ordered_by_key": ordered_by_key,
+            "max_in_flight": max_in_flight,
         }
         settings |= {name: value for name, value in changes.items() if value is not None}
         request = Request("PUT", self._path, {"settings": settings})

@@ -37,6 +37,7 @@ class Task(LeaseHandle):
         self.message_id = message.message_id
         self.body = message.body
         self.attributes = message.attributes
+        self.group = message.group
         self.attempt = message.attempt
         """The number of this delivery, from 1."""
         self.last_error = message.last_error

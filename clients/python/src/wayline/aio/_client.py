@@ -5,7 +5,7 @@ import threading
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
-from .. import _client, _lease, _queue, _task
+from .. import _client, _group, _lease, _queue, _task
 from .._models import Message
 from .._protocol import DEFAULT_TTL
 from ._lease import Lease, Task
@@ -87,6 +87,19 @@ class Queue(Wrapper[_queue.Queue]):
             raise
 
 
+class Group(Wrapper[_group.Group]):
+    """Like `wayline.Group`."""
+
+    @property
+    def name(self) -> str:
+        return self._blocking.name
+
+    create = wrap_method(_group.Group.create)
+    get_status = wrap_method(_group.Group.get_status)
+    close = wrap_method(_group.Group.close)
+    cancel = wrap_method(_group.Group.cancel)
+
+
 class Client(Wrapper[_client.Client]):
     """Like `wayline.Client`, whose arguments it takes."""
 
@@ -111,6 +124,9 @@ class Client(Wrapper[_client.Client]):
 
     def get_queue(self, name: str) -> Queue:
         return Queue(self._blocking.get_queue(name))
+
+    def get_group(self, name: str) -> Group:
+        return Group(self._blocking.get_group(name))
 
     def close(self) -> None:
         self._blocking.close()

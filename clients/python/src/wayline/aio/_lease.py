@@ -73,6 +73,7 @@ class Task(_LeaseHandle[_task.Task]):
         self.message_id = blocking.message_id
         self.body = blocking.body
         self.attributes = blocking.attributes
+        self.group = blocking.group
         self.attempt = blocking.attempt
         self.last_error = blocking.last_error
 

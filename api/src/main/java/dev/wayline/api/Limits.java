@@ -49,6 +49,18 @@ public final class Limits {
 
   public static final int MAX_PARTITION_COUNT = 256;
 
+  public static final int DEFAULT_UNIQUE_MILLIS = 24 * 3_600_000;
+  public static final int MAX_UNIQUE_MILLIS = 14 * DEFAULT_UNIQUE_MILLIS;
+
+  /** Applies to the distinct groups that the messages or follow-ups of one request name. */
+  public static final int MAX_GROUPS_PER_REQUEST = 100;
+
+  /** Applies to the groups that have not ended: of a bucket, or in {@code packed} of a shard. */
+  public static final int MAX_ACTIVE_GROUP_COUNT = 50_000;
+
+  /** A group's status is kept this long after its end. An empty open group may be idle as long. */
+  public static final int GROUP_RETENTION_MILLIS = 14 * 24 * 3_600_000;
+
   /** A server answers an attempt within its {@code wait_ms} plus this time. */
   public static final int ATTEMPT_TIMEOUT_MILLIS = 10_000;
 

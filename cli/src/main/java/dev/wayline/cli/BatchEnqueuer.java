@@ -23,23 +23,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Enqueues a message file, after checking all of it. An input that exceeds one request is sent in
- * <em>groups</em> of concurrent requests, whose IDs derive from the group's, so that a failed group
+ * <em>rounds</em> of concurrent requests, whose IDs derive from the round's, so that a failed round
  * can be repeated.
  */
 final class BatchEnqueuer {
-  private static final int REQUESTS_PER_GROUP = 4;
+  private static final int REQUESTS_PER_ROUND = 4;
 
   private final ClientCommand command;
   private final String queue;
   private final String requestId;
   private final @Nullable Long resumeCount;
   private EnqueueRequest.Builder openRequest = EnqueueRequest.newBuilder();
+  private final Set<String> openGroups = new HashSet<>();
   private long openBytes;
   private long messageCount;
   private long requestCount;
@@ -60,7 +63,7 @@ final class BatchEnqueuer {
       if (requestCount == 1 && resumeCount == null) {
         sendRequest(EnqueueRequest.parseDelimitedFrom(requests));
       } else {
-        sendGroups(requests);
+        sendRounds(requests);
       }
     }
   }
@@ -80,12 +83,15 @@ final class BatchEnqueuer {
                     + message.getKeyBytes().size()
                     + MessageFile.countAttributeBytes(message.getAttributesMap());
             if (openRequest.getMessagesCount() == Limits.MAX_BATCH_COUNT
-                || openBytes + byteCount > Limits.MAX_BATCH_BYTES) {
+                || openBytes + byteCount > Limits.MAX_BATCH_BYTES
+                || (openGroups.size() == Limits.MAX_GROUPS_PER_REQUEST
+                    && !openGroups.contains(message.getGroup()))) {
               closeRequest(output);
               progress.showText(messageCount + " messages read");
             }
             openRequest.addMessages(message);
             openBytes += byteCount;
+            openGroups.add(message.getGroup());
             messageCount++;
           });
       closeRequest(output);
@@ -99,10 +105,11 @@ final class BatchEnqueuer {
     openRequest.build().writeDelimitedTo(output);
     openRequest = EnqueueRequest.newBuilder();
     openBytes = 0;
+    openGroups.clear();
     requestCount++;
   }
 
-  private void sendGroups(InputStream requests) throws IOException, InterruptedException {
+  private void sendRounds(InputStream requests) throws IOException, InterruptedException {
     long enqueuedCount = 0;
     while (resumeCount != null && enqueuedCount != resumeCount) {
       checkArgument(
@@ -112,14 +119,14 @@ final class BatchEnqueuer {
       enqueuedCount += EnqueueRequest.parseDelimitedFrom(requests).getMessagesCount();
     }
 
-    String groupId = requestId;
+    String roundId = requestId;
     try (Progress progress = new Progress(command.getErrors())) {
       while (enqueuedCount < messageCount) {
-        groupId = groupId.isEmpty() ? generateGroupId() : groupId;
-        enqueuedCount = sendGroup(requests, groupId, enqueuedCount);
+        roundId = roundId.isEmpty() ? generateRoundId() : roundId;
+        enqueuedCount = sendRound(requests, roundId, enqueuedCount);
         progress.showText(enqueuedCount + " of " + messageCount + " messages enqueued");
-        // A generated ID serves one group only, because servers refuse it after some minutes.
-        groupId = resumeCount == null ? requestId : "";
+        // A generated ID serves one round only, because servers refuse it after some minutes.
+        roundId = resumeCount == null ? requestId : "";
       }
     } catch (WaylineException e) {
       String remedy =
@@ -127,7 +134,7 @@ final class BatchEnqueuer {
               .formatted(
                   enqueuedCount,
                   enqueuedCount,
-                  groupId.isEmpty() ? "" : " --request-id=" + groupId);
+                  roundId.isEmpty() ? "" : " --request-id=" + roundId);
       Failure failure = e.getFailure();
       // The status of a refusal would say that a plain repeat is safe.
       FailureCode code =
@@ -136,27 +143,27 @@ final class BatchEnqueuer {
     }
   }
 
-  private String generateGroupId() throws IOException, InterruptedException {
+  private String generateRoundId() throws IOException, InterruptedException {
     Response time =
         command.sendRequest(
             Request.newBuilder().setGetClusterTime(GetClusterTimeRequest.getDefaultInstance()));
     return RequestIds.generateId(time.getGetClusterTime().getTimeMs(), new SecureRandom());
   }
 
-  /** Sends the group that starts at message {@code startIndex}, and returns the index after it. */
-  private long sendGroup(InputStream requests, String groupId, long startIndex) throws IOException {
+  /** Sends the round that starts at message {@code startIndex}, and returns the index after it. */
+  private long sendRound(InputStream requests, String roundId, long startIndex) throws IOException {
     List<CompletableFuture<Reply>> replies = new ArrayList<>();
     long index = startIndex;
-    while (replies.size() < REQUESTS_PER_GROUP && index < messageCount) {
+    while (replies.size() < REQUESTS_PER_ROUND && index < messageCount) {
       EnqueueRequest messages = EnqueueRequest.parseDelimitedFrom(requests);
       replies.add(
           command
               .getClient()
               .getExchangeClient()
-              .send(createRequest(messages, groupId + "." + index).build()));
+              .send(createRequest(messages, roundId + "." + index).build()));
       index += messages.getMessagesCount();
     }
-    // A failed group prints nothing, because its repeat prints all of its IDs.
+    // A failed round prints nothing, because its repeat prints all of its IDs.
     for (Response response :
         replies.stream().map(reply -> reply.join().toOutcome().getOrThrow()).toList()) {
       printIds(response);

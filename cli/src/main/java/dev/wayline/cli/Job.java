@@ -85,6 +85,7 @@ final class Job implements AutoCloseable {
     setVariable("WAYLINE_MESSAGE_ID", delivery.getMessageId());
     setVariable("WAYLINE_ATTEMPT", delivery.getAttempt());
     setVariable("WAYLINE_ATTRIBUTES", new Gson().toJson(delivery.getAttributesMap()));
+    setVariable("WAYLINE_GROUP", delivery.getGroup());
     setVariable("WAYLINE_BODY_FILE", bodyFile);
     setVariable("WAYLINE_FOLLOW_UPS_FILE", followUpsFile);
   }

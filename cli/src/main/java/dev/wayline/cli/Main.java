@@ -39,6 +39,7 @@ public final class Main {
           "lease",
           "state",
           "queue",
+          "group",
           "work",
           "cluster",
           "dev",
@@ -148,6 +149,7 @@ public final class Main {
       case "lease" -> LeaseCommand.class;
       case "state" -> StateCommand.class;
       case "queue" -> QueueCommand.class;
+      case "group" -> GroupCommand.class;
       case "work" -> WorkCommand.class;
       case "cluster" -> ClusterCommand.class;
       case "dev" -> DevCommand.class;

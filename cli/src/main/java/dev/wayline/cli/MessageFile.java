@@ -60,6 +60,19 @@ final class MessageFile {
                   || MessageTraits.PRIORITIES_BY_NAME.containsKey(message.getPriority()),
               "priority must be low, normal or high");
           checkAttributes(message.getAttributesMap());
+          checkLimit(
+              "the group's byte count", message.getGroupBytes().size(), Limits.MAX_NAME_BYTES);
+          checkLimit(
+              "the unique_id's byte count",
+              message.getUniqueIdBytes().size(),
+              Limits.MAX_NAME_BYTES);
+          checkLimit(
+              "unique_for_ms",
+              Integer.toUnsignedLong(message.getUniqueForMs()),
+              Limits.MAX_UNIQUE_MILLIS);
+          checkArgument(
+              message.getUniqueForMs() == 0 || !message.getUniqueId().isEmpty(),
+              "unique_for_ms needs a unique_id");
           sink.accept(message.build());
         });
   }

@@ -47,9 +47,20 @@ abstract class QueueAdministrationCommand extends ClientCommand {
               paramLabel = "N",
               description = "Messages in one stored object; 0 means no limit.")
           Optional<Integer> maxMessagesPerItem,
+      @Option(
+              names = "--max-in-flight",
+              paramLabel = "N",
+              description = "Deliveries at one time; 0 means no limit.")
+          Optional<Integer> maxInFlight,
+      @Option(
+              names = "--ordered-by-key",
+              negatable = true,
+              description =
+                  "Run each key's tasks in the order of their enqueues, also across retries.")
+          @Nullable Boolean isOrderedByKey,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
-    Stream.of(partitions, maxAttempts, maxMessagesPerItem)
+    Stream.of(partitions, maxAttempts, maxMessagesPerItem, maxInFlight)
         .flatMap(Optional::stream)
         .forEach(
             value -> checkArgument(value >= 0, "a setting is %s; it must not be negative", value));
@@ -58,6 +69,8 @@ abstract class QueueAdministrationCommand extends ClientCommand {
           partitions.ifPresent(settings::setPartitions);
           maxAttempts.ifPresent(settings::setMaxAttempts);
           maxMessagesPerItem.ifPresent(settings::setMaxMessagesPerItem);
+          maxInFlight.ifPresent(settings::setMaxInFlight);
+          Optional.ofNullable(isOrderedByKey).ifPresent(settings::setOrderedByKey);
         };
     printResult(getResponse(getClient().getQueue(queue).updateSettings(update, requestId.value)));
   }

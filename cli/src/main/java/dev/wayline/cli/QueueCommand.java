@@ -2,6 +2,7 @@ package dev.wayline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.wayline.cli.DurationConverter.toMillis;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Booleans;
 import com.google.protobuf.ByteString;
@@ -65,6 +66,39 @@ final class QueueCommand extends QueueAdministrationCommand {
     Duration value = Duration.ZERO;
   }
 
+  /** A message's group and unique ID. */
+  static final class PipelineFields {
+    @Option(
+        names = "--group",
+        paramLabel = "GROUP",
+        description = "An open group, which then waits for the message.")
+    @Nullable String group;
+
+    @Option(
+        names = "--unique-id",
+        paramLabel = "ID",
+        description = "A second message with this ID is not added to the queue.")
+    @Nullable String uniqueId;
+
+    @Option(
+        names = "--unique-for",
+        paramLabel = "DURATION",
+        description = "How long the queue keeps the ID. Default: 1d.")
+    @Nullable Duration uniqueDuration;
+
+    /** An empty value, as from an unset shell variable, would silently turn its feature off. */
+    NewMessage.Builder newMessage() {
+      checkArgument(group == null || !group.isEmpty(), "--group is empty");
+      checkArgument(uniqueId == null || !uniqueId.isEmpty(), "--unique-id is empty");
+      checkArgument(
+          uniqueDuration == null || uniqueDuration.isPositive(), "--unique-for must be positive");
+      return NewMessage.newBuilder()
+          .setGroup(requireNonNullElse(group, ""))
+          .setUniqueId(requireNonNullElse(uniqueId, ""))
+          .setUniqueForMs(toMillis(requireNonNullElse(uniqueDuration, Duration.ZERO)));
+    }
+  }
+
   @Command(
       name = "enqueue",
       description = "Enqueues one message from BODY, a file or standard input.")
@@ -89,13 +123,15 @@ final class QueueCommand extends QueueAdministrationCommand {
               paramLabel = "NAME=VALUE",
               description = "Text that is delivered with the message. Repeatable.")
           @Nullable Map<String, String> attributes,
+      @Mixin PipelineFields pipelineFields,
       @Mixin Delay delay,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
     checkArgument(body == null || file == null, "give either BODY or --file");
     checkArgument(key == null || !key.isEmpty(), "--key is empty; a task needs a key");
     NewMessage message =
-        NewMessage.newBuilder()
+        pipelineFields
+            .newMessage()
             .setBody(
                 body != null
                     ? ByteString.copyFromUtf8(body)

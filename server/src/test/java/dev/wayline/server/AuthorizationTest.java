@@ -141,6 +141,9 @@ class AuthorizationTest {
     for (String text :
         List.of(
             "enqueue {queue: 'queue-a' messages {} messages {key: '!key/a'}}",
+            "enqueue {queue: 'queue-a' messages {} messages {group: '!queue-g'}}",
+            "create_group {group: 'queue-g' follow_ups {queue: '!queue-a'}}",
+            "complete {queue: 'queue-a' follow_ups {queue: 'queue-b' group: '!queue-g'}}",
             "ack {queue: '!queue-a' next {max_messages: 1}}",
             "complete {queue: '!queue-a' next {max_messages: 1}}",
             "complete {queue: 'queue-a' follow_ups {queue: 'queue-b'} follow_ups {queue: '!queue-c'}}",
@@ -341,6 +344,9 @@ class AuthorizationTest {
     if (fields.has("queue")) {
       methodAndUri =
           route.replace("{queue}", URLEncoder.encode(fields.remove("queue").getAsString(), UTF_8));
+    } else if (fields.has("group")) {
+      methodAndUri =
+          route.replace("{group}", URLEncoder.encode(fields.remove("group").getAsString(), UTF_8));
     } else if (fields.has("key")) {
       methodAndUri +=
           "?key="
@@ -366,7 +372,7 @@ class AuthorizationTest {
 
   private static Request createRequest(FieldDescriptor operation, String key, String queue) {
     Message.Builder message = Request.newBuilder().newBuilderForField(operation);
-    Map<String, Object> values = Map.of("key", key, "queue", queue, "token", 1L);
+    Map<String, Object> values = Map.of("key", key, "queue", queue, "group", queue, "token", 1L);
     for (FieldDescriptor field : operation.getMessageType().getFields()) {
       if (values.containsKey(field.getName())) {
         message.setField(field, values.get(field.getName()));

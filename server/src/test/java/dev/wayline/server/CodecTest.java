@@ -66,7 +66,7 @@ class CodecTest {
         http.sendRequest(
             operation.options().getMethod()
                 + " "
-                + operation.options().getPath().replace("{queue}", "q"),
+                + operation.options().getPath().replaceFirst("\\{\\w+}", "q"),
             ByteString.copyFromUtf8(
                 (round % 2 == 0 ? JsonFormat.printer() : responsePrinter).print(request)));
         assertThat(http.readReply().parseJson())
@@ -153,7 +153,7 @@ class CodecTest {
 
   private Message drawMessage(Message.Builder message) {
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      if (field.getName().equals("queue")) {
+      if (field.getName().equals("queue") || field.getName().equals("group")) {
         message.setField(field, "q");
       } else if (field.isRepeated()) {
         for (int count = random.nextInt(3); count > 0; count--) {

@@ -134,7 +134,7 @@ class HttpFuzzTest {
     String query =
         random.nextInt(3) == 0 ? "?" + pickElement(names) + "=" + pickElement(VALUES) : "";
     int length = body.toString().getBytes(UTF_8).length;
-    return route.getValue().replace("{queue}", pickElement(VALUES))
+    return route.getValue().replace("{group}", "{queue}").replace("{queue}", pickElement(VALUES))
         + query
         + " HTTP/1.1\r\nHost: localhost\r\n"
         + (random.nextBoolean()

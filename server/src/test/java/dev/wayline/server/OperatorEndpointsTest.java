@@ -52,7 +52,7 @@ class OperatorEndpointsTest {
     Map<String, String> routes = listRoutes();
     for (FieldDescriptor operation :
         Request.getDescriptor().getRealOneofs().getFirst().getFields()) {
-      server.callHttp(routes.get(operation.getName()).replace("{queue}", "q"), "");
+      server.callHttp(routes.get(operation.getName()).replaceFirst("\\{\\w+}", "q"), "");
       assertThat(server.node.requests.remove().hasField(operation))
           .as(operation.getName())
           .isTrue();

@@ -258,7 +258,14 @@ final class RetryingCall implements Call {
   /** Returns whether a refusal with {@code code} also proves that no earlier attempt applies. */
   private boolean settlesEarlierAttempts(FailureCode code) {
     return switch (code) {
-      case LEASE_HELD, FENCED, VERSION_MISMATCH, SUPERSEDED, NOT_FOUND, REQUEST_ID_CONFLICT -> true;
+      case LEASE_HELD,
+          FENCED,
+          VERSION_MISMATCH,
+          SUPERSEDED,
+          NOT_FOUND,
+          REQUEST_ID_CONFLICT,
+          GROUP_CLOSED ->
+          true;
       // Validation precedes the request records, and a file can change between two attempts.
       case INVALID_ARGUMENT, TOO_LARGE -> attemptCount == 1;
       default -> false;

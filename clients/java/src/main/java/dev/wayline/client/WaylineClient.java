@@ -175,6 +175,11 @@ public final class WaylineClient implements AutoCloseable {
     return new WorkQueue(this, name);
   }
 
+  /** Returns a handle, without a call. */
+  public MessageGroup getGroup(String name) {
+    return new MessageGroup(this, name);
+  }
+
   /** Lists every queue whose name starts with {@code prefix}. */
   public Outcome<List<QueueDescription>> listQueues(String prefix) throws InterruptedException {
     List<QueueDescription> queues = new ArrayList<>();

@@ -53,7 +53,7 @@ final class CatalogRules {
         settings.getPartitions() != 0 ? settings.getPartitions() : Math.max(1, previousMinimum);
     int count =
         Math.min(
-            maxPartitionCount,
+            QueueRoutes.hasOnePartition(settings) ? 1 : maxPartitionCount,
             minimum < previousMinimum ? minimum : Math.max(minimum, queue.getPartitionCount()));
     return buildNext(
         withCount(queue.toBuilder(), count)

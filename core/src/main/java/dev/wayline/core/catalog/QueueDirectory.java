@@ -41,6 +41,10 @@ public final class QueueDirectory {
     this.sender = sender;
   }
 
+  public Format getFormat() {
+    return format;
+  }
+
   public static Command.Builder newCommand(String name) {
     return Command.newBuilder().setQueue(QueueEntry.newBuilder().setName(name));
   }

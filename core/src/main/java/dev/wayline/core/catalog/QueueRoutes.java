@@ -1,6 +1,7 @@
 package dev.wayline.core.catalog;
 
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
@@ -28,6 +29,11 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
     return queue.getDeleted() ? 0 : queue.getPartitionCount();
   }
 
+  /** Returns whether {@code settings} need every delivery to be decided in one partition. */
+  public static boolean hasOnePartition(QueueSettings settings) {
+    return settings.getOrderedByKey() || settings.getMaxInFlight() != 0;
+  }
+
   public QueueRoutes withEntry(QueueEntry other) {
     return new QueueRoutes(format, other, digest);
   }
@@ -40,7 +46,9 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
   }
 
   public int getMinCount() {
-    return Math.min(entry.getSettings().getPartitions(), getMaxCount());
+    return hasOnePartition(entry.getSettings())
+        ? 1
+        : Math.min(entry.getSettings().getPartitions(), getMaxCount());
   }
 
   public boolean isPacked() {

@@ -1,25 +1,22 @@
 package dev.wayline.core.frontend;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Sets;
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CompleteResponse;
-import dev.wayline.api.v1.FollowUp;
-import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
-import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.lane.Runs;
+import dev.wayline.core.group.GroupRules;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.RequestKey;
-import java.util.ArrayList;
-import java.util.List;
+import dev.wayline.core.runtime.Outcomes;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +38,7 @@ final class CompleteOperation {
       throw Validation.createInvalid(
           "receipt belongs to a message without a key, which is not a task; use ack");
     }
-    ListMultimap<String, NewMessage> followUps =
-        groupFollowUps(attempt, request.getFollowUpsList());
+    FollowUpEncoder followUps = new FollowUpEncoder(attempt, request.getFollowUpsList());
     QueueRoutes queue = directory.getRoutes(request.getQueue());
     Command.Complete.Builder complete =
         Command.Complete.newBuilder().setHolder(ReceiptOperations.getHolder(queue, receipt));
@@ -52,12 +48,17 @@ final class CompleteOperation {
     RootId root = RootId.forKey(queue.format(), receipt.getKey());
     Runnable send =
         () ->
-            encodeFollowUps(
-                attempt,
-                followUps,
-                encoded ->
-                    sendCompletion(
-                        attempt, root, command.setComplete(complete.setFollowUps(encoded)), next));
+            followUps.encodeFollowUps(
+                directory,
+                encoded -> {
+                  command.setComplete(complete.setFollowUps(encoded));
+                  holdGroups(
+                      attempt,
+                      queue,
+                      receipt,
+                      followUps.getGroups(),
+                      () -> sendCompletion(attempt, root, command, next));
+                });
     Consumer<NewState> sendWithState =
         state -> {
           command.setNewState(state);
@@ -100,50 +101,39 @@ final class CompleteOperation {
     }
   }
 
-  private static ListMultimap<String, NewMessage> groupFollowUps(
-      Attempt attempt, List<FollowUp> followUps) {
-    ListMultimap<String, NewMessage> messagesByQueue = ArrayListMultimap.create();
-    for (FollowUp followUp : followUps) {
-      NewMessage.Builder message =
-          NewMessage.newBuilder()
-              .setBody(followUp.getBody())
-              .setDelayMs(followUp.getDelayMs())
-              .setKey(followUp.getKey())
-              .setPriority(followUp.getPriority());
-      if (followUp.getAttributesCount() > 0) {
-        message.putAllAttributes(followUp.getAttributesMap());
-      }
-      messagesByQueue.put(Validation.checkQueue(followUp.getQueue()), message.build());
+  /**
+   * A task's own group cannot end before it, so only the other groups of its follow-ups need holds.
+   */
+  private static void holdGroups(
+      Attempt attempt, QueueRoutes queue, Receipt receipt, Set<String> groups, Runnable onHeld) {
+    Set<String> otherGroups =
+        groups.isEmpty() ? groups : Sets.difference(groups, Set.of(receipt.getGroup()));
+    if (otherGroups.isEmpty()) {
+      onHeld.run();
+      return;
     }
-    if (!followUps.isEmpty()) {
-      Validation.checkMessages(attempt, "follow_ups", messagesByQueue.values());
-    }
-    return messagesByQueue;
-  }
-
-  /** Creates the destination queues first, so that nothing can refuse a committed follow-up. */
-  private void encodeFollowUps(
-      Attempt attempt,
-      ListMultimap<String, NewMessage> messagesByQueue,
-      Consumer<ByteString> callback) {
-    Join.<String, QueueRoutes>runAll(
-        new ArrayList<>(messagesByQueue.keySet()),
-        (name, onOpen, onFailure) ->
-            directory.openQueue(name, attempt::getRemainingMillis, onOpen, onFailure),
-        queues -> {
-          FollowUps.Builder followUps = FollowUps.newBuilder();
-          for (QueueRoutes queue : queues) {
-            List<NewMessage> messages = messagesByQueue.get(queue.entry().getName());
-            followUps.addBatches(
-                FollowUps.Batch.newBuilder()
-                    .setQueue(queue.entry().getName())
-                    .setPartitionCount(queue.entry().getPartitionCount())
-                    .setRootPartitionCount(queue.entry().getRootPartitionCount())
-                    .setMessageCount(messages.size())
-                    .setRuns(Runs.serializeMessages(messages)));
-          }
-          callback.accept(followUps.build().toByteString());
-        },
-        attempt::sendFailure);
+    PartitionCaller.sendStep(
+        attempt,
+        queue,
+        queue.getPartition(receipt.getPartition(), receipt.getInShard()),
+        Command.newBuilder()
+            .setHoldGroups(
+                Command.HoldGroups.newBuilder().setReceipt(receipt).addAllGroups(otherGroups)),
+        1,
+        attempt.onSuccess(
+            reply -> {
+              if (reply.getOutcome().getRefusal() == FailureCode.TOO_LARGE) {
+                attempt.sendFailure(
+                    Failures.create(
+                        FailureCode.TOO_LARGE,
+                        "The completions of one delivery may name at most "
+                            + Limits.MAX_GROUPS_PER_REQUEST
+                            + " groups"));
+              } else if (Outcomes.isRefusal(reply.getOutcome())) {
+                attempt.sendFailure(GroupRules.describeRefusal(reply.getOutcome(), otherGroups));
+              } else {
+                onHeld.run();
+              }
+            }));
   }
 }

@@ -6,10 +6,15 @@ import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.group.GroupRules;
 import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.queue.UniqueIdRules;
+import dev.wayline.core.runtime.Outcomes;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 
 /** The public operation that adds messages to a queue. */
@@ -39,22 +44,31 @@ final class EnqueueOperation {
     private final EnqueueRequest request;
     private final int requestHash;
     private final Command.Enqueue enqueue;
+    private final Set<String> groups;
 
     EnqueueCall(Attempt attempt, EnqueueRequest request, int requestHash) {
       this.attempt = attempt;
       this.request = request;
       this.requestHash = requestHash;
+      groups = Validation.checkGroups(attempt, request.getMessagesList()).elementSet();
+      List<Command.UniqueId> uniqueIds =
+          Validation.checkUniqueIds(attempt, request.getMessagesList());
+      boolean isPinned = request.hasPartition() || !uniqueIds.isEmpty();
       enqueue =
           Command.Enqueue.newBuilder()
               .addAllRuns(Runs.encodeMessages(request.getMessagesList()))
               .setSelector(request.hasPartition() ? request.getPartition() : requestHash)
-              .setIsUnpinned(!request.hasPartition())
-              .setCommonKey(
-                  request.hasPartition() ? "" : Runs.findCommonKey(request.getMessagesList()))
+              .addAllUniqueIds(uniqueIds)
+              .setIsUnpinned(!isPinned)
+              .setCommonKey(isPinned ? "" : Runs.findCommonKey(request.getMessagesList()))
               .build();
     }
 
     void routeRequest(QueueRoutes queue) {
+      if (enqueue.getUniqueIdsCount() > 0) {
+        reserveId(queue, 0, this::sendResponse);
+        return;
+      }
       if (request.hasPartition()) {
         namedPartitions.resolveIndex(
             attempt,
@@ -124,11 +138,15 @@ final class EnqueueOperation {
         attempt.sendFailure(reply.getFailure());
         return;
       }
+      if (Outcomes.isRefusal(reply.getOutcome())) {
+        attempt.sendFailure(GroupRules.describeRefusal(reply.getOutcome(), groups));
+        return;
+      }
       EnqueueResponse.Builder result =
           EnqueueResponse.newBuilder().setPartitionCount(queue.entry().getPartitionCount());
-      for (int offset = 0; offset < request.getMessagesCount(); offset++) {
-        result.addMessageIds(
-            MessageIds.formatId(index, reply.getOutcome().getFirstSequence() + offset));
+      for (long sequence :
+          UniqueIdRules.listSequences(reply.getOutcome(), request.getMessagesCount())) {
+        result.addMessageIds(MessageIds.formatId(index, sequence));
       }
       attempt.sendResponse(Response.newBuilder().setEnqueue(result));
     }

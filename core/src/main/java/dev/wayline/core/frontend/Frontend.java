@@ -41,6 +41,7 @@ public final class Frontend {
   private final CompleteOperation complete;
   private final ReceiptOperations receipts;
   private final QueueAdministration queues;
+  private final GroupOperations groups;
 
   public Frontend(
       Storage storage,
@@ -59,6 +60,7 @@ public final class Frontend {
     this.dequeue =
         new DequeueOperation(
             directory, new PollLimiter(storage, sender, maxOpenCount, totalCount / 4));
+    this.groups = new GroupOperations(directory);
     this.complete = new CompleteOperation(directory, state);
     this.receipts = new ReceiptOperations(directory, storage.featureLevel());
     this.queues = new QueueAdministration(directory);
@@ -92,6 +94,10 @@ public final class Frontend {
         case PURGE_QUEUE -> queues.purgeQueue(attempt, request.getPurgeQueue());
         case REDRIVE_QUEUE -> queues.redriveQueue(attempt, request.getRedriveQueue());
         case DELETE_QUEUE -> queues.deleteQueue(attempt, request.getDeleteQueue());
+        case CREATE_GROUP -> groups.createGroup(attempt, request.getCreateGroup());
+        case GET_GROUP -> groups.getGroup(attempt, request.getGetGroup());
+        case CLOSE_GROUP -> groups.closeGroup(attempt, request.getCloseGroup());
+        case CANCEL_GROUP -> groups.cancelGroup(attempt, request.getCancelGroup());
         case GET_CLUSTER_TIME ->
             attempt.sendResponse(
                 Response.newBuilder()

@@ -44,8 +44,12 @@ final class QueueAdministration {
   void configureQueue(Attempt attempt, ConfigureQueueRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    QueueSettings settings = request.getSettings();
+    QueueSettings settings = omitDisabledSettings(request.getSettings());
     Validation.checkRange("partitions", settings.getPartitions(), 0, Limits.MAX_PARTITION_COUNT);
+    Validation.checkRange("max_in_flight", settings.getMaxInFlight(), 0, Integer.MAX_VALUE);
+    if (QueueRoutes.hasOnePartition(settings)) {
+      attempt.requireLatestLevel("ordered_by_key or max_in_flight");
+    }
     Validation.checkRange("max_attempts", settings.getMaxAttempts(), 0, Integer.MAX_VALUE);
     Validation.checkRange(
         "max_messages_per_item", settings.getMaxMessagesPerItem(), 0, Integer.MAX_VALUE);
@@ -224,6 +228,18 @@ final class QueueAdministration {
         .setMessageCount(
             replies.stream().mapToLong(reply -> reply.getOutcome().getMessageCount()).sum())
         .build();
+  }
+
+  /** Release 0.2.0 refuses these fields, in the store and in settings that a client sends back. */
+  private static QueueSettings omitDisabledSettings(QueueSettings settings) {
+    QueueSettings.Builder enabled = settings.toBuilder();
+    if (!settings.getOrderedByKey()) {
+      enabled.clearOrderedByKey();
+    }
+    if (settings.getMaxInFlight() == 0) {
+      enabled.clearMaxInFlight();
+    }
+    return enabled.build();
   }
 
   private static QueueDescription describeQueue(QueueEntry queue) {

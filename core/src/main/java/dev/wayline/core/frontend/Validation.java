@@ -1,14 +1,21 @@
 package dev.wayline.core.frontend;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.lane.MessageTraits;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.MessagePriority;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 
 /** Checks request fields against {@link Limits}, and supplies their defaults. */
@@ -131,6 +138,49 @@ final class Validation {
     }
     checkSize("byte count of a message's attributes", byteCount, Limits.MAX_ATTRIBUTE_BYTES);
     return byteCount;
+  }
+
+  static String checkGroup(Attempt attempt, String group) {
+    checkName("group", checkPresent("group", group));
+    attempt.requireLatestLevel("groups");
+    return group;
+  }
+
+  /** Returns the group of each of {@code messages} that has one. */
+  static Multiset<String> checkGroups(Attempt attempt, Collection<NewMessage> messages) {
+    Multiset<String> groups = ImmutableMultiset.of();
+    for (NewMessage message : messages) {
+      if (!message.getGroup().isEmpty()) {
+        groups = groups.isEmpty() ? LinkedHashMultiset.create(1) : groups;
+        groups.add(checkGroup(attempt, message.getGroup()));
+        checkSize(
+            "number of distinct groups", groups.elementSet().size(), Limits.MAX_GROUPS_PER_REQUEST);
+      }
+    }
+    return groups;
+  }
+
+  static List<Command.UniqueId> checkUniqueIds(Attempt attempt, List<NewMessage> messages) {
+    List<Command.UniqueId> ids = new ArrayList<>(0);
+    for (int index = 0; index < messages.size(); index++) {
+      NewMessage message = messages.get(index);
+      int durationMillis =
+          checkRange("unique_for_ms", message.getUniqueForMs(), 0, Limits.MAX_UNIQUE_MILLIS);
+      if (durationMillis != 0 || !message.getUniqueId().isEmpty()) {
+        Digest digest =
+            Digests.hashText(
+                checkName("unique_id", checkPresent("unique_id", message.getUniqueId())));
+        attempt.requireLatestLevel("unique_id");
+        ids.add(
+            Command.UniqueId.newBuilder()
+                .setMessageIndex(index)
+                .setHigh(digest.high())
+                .setLow(digest.low())
+                .setDurationMs(durationMillis == 0 ? Limits.DEFAULT_UNIQUE_MILLIS : durationMillis)
+                .build());
+      }
+    }
+    return ids;
   }
 
   static InvalidRequestException createInvalid(String message) {

@@ -175,6 +175,10 @@ public final class Lanes {
 
   /** Delays a cursor's first run, which must not block the rows behind it. */
   public void postponeUnreadable(LaneCursor cursor) {
+    // The run can have tasks of any key, so in an ordered queue nothing may overtake it.
+    if (partition.state.getQueue().getSettings().getOrderedByKey()) {
+      return;
+    }
     Entry first = requireNonNull(cursor.lane.peekEntry());
     removeFirst(cursor, first);
     // Not the delayed lane, where a jump of the wall clock could hide the run for days.

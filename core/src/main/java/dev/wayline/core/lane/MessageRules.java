@@ -136,7 +136,7 @@ public final class MessageRules {
   }
 
   public static Entry endDelivery(Entry entry, QueueSettings settings, long dueWallMillis) {
-    QueuedMessage.Builder message = entry.getMessage().toBuilder();
+    QueuedMessage.Builder message = entry.getMessage().toBuilder().clearHeldGroups();
     int maxAttempts = settings.getMaxAttempts();
     if (maxAttempts != 0 && message.getAttempt() - message.getUncountedAttempts() >= maxAttempts) {
       message.setStatus(Status.DEAD);

@@ -40,16 +40,19 @@ public final class MessageTraits {
 
   /** Returns whether two messages may share a run. It allocates nothing. */
   static boolean haveSameTraits(NewMessage first, NewMessage second) {
-    return first.getPriority().equals(second.getPriority());
+    return first.getPriority().equals(second.getPriority())
+        && first.getGroup().equals(second.getGroup());
   }
 
   static Traits toTraits(NewMessage message) {
     return Traits.newBuilder()
+        .setGroup(message.getGroup())
         .setPriority(PRIORITIES_BY_NAME.getOrDefault(message.getPriority(), MessagePriority.NORMAL))
         .build();
   }
 
   static void copyTraits(Traits traits, NewMessage.Builder message) {
+    message.setGroup(traits.getGroup());
     if (traits.getPriority() != MessagePriority.NORMAL) {
       message.setPriority(getPriorityName(traits));
     }

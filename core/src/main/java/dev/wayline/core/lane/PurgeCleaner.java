@@ -1,7 +1,6 @@
 package dev.wayline.core.lane;
 
 import com.google.protobuf.ByteString;
-import dev.wayline.core.async.Join;
 import dev.wayline.core.table.RowKey;
 
 /** Removes the rows that purges have made unreachable, a bounded number in each commit. */
@@ -33,10 +32,7 @@ public final class PurgeCleaner {
 
   private void scheduleNextPage(int removedCount) {
     pageBytes = Math.min(2 * pageBytes, MIN_PAGE_BYTES + partition.getLimits().segmentBytes() / 32);
-    Runnable resume = Join.afterTwoCalls(this::removePage);
-    partition.root.afterCommit(resume);
-    partition.scope.scheduleTask(
-        partition.root.getCleanupLimiter().allocateDelayMillis(removedCount), resume);
+    partition.root.continueCleanup(removedCount, this::removePage);
   }
 
   private void removePage() {

@@ -63,6 +63,9 @@ public final class Counters {
     SAME_ROOT_TASKS,
     /** Keys that were acquired before a consumer asked for their task. */
     PREFETCHED_LEASES,
+    FINISHED_GROUPS,
+    /** Messages that were not added because of their unique IDs. */
+    DUPLICATE_MESSAGES,
     CAS_CONFLICTS,
     STALE_READS,
     DAMAGED_READS,

@@ -3,7 +3,6 @@ package dev.wayline.core.node;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
-import dev.wayline.core.catalog.CatalogMachine;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.gc.OrphanCollector;
 import dev.wayline.core.objectstore.RootId;
@@ -11,7 +10,6 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootVersion;
-import dev.wayline.core.queue.Partitions;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
@@ -54,7 +52,7 @@ final class RootMachines implements StateMachine.Factory {
     private final Root root;
     private final TaskKeys keys;
 
-    /** The partitions, or the catalog. */
+    /** The partitions or the catalog, and the groups. */
     private final StateMachine queues;
 
     CombinedMachine(Root root) {
@@ -62,9 +60,8 @@ final class RootMachines implements StateMachine.Factory {
       keys = new TaskKeys(root, sender, this::applyLocalResult);
       queues =
           switch (root.getId().kind()) {
-            case CATALOG -> new CatalogMachine(root);
-            case SHARD, QUEUE ->
-                new Partitions(root, sender, directory, new KeyClient(root, sender, keys));
+            case CATALOG, SHARD, QUEUE ->
+                new SharedRootMachine(root, sender, directory, new KeyClient(root, sender, keys));
             default -> UNSUPPORTED;
           };
     }
@@ -114,7 +111,7 @@ final class RootMachines implements StateMachine.Factory {
     }
 
     private void applyLocalResult(Command.HandOver handOver) {
-      ((Partitions) queues).applyResult(handOver);
+      ((SharedRootMachine) queues).partitions.applyResult(handOver);
     }
   }
 }

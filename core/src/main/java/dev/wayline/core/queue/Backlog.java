@@ -2,16 +2,19 @@ package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
+import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.MessageTraits;
 import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayDeque;
@@ -37,6 +40,8 @@ final class Backlog {
   private static final int MAX_RETURNED_BODY_BYTES = 4096;
 
   final BlockedTasks blocked;
+  final KeyOrder order;
+  final InFlightLimit limit;
   private final Partition partition;
   private final Lane.Listener listener;
 
@@ -57,6 +62,8 @@ final class Backlog {
     lanes = new Lanes(partition, listener);
     blocked =
         new BlockedTasks(partition, keys, listener, cursor -> lanes.postponeUnreadable(cursor));
+    order = new KeyOrder(partition, blocked);
+    limit = new InFlightLimit(partition, () -> countReady() > 0, listener::onMessagesReady);
   }
 
   Lanes getLanes() {
@@ -101,10 +108,13 @@ final class Backlog {
 
   /** Returns whether {@link #takeMessages} has something to try, and starts the reads it needs. */
   boolean hasReady() {
+    if (countFreeQuota() == 0) {
+      return false;
+    }
     boolean hasReady =
         !returnedMessages.isEmpty() || (blocked.getWokenKeyCount() > 0 && !blocked.isLoading());
     for (LaneCursor cursor : lanes.listCursors()) {
-      Entry first = lanes.peekReady(cursor);
+      Entry first = peekReady(cursor);
       hasReady |= first != null && (!first.hasRun() || cursor.findData(first) != null);
     }
     return hasReady;
@@ -112,6 +122,30 @@ final class Backlog {
 
   /** Estimates the number of deliverable messages, without reading any payload. */
   long countDeliverable() {
+    return limit.isEnabled() ? Math.min(countFreeQuota(), countReady()) : countReady();
+  }
+
+  /** A delivery uses the quota while its key is being acquired too, but not once it is returned. */
+  private int countFreeQuota() {
+    if (!limit.isEnabled()) {
+      return Integer.MAX_VALUE;
+    }
+    long returnedCount =
+        returnedMessages.stream()
+            .mapToLong(message -> MessageRules.countMessages(message.entry()))
+            .sum();
+    return Math.clamp(
+        limit.getQuota() + returnedCount - partition.getDeliveryCount(),
+        0,
+        Math.max(0, limit.getQuota() - partition.getInFlightCount()));
+  }
+
+  private @Nullable Entry peekReady(LaneCursor cursor) {
+    Entry first = lanes.peekReady(cursor);
+    return first != null && first.hasRun() && order.isFull() ? null : first;
+  }
+
+  private long countReady() {
     long count = returnedMessages.size() + blocked.getWokenKeyCount() + lanes.countReady();
     return count == 0
             && Iterables.any(lanes.listCursors(), cursor -> lanes.peekReady(cursor) != null)
@@ -121,7 +155,7 @@ final class Backlog {
 
   /** Makes the next messages deliveries, and locks their keys. */
   List<TakenMessage> takeMessages(int maxCount) {
-    Selection selection = new Selection(maxCount);
+    Selection selection = new Selection(Math.min(maxCount, countFreeQuota()));
     while (selection.hasSpace() && !returnedMessages.isEmpty()) {
       TakenMessage returned = returnedMessages.remove();
       Entry message = partition.findDelivery(returned.getSequence());
@@ -138,7 +172,7 @@ final class Backlog {
 
   /** As {@link #takeMessages}, but leaves the returned messages where they are. */
   List<TakenMessage> takeFromLanes(int maxCount) {
-    return fillFromLanes(new Selection(maxCount));
+    return fillFromLanes(new Selection(Math.min(maxCount, countFreeQuota())));
   }
 
   private List<TakenMessage> fillFromLanes(Selection selection) {
@@ -184,6 +218,8 @@ final class Backlog {
     }
     partition.replaceDelivery(message, null);
     partition.unsent.recordEnd(message);
+    partition.groups.countEvent(message, TallyEvent.REMOVED);
+    limit.onDeliveryEnded();
     blocked.unlockKey(message);
     return true;
   }
@@ -200,6 +236,35 @@ final class Backlog {
       messages.forEach(message -> returnDelivery(new TakenMessage(message, null)));
     }
     return true;
+  }
+
+  /** Stores a retry, a delayed message or a dead letter, unless its group is cancelled. */
+  void requeueMessage(Entry message) {
+    if (partition.groups.isCancelled(message)) {
+      partition.groups.countEvent(message, TallyEvent.REMOVED);
+      blocked.unlockKey(message);
+      return;
+    }
+    if (message.getMessage().getStatus() == QueuedMessage.Status.DEAD) {
+      partition.groups.countEvent(message, TallyEvent.BECAME_DEAD);
+    }
+    lanes.addEntry(message);
+    order.storeLock(message);
+  }
+
+  /** As {@link #replaceRow}, for messages that are deleted. */
+  void deleteMessages(Row row, @Nullable Entry remainder) {
+    Entry entry = row.getEntry();
+    if (lanes.isDeadLetter(row.getKey())) {
+      partition.groups.countEvent(entry, TallyEvent.LEFT_DEAD);
+    }
+    partition.groups.countEvent(
+        MessageTraits.getTraits(entry),
+        TallyEvent.REMOVED,
+        MessageRules.countMessages(entry)
+            - (remainder == null ? 0 : MessageRules.countMessages(remainder)));
+    replaceRow(row, remainder);
+    order.releaseLock(entry);
   }
 
   long countStored() {
@@ -239,14 +304,13 @@ final class Backlog {
   private boolean takeWoken(Selection selection) {
     TakenMessage task = blocked.takeWoken();
     if (task != null) {
-      partition.replaceDelivery(null, task.entry());
-      selection.addMessage(task);
+      selectOrDelay(task, selection);
     }
     return task != null;
   }
 
   private boolean takeFromLane(LaneCursor cursor, Selection selection) {
-    Entry first = isAwaitingFlush ? null : lanes.peekReady(cursor);
+    Entry first = isAwaitingFlush ? null : peekReady(cursor);
     if (first == null) {
       return false;
     }
@@ -260,17 +324,30 @@ final class Backlog {
         lanes.takeMessages(cursor, first, commonKey.isEmpty() ? selection.countSpace() : 1);
     for (TakenMessage message : messages) {
       String key = message.getKey();
-      if (!key.isEmpty() && (blocked.isBusy(key) || tryLookAhead())) {
+      if (!key.isEmpty()
+          && !order.tryRemoveLock(message.entry())
+          && (blocked.isBusy(key) || tryLookAhead())) {
         blockEntry(key, message.entry());
         continue;
       }
       if (!key.isEmpty()) {
         blocked.lockKey(message.entry());
       }
-      partition.replaceDelivery(null, message.entry());
-      selection.addMessage(message);
+      selectOrDelay(message, selection);
     }
     return !messages.isEmpty();
+  }
+
+  private void selectOrDelay(TakenMessage message, Selection selection) {
+    Entry entry = message.entry();
+    if (order.isEarly(entry)) {
+      (MessageRules.isBatch(entry) ? MessageRules.splitBatch(entry) : List.of(entry))
+          .forEach(early -> requeueMessage(KeyOrder.toDelayedMessage(early)));
+      partition.root.requestCommit();
+    } else {
+      partition.replaceDelivery(null, entry);
+      selection.addMessage(message);
+    }
   }
 
   private boolean tryLookAhead() {

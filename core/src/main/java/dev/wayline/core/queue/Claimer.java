@@ -1,5 +1,6 @@
 package dev.wayline.core.queue;
 
+import com.google.common.collect.Lists;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.lane.Lane;
@@ -219,6 +220,8 @@ final class Claimer {
     backlog.recordAttempt(claimable.isEmpty() && hasHeldKey);
     DequeueReply reply = new DequeueReply(partition, keys, call);
     if (!claimable.isEmpty()
+        && backlog.limit.mayClaim(
+            Lists.transform(claimable, candidate -> candidate.message.entry()))
         && root.getDeduplicator().isNew(call)
         && root.getDeduplicator().applyOnce(call, () -> claimMessages(call, claimable, reply))
             != null) {
@@ -237,6 +240,11 @@ final class Claimer {
   /** Returns the decision on {@code candidate}, and performs it unless it is a {@link Claim}. */
   private Decision resolveCandidate(Candidate candidate) {
     TakenMessage message = candidate.message;
+    if (partition.groups.isCancelled(message.entry())
+        && partition.findDelivery(message.getSequence()) instanceof Entry cancelled
+        && backlog.tryRemoveDelivery(cancelled)) {
+      root.requestCommit();
+    }
     Decision decision =
         ClaimRules.decideClaim(
             partition.findDelivery(message.getSequence()),

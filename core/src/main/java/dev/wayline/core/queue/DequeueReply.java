@@ -109,6 +109,7 @@ final class DequeueReply {
             .setSequence(sequence)
             .setAttempt(message.getAttempt())
             .setKey(message.getKey())
+            .setGroup(message.getTraits().getGroup())
             .setToken(message.getToken())
             .setGeneration(partition.root.getFormat().getGeneration())
             .build();
@@ -117,6 +118,9 @@ final class DequeueReply {
             .setMessageId(MessageIds.formatId(partition.getIndex(), message, sequence))
             .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt))
             .setAttempt(message.getAttempt() - message.getUnsentAttempts());
+    if (!receipt.getGroup().isEmpty()) {
+      delivery.setGroup(receipt.getGroup());
+    }
     if (!message.getLastError().isEmpty()) {
       delivery.setLastError(message.getLastError());
     }

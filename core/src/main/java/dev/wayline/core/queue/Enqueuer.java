@@ -1,11 +1,15 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.group.GroupRules;
+import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.GroupPhase;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
@@ -34,7 +38,7 @@ final class Enqueuer {
   private final ItemStager stager;
   private final MessageMover mover;
   private final Consumer<QueueEntry> onQueueEntry;
-  private int openingCount;
+  private int waitingCallCount;
 
   Enqueuer(
       Partition partition,
@@ -55,7 +59,7 @@ final class Enqueuer {
   }
 
   boolean isIdle() {
-    return openingCount == 0 && stager.isIdle();
+    return waitingCallCount == 0 && stager.isIdle();
   }
 
   void enqueueMessages(Call call) {
@@ -88,10 +92,14 @@ final class Enqueuer {
   }
 
   private void appendMessages(Call call) {
-    if (tryClaimWhileStaging(call)) {
+    Command.Enqueue enqueue = call.getCommand().getEnqueue();
+    if (enqueue.getUniqueIdsCount() > 0) {
+      appendUniqueMessages(call);
       return;
     }
-    Command.Enqueue enqueue = call.getCommand().getEnqueue();
+    if (tryStartJoin(call, enqueue.getRunsList()) || tryClaimWhileStaging(call)) {
+      return;
+    }
     locateRuns(
         call,
         enqueue.getRunsList(),
@@ -99,12 +107,82 @@ final class Enqueuer {
           if (runs == null) {
             enqueueMessages(call);
           } else {
-            applyOnce(call, () -> Outcome.newBuilder().setFirstSequence(appendRuns(runs)).build());
+            addOnce(
+                call,
+                enqueue.getRunsList(),
+                () -> Outcome.newBuilder().setFirstSequence(appendRuns(runs)).build());
           }
         });
     if (!enqueue.getCommonKey().isEmpty() && consumers.getWaiterCount() > 0) {
       keys.prefetchKey(enqueue.getCommonKey());
     }
+  }
+
+  /** The messages are stored inline, because no other enqueue may run between lookup and commit. */
+  private void appendUniqueMessages(Call call) {
+    UniqueIds ids = new UniqueIds(partition, call.getCommand().getEnqueue());
+    waitingCallCount++;
+    ids.selectNewRuns(
+        call,
+        runs -> {
+          waitingCallCount--;
+          if (!partition.mayStore(runs)) {
+            enqueueMessages(call);
+          } else if (!tryStartJoin(call, runs)) {
+            addOnce(call, runs, () -> ids.storeIds(appendRuns(LocatedRun.listInline(runs))));
+          }
+        },
+        failure -> {
+          waitingCallCount--;
+          call.sendFailure(failure);
+        });
+  }
+
+  boolean hasJoinedGroups(List<NewRun> runs) {
+    return partition.groups.hasJoined(GroupAccounting.listGroups(runs));
+  }
+
+  /** Joins the groups of {@code runs} and reports whether they are open, or fails {@code call}. */
+  void joinGroups(Call call, List<NewRun> runs, Consumer<Outcome> onJoined) {
+    waitingCallCount++;
+    partition.groups.joinGroups(
+        GroupAccounting.listGroups(runs),
+        admission -> {
+          waitingCallCount--;
+          onJoined.accept(admission);
+        },
+        failure -> {
+          waitingCallCount--;
+          call.sendFailure(failure);
+        });
+  }
+
+  /** Returns false if no join is needed. Otherwise the enqueue starts again after it. */
+  private boolean tryStartJoin(Call call, List<NewRun> runs) {
+    if (hasJoinedGroups(runs)) {
+      return false;
+    }
+    joinGroups(
+        call,
+        runs,
+        admission -> {
+          if (Outcomes.isRefusal(admission)) {
+            applyOnce(call, () -> admission);
+          } else {
+            enqueueMessages(call);
+          }
+        });
+    return true;
+  }
+
+  /** Runs {@code append}, which stores {@code runs}, unless one of their groups has been closed. */
+  private void addOnce(Call call, List<NewRun> runs, Supplier<Outcome> append) {
+    applyOnce(
+        call,
+        () ->
+            partition.groups.tryAddMessages(runs)
+                ? append.get()
+                : GroupRules.decideAdmission(GroupPhase.CLOSED));
   }
 
   /**
@@ -115,7 +193,7 @@ final class Enqueuer {
     if (partition.state.getClosedVersion() > 0) {
       root.getStorage().counters().incrementCounter(Counter.PARTITION_REOPENS);
     }
-    openingCount++;
+    waitingCallCount++;
     Command.Builder command =
         Command.newBuilder().setQueue(partition.getQueue().toBuilder().setName(queue));
     partition.sender.sendCommand(
@@ -125,7 +203,7 @@ final class Enqueuer {
             : command.setExtendSpan(partition.getIndex()),
         partition.scope.guardCallback(
             reply -> {
-              openingCount--;
+              waitingCallCount--;
               if (reply.hasFailure()) {
                 call.sendFailure(reply.getFailure());
               } else {
@@ -173,6 +251,7 @@ final class Enqueuer {
             && run.getMessageCount() == 1
             && !enqueue.getCommonKey().isEmpty()
             && run.getDelayMs() == 0
+            && !QueueRoutes.hasOnePartition(partition.getQueue().getSettings())
             && !consumers.claimer.isThrottled()
             && !consumers.backlog.blocked.isBusy(enqueue.getCommonKey());
     Call consumer = isEligible ? consumers.pollIdleWaiter() : null;
@@ -190,10 +269,12 @@ final class Enqueuer {
         enqueue.getRunsList(),
         runs -> {
           if (runs != null) {
-            applyOnce(
+            addOnce(
                 call,
+                enqueue.getRunsList(),
                 () -> {
                   load.recordRun(run);
+                  partition.groups.countEvent(task.entry(), TallyEvent.ARRIVED);
                   Payload payload = runs.getFirst().toPayload(run.getData());
                   partition.replaceDelivery(
                       null,

@@ -74,12 +74,18 @@ final class Inbox {
           () -> callback.accept(new Arrival(machine, parts.getFirst(), List.of())));
       return;
     }
-    machine.enqueuer.locateRuns(
+    // A follow-up was counted at its source, so no phase of its group refuses it.
+    machine.enqueuer.joinGroups(
         call,
         runs,
-        located ->
-            callback.accept(
-                new Arrival(machine, parts.getFirst(), located == null ? List.of() : located)));
+        _ ->
+            machine.enqueuer.locateRuns(
+                call,
+                runs,
+                located ->
+                    callback.accept(
+                        new Arrival(
+                            machine, parts.getFirst(), located == null ? List.of() : located))));
   }
 
   private void finishRelay(Call call, List<Arrival> arrivals, long selectedMark, long mark) {

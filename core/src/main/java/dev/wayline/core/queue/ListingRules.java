@@ -64,6 +64,7 @@ public final class ListingRules {
       int partitionIndex, Entry entry, int index, long wallMillis) {
     QueuedMessage message = entry.getMessage();
     return ListedMessage.newBuilder()
+        .setGroup(MessageTraits.getTraits(entry).getGroup())
         .setMessageId(MessageIds.formatId(MessageIds.getId(partitionIndex, entry, index)))
         .setKey(entry.hasRun() ? entry.getRun().getCommonKey() : message.getKey())
         .setAttempt(message.getAttempt() - message.getUnsentAttempts())

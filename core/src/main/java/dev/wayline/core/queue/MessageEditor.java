@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.RunDeletions;
@@ -147,6 +148,7 @@ final class MessageEditor {
       List<MessageId> redrivenIds = new ArrayList<>();
       for (Row row : rows) {
         if (backlog.getLanes().isDeadLetter(row.getKey())) {
+          partition.groups.countEvent(row.getEntry(), TallyEvent.LEFT_DEAD);
           backlog.replaceRow(row, null);
           backlog.getLanes().addEntry(MessageRules.takeMessage(row.getEntry()));
           redrivenIds.addAll(findIds(row.getEntry()).values());
@@ -160,7 +162,7 @@ final class MessageEditor {
       for (Row row : rows) {
         Map<Integer, MessageId> idsByIndex = findIds(row.getEntry());
         if (!idsByIndex.isEmpty()) {
-          backlog.replaceRow(
+          backlog.deleteMessages(
               row,
               RunDeletions.deleteMessages(
                   partition.getIndex(), row.getEntry(), idsByIndex.keySet()));

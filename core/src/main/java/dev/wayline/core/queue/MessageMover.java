@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.LaneKind;
 import dev.wayline.core.lane.Lanes;
@@ -56,6 +57,10 @@ final class MessageMover {
   }
 
   boolean isSplitOnArrival(NewRun run) {
+    // A source with an outdated partition count has sent these tasks past their keys' order.
+    if (partition.getQueue().getSettings().getOrderedByKey()) {
+      return partition.isRetired() && run.getHasTasks() && !run.hasMove();
+    }
     return isEnabled()
         && MoveRules.isSplitOnArrival(
             partition.getRoutes(), run, partition.getLimits().partitionWorkPerSecond());
@@ -252,6 +257,7 @@ final class MessageMover {
               MoveRules.addToTotal(
                   totals.getSentList(), index, run.getMessageCount(), root.getNumberFloor());
           totals.clearSent().addAllSent(sent);
+          partition.groups.countEvent(run.getTraits(), TallyEvent.MOVED, run.getMessageCount());
           root.getStorage().counters().addToCounter(Counter.MOVED_MESSAGES, run.getMessageCount());
         });
     partition.markChanged();

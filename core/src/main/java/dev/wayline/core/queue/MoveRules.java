@@ -95,7 +95,10 @@ final class MoveRules {
     for (int followingCount = run.getRemainingCount() - 1; followingCount >= 0; followingCount--) {
       int offset = reader.getOffset();
       String key = reader.readMessage().key();
-      if (!key.isEmpty() && routes.isPacked() && !routes.isInEveryShard()) {
+      if (!key.isEmpty()
+          && routes.isPacked()
+          && !routes.isInEveryShard()
+          && !routes.entry().getSettings().getOrderedByKey()) {
         return new AwaitGrowth();
       }
       Part part =

@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.group.Tallies;
 import dev.wayline.core.lane.LaneContext;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -16,6 +17,7 @@ import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskId;
+import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
@@ -40,6 +42,8 @@ final class Partition extends LaneContext {
   private static final long SPLIT_ROW_MEMORY_BYTES = 650;
 
   final CommandSender sender;
+  final GroupAccounting groups;
+  final RetainedRows retained;
   final UnsentDeliveries unsent = new UnsentDeliveries();
 
   private final RowKey deliveryPrefix;
@@ -54,13 +58,21 @@ final class Partition extends LaneContext {
   private int inFlightCount;
 
   Partition(
-      Root root, CommandSender sender, Digest digest, PartitionState stored, Runnable onChange) {
+      Root root,
+      CommandSender sender,
+      Tallies tallies,
+      RetainedRows retained,
+      Digest digest,
+      PartitionState stored,
+      Runnable onChange) {
     super(root, digest, stored, onChange);
     this.sender = sender;
+    this.retained = retained;
 
     deliveryPrefix = RowKind.DELIVERY.toKey().withDigest(digest);
     routes = new QueueRoutes(root.getFormat(), stored.getQueue(), digest);
     reference = routes.getPartition(routes.getIndexIn(root.getId()));
+    groups = new GroupAccounting(tallies, this::getReference);
   }
 
   QueueRoutes getRoutes() {

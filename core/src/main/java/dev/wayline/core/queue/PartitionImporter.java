@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.group.Tallies;
 import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.lane.MessageRules;
@@ -8,6 +9,7 @@ import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 
@@ -18,7 +20,15 @@ public final class PartitionImporter implements Lane.Listener {
 
   public PartitionImporter(Root root, CommandSender sender) {
     Digest digest = new Digest(root.getId().high(), root.getId().low());
-    partition = new Partition(root, sender, digest, PartitionState.getDefaultInstance(), () -> {});
+    partition =
+        new Partition(
+            root,
+            sender,
+            new Tallies(root, sender),
+            new RetainedRows(root),
+            digest,
+            PartitionState.getDefaultInstance(),
+            () -> {});
     lanes = new Lanes(partition, this);
   }
 

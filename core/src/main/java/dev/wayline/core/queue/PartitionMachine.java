@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Longs;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.core.group.Tallies;
 import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.lane.MessageRules;
@@ -20,6 +21,7 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Outcomes;
@@ -39,6 +41,7 @@ final class PartitionMachine {
 
   final Enqueuer enqueuer;
   final Settlement settlement;
+  final CancelCleaner cancelCleaner;
   private final Root root;
   private final Outbox outbox;
   private final Partition partition;
@@ -58,13 +61,16 @@ final class PartitionMachine {
       Root root,
       CommandSender sender,
       KeyClient keys,
+      Tallies tallies,
+      RetainedRows retained,
       Outbox outbox,
       Digest digest,
       PartitionState stored,
       Consumer<PartitionMachine> onChange) {
     this.root = root;
     this.outbox = outbox;
-    partition = new Partition(root, sender, digest, stored, () -> onChange.accept(this));
+    partition =
+        new Partition(root, sender, tallies, retained, digest, stored, () -> onChange.accept(this));
     consumers = new ConsumerQueue(partition, keys, this::isMovingMessages, this::onLoadChange);
     backlog = consumers.backlog;
     sizer = new QueueSizer(partition, () -> backlog.countStored() > 0, this::updateQueue);
@@ -74,13 +80,16 @@ final class PartitionMachine {
     enqueuer = new Enqueuer(partition, keys, consumers, load, mover, this::updateQueue);
     settlement = new Settlement(partition, keys, backlog, outbox);
     cleaner = new PurgeCleaner(partition);
+    cancelCleaner = new CancelCleaner(partition, backlog);
     editor = new MessageEditor(partition, consumers, outbox, this::getMoveSpan);
   }
 
-  /** Restores a delivery or a blocked key. Deliveries must come first. */
+  /** Restores a delivery, a key lock or a blocked key. The blocked keys must come last. */
   void loadRow(Entry entry) {
     if (entry.hasBlockedKey()) {
       backlog.blocked.loadKey(entry.getBlockedKey());
+    } else if (entry.hasKeyLock()) {
+      backlog.order.loadLock(entry);
     } else {
       backlog.loadDelivery(entry);
     }
@@ -135,10 +144,12 @@ final class PartitionMachine {
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
       case GET_COUNTS -> backlog.getLanes().updateDueCounts(() -> sendCounts(call));
       case PURGE -> applyPurge(call);
-      case REDRIVE -> applyCounted(call, () -> backlog.getLanes().redriveDeadLetters());
+      case REDRIVE -> applyCounted(call, this::redriveDeadLetters);
       case LIST_MESSAGES -> listMessages(call);
       case REDRIVE_MESSAGES -> editor.editMessages(call, command.getRedriveMessages());
       case DELETE_MESSAGES -> editor.editMessages(call, command.getDeleteMessages());
+      case HOLD_GROUPS -> GroupHolds.holdGroups(partition, call);
+      case SET_QUOTA -> backlog.limit.applyQuota(call);
       case AWAIT_LOAD -> load.awaitLoad(call);
       case WAKE_COORDINATOR -> {
         coordinator.wakeFor(command.getWakeCoordinator());
@@ -194,13 +205,18 @@ final class PartitionMachine {
   }
 
   boolean hasBackgroundWork() {
-    return cleaner.isRunning() || coordinator.isRunning() || mover.isSpreading();
+    return cleaner.isRunning()
+        || cancelCleaner.isRunning()
+        || backlog.limit.isRunning()
+        || coordinator.isRunning()
+        || mover.isSpreading();
   }
 
   /** Returns whether the partition has no call, no timer and no resident row besides its own. */
   boolean isEvictable() {
     return !hasBackgroundWork()
         && partition.getDeliveryCount()
+                + backlog.order.getLockCount()
                 + backlog.blocked.getMessageCount()
                 + consumers.getWaiterCount()
             == 0
@@ -267,6 +283,9 @@ final class PartitionMachine {
 
   private void updateQueue(QueueEntry queue) {
     if (!isEvicted && partition.updateQueue(queue)) {
+      if (!backlog.order.isEnabled()) {
+        backlog.order.releaseAllLocks();
+      }
       notifyCoordinator();
       enqueuer.appender.closeRun();
       mover.startIfNeeded();
@@ -277,6 +296,7 @@ final class PartitionMachine {
   private void notifyCoordinator() {
     if (partition.getIndex() == 0) {
       coordinator.onQueueChanged();
+      backlog.limit.startIfNeeded();
     }
   }
 
@@ -314,7 +334,7 @@ final class PartitionMachine {
   }
 
   private void closeIfEmpty(Call call) {
-    if (!isEmpty() || cleaner.isRunning()) {
+    if (!isEmpty() || cleaner.isRunning() || !partition.groups.isReported()) {
       call.sendFailure(FailureCode.UNAVAILABLE, "must wait until the partition has drained");
       return;
     }
@@ -370,6 +390,11 @@ final class PartitionMachine {
     }
   }
 
+  private long redriveDeadLetters() {
+    partition.groups.countRedriveOfAll();
+    return backlog.getLanes().redriveDeadLetters();
+  }
+
   private long purgeMessages() {
     consumers.claimer.releaseRetainedLeases();
     long count = backlog.clearLanes();
@@ -378,6 +403,8 @@ final class PartitionMachine {
         count += MessageRules.countMessages(message);
       }
     }
+    backlog.order.releaseAllLocks();
+    partition.groups.countPurge(partition.listDeliveries());
     cleaner.startIfNeeded();
     return count;
   }

@@ -8,15 +8,19 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.group.Tallies;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.NewRuns;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.queue.RunAppender.LocatedRun;
+import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
@@ -45,17 +49,27 @@ public final class Partitions implements StateMachine {
   private final CommandSender sender;
   private final QueueDirectory directory;
   private final KeyClient keys;
+  private final Tallies tallies;
+  private final RetainedRows retained;
   private final Outbox outbox;
   private final Inbox inbox;
   private final Map<Digest, PartitionMachine> machines = new LinkedHashMap<>();
   private final SequencedSet<PartitionMachine> changedMachines = new LinkedHashSet<>();
   private boolean isMaintenanceScheduled;
 
-  public Partitions(Root root, CommandSender sender, QueueDirectory directory, KeyClient keys) {
+  public Partitions(
+      Root root,
+      CommandSender sender,
+      QueueDirectory directory,
+      KeyClient keys,
+      Tallies tallies,
+      RetainedRows retained) {
     this.root = root;
     this.sender = sender;
     this.directory = directory;
     this.keys = keys;
+    this.tallies = tallies;
+    this.retained = retained;
     outbox = new Outbox(root, sender, directory, this::tryAppend);
     inbox =
         new Inbox(
@@ -66,13 +80,17 @@ public final class Partitions implements StateMachine {
     table
         .listResident(RowKind.PARTITION.toKey())
         .forEach(row -> addMachine(row.getKey().getDigest(), row.getEntry()));
-    for (RowKind kind : List.of(RowKind.DELIVERY, RowKind.BLOCKED_KEY)) {
+    for (RowKind kind : List.of(RowKind.DELIVERY, RowKind.KEY_LOCK, RowKind.BLOCKED_KEY)) {
       table
           .listResident(kind.toKey())
           .forEach(row -> getMachine(row.getKey().getDigest()).loadRow(row.getEntry()));
     }
     machines.values().forEach(PartitionMachine::start);
     outbox.resendAll();
+    tallies.setCleanupListener(
+        member ->
+            loadMachine(
+                GroupIds.getDigest(member), machine -> machine.cancelCleaner.startScan(), _ -> {}));
   }
 
   @Override
@@ -96,6 +114,12 @@ public final class Partitions implements StateMachine {
           }
         },
         call::sendFailure);
+  }
+
+  /** Enqueues the serialized follow-ups of the group whose hash is {@code sourceHash}. */
+  public void addFollowUps(ByteString followUps, long sourceHash) {
+    outbox.addFollowUps(sourceHash, followUps);
+    root.requestCommit();
   }
 
   /** Applies the result of a task whose key is in this root. */
@@ -158,8 +182,13 @@ public final class Partitions implements StateMachine {
     if (machine == null || !machine.isOpen() || !routes.isPacked()) {
       return false;
     }
-    machine.enqueuer.appendRuns(
-        LocatedRun.listInline(Envelope.parseVerified(runs, NewRuns.parser()).getRunsList()));
+    List<NewRun> parsed = Envelope.parseVerified(runs, NewRuns.parser()).getRunsList();
+    // In an ordered queue, these runs must not overtake earlier ones that are still in the outbox.
+    if (machine.getQueue().getSettings().getOrderedByKey()
+        || !machine.enqueuer.hasJoinedGroups(parsed)) {
+      return false;
+    }
+    machine.enqueuer.appendRuns(LocatedRun.listInline(parsed));
     return true;
   }
 
@@ -190,7 +219,15 @@ public final class Partitions implements StateMachine {
   private PartitionMachine addMachine(Digest digest, Entry stored) {
     PartitionMachine machine =
         new PartitionMachine(
-            root, sender, keys, outbox, digest, stored.getPartition(), changedMachines::add);
+            root,
+            sender,
+            keys,
+            tallies,
+            retained,
+            outbox,
+            digest,
+            stored.getPartition(),
+            changedMachines::add);
     machines.put(digest, machine);
     root.getMemory().addBytes(MACHINE_MEMORY_BYTES);
     scheduleMaintenance();

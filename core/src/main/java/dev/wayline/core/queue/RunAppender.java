@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Payloads;
@@ -100,7 +101,14 @@ final class RunAppender {
           .setDueWallMs(move.getDueWallMs());
     }
     Entry entry = Entry.newBuilder().setPayload(first.toPayload(data)).setRun(run).build();
-    if (Iterables.any(openRuns, located -> mover.isSplitOnArrival(located.run))) {
+    if (backlog.order.isEnabled()
+        && Iterables.any(openRuns, located -> located.run.getHasTasks())) {
+      entry = KeyOrder.toOrderedRun(entry);
+    }
+    partition.groups.countEvent(entry, TallyEvent.ARRIVED);
+    if (partition.groups.isCancelled(entry)) {
+      partition.groups.countEvent(entry, TallyEvent.REMOVED);
+    } else if (Iterables.any(openRuns, located -> mover.isSplitOnArrival(located.run))) {
       mover.splitNewRun(entry, data);
     } else {
       backlog.getLanes().addEntry(entry);

@@ -7,6 +7,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -56,8 +57,7 @@ final class Settlement {
   }
 
   void ackMessages(Call call) {
-    settleDeliveries(
-        call, call.getCommand().getAck(), message -> partition.replaceDelivery(message, null));
+    settleDeliveries(call, call.getCommand().getAck(), this::removeAcknowledged);
   }
 
   void nackMessages(Call call) {
@@ -191,8 +191,14 @@ final class Settlement {
         return 0;
       }
     }
-    partition.replaceDelivery(batch, null);
+    removeAcknowledged(batch);
     return count;
+  }
+
+  private void removeAcknowledged(Entry delivery) {
+    partition.replaceDelivery(delivery, null);
+    partition.groups.countEvent(delivery, TallyEvent.DONE);
+    backlog.limit.onDeliveryEnded();
   }
 
   private Reply describeResults(Call call, Command.Settle request, Outcome outcome) {
@@ -250,13 +256,14 @@ final class Settlement {
         probeTask(next, () -> {});
       }
       case Complete(ByteString followUps) -> {
+        partition.groups.countCompletion(delivery, followUps);
         partition.replaceDelivery(delivery, null);
         outbox.addFollowUps(partition.getReference().getHigh(), followUps);
         onDeliveryEnded(delivery);
       }
       case Requeue(List<Entry> messages) -> {
         partition.replaceDelivery(delivery, null);
-        messages.forEach(backlog.getLanes()::addEntry);
+        messages.forEach(backlog::requeueMessage);
         onDeliveryEnded(delivery);
       }
     }
@@ -264,7 +271,11 @@ final class Settlement {
 
   private void onDeliveryEnded(Entry delivery) {
     partition.unsent.recordEnd(delivery);
-    backlog.blocked.unlockKey(delivery);
+    partition.groups.endHolds(delivery);
+    backlog.limit.onDeliveryEnded();
+    if (!backlog.order.hasLock(delivery)) {
+      backlog.blocked.unlockKey(delivery);
+    }
     root.requestCommit();
   }
 }

@@ -55,6 +55,9 @@ final class SizingRules {
       double factor,
       int workPerPartition,
       int loopCount) {
+    if (QueueRoutes.hasOnePartition(routes.entry().getSettings())) {
+      return 1;
+    }
     ToDoubleFunction<ToLongFunction<PartitionLoad>> sum =
         term -> factor * loads.stream().mapToLong(term).sum();
     double backlogTasks =

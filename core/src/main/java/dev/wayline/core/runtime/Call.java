@@ -260,6 +260,9 @@ public final class Call {
     if (!command.getKey().isEmpty()) {
       return "key \"" + command.getKey() + '"';
     }
+    if (!command.getGroup().isEmpty()) {
+      return "group \"" + command.getGroup() + '"';
+    }
     return command.hasQueue()
         ? "queue \"" + command.getQueue().getName() + '"'
         : "object " + rootId;

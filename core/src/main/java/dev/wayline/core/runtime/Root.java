@@ -128,6 +128,15 @@ public final class Root {
     return context.cleanupLimiter();
   }
 
+  /**
+   * Runs {@code nextStep} after the next commit, at the pace for removing {@code rowCount} rows.
+   */
+  public void continueCleanup(int rowCount, Runnable nextStep) {
+    Runnable resume = Join.afterTwoCalls(nextStep);
+    afterCommit(resume);
+    scope.scheduleTask(getCleanupLimiter().allocateDelayMillis(rowCount), resume);
+  }
+
   public Deduplicator getDeduplicator() {
     return deduplicator;
   }

@@ -12,6 +12,14 @@ public enum RowKind {
   OUTGOING(8),
   OUTGOING_COUNTER(9),
   RELAY_MARK(10),
+  GROUP(20),
+  GROUP_MEMBER(21),
+  GROUP_TALLY(22),
+  KEY_LOCK(23),
+  RETENTION_TOTALS(24),
+  // One scan covers these two kinds, whose rows have an expiry.
+  UNIQUE_ID(25),
+  ENDED_GROUP(26),
   QUEUE(11),
   DELETED_QUEUE(12),
   ROOT_QUEUE(13);

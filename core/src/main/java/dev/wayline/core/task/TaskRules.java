@@ -108,12 +108,15 @@ public final class TaskRules {
    * claimed and now never can be. No client knows its token, so nobody need wait for its expiry.
    */
   private static boolean isSuperseded(KeyState key, Command.AcquireTask request) {
-    ClaimId held = key.getLease().getClaim();
-    ClaimId requested = request.getLease().getClaim();
+
     return key.getLease().getTask().equals(request.getLease().getTask())
         && key.getToken() > request.getDeliveredToken()
-        && (held.getTerm() == requested.getTerm()
-            ? held.getNumber() < requested.getNumber()
-            : held.getTerm() < requested.getTerm());
+        && isEarlier(key.getLease().getClaim(), request.getLease().getClaim());
+  }
+
+  public static boolean isEarlier(ClaimId first, ClaimId second) {
+    return first.getTerm() == second.getTerm()
+        ? first.getNumber() < second.getNumber()
+        : first.getTerm() < second.getTerm();
   }
 }

@@ -114,7 +114,7 @@ final class GrpcHeaders {
   private static Status getStatus(FailureCode code) {
     return switch (code) {
       case LEASE_HELD, VERSION_MISMATCH, SUPERSEDED -> Status.ABORTED;
-      case FENCED -> Status.FAILED_PRECONDITION;
+      case FENCED, GROUP_CLOSED -> Status.FAILED_PRECONDITION;
       case REQUEST_ID_CONFLICT -> Status.ALREADY_EXISTS;
       case NOT_FOUND -> Status.NOT_FOUND;
       case INVALID_ARGUMENT, TOO_LARGE -> Status.INVALID_ARGUMENT;

@@ -82,7 +82,7 @@ final class HttpResponses {
 
   private static HttpResponseStatus getStatus(FailureCode code) {
     return switch (code) {
-      case LEASE_HELD, FENCED, VERSION_MISMATCH, REQUEST_ID_CONFLICT, SUPERSEDED ->
+      case LEASE_HELD, FENCED, VERSION_MISMATCH, REQUEST_ID_CONFLICT, SUPERSEDED, GROUP_CLOSED ->
           HttpResponseStatus.CONFLICT;
       case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
       case INVALID_ARGUMENT -> HttpResponseStatus.BAD_REQUEST;

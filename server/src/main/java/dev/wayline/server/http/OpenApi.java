@@ -63,7 +63,7 @@ final class OpenApi {
 
     List<Object> parameters = new ArrayList<>();
     for (FieldDescriptor field : requestType.getFields()) {
-      if (field.getName().equals("queue")) {
+      if (operation.options().getPath().contains('{' + field.getName() + '}')) {
         parameters.add(describeParameter(field, "path"));
       } else if (!hasJsonBody && !field.getName().equals("data")) {
         parameters.add(describeParameter(field, "query"));
@@ -96,7 +96,7 @@ final class OpenApi {
   }
 
   private Object describeParameter(FieldDescriptor field, String location) {
-    boolean required = Set.of("queue", "key", "token").contains(field.getName());
+    boolean required = Set.of("queue", "group", "key", "token").contains(field.getName());
     return ImmutableMap.of(
         "name",
         field.getName(),

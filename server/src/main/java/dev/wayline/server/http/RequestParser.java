@@ -82,14 +82,16 @@ final class RequestParser {
       mergeParameter(
           name, parameter.getValue(), name.equals(TIMEOUT_PARAMETER) ? request : message);
     }
-    if (target.queue() != null) {
-      FieldDescriptor queueField = message.getDescriptorForType().findFieldByName("queue");
-      if (message.hasField(queueField) && !message.getField(queueField).equals(target.queue())) {
+    Map.Entry<String, String> pathField = target.pathField();
+    if (pathField != null) {
+      FieldDescriptor field = message.getDescriptorForType().findFieldByName(pathField.getKey());
+      if (message.hasField(field) && !message.getField(field).equals(pathField.getValue())) {
         throw new RefusedException(
             FailureCode.INVALID_ARGUMENT,
-            "The field 'queue' differs from the queue in the path. Omit the field.");
+            "The field '%1$s' differs from the %1$s in the path. Omit the field."
+                .formatted(field.getName()));
       }
-      message.setField(queueField, target.queue());
+      message.setField(field, pathField.getValue());
     }
     return request.setField(operation.requestField(), message.build()).build();
   }

@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A decoded request URI.
  *
- * @param path the path, with {@code {queue}} instead of the queue's name
+ * @param path the path, with {@code {queue}} or {@code {group}} instead of a name
+ * @param pathField the request field that the path gives, and its value
  */
-record RequestTarget(String path, @Nullable String queue, Map<String, String> parameters) {
+record RequestTarget(
+    String path, Map.@Nullable Entry<String, String> pathField, Map<String, String> parameters) {
   static RequestTarget parseUri(String uri) throws RefusedException {
     try {
       QueryStringDecoder decoder = createDecoder(uri);
@@ -34,14 +36,19 @@ record RequestTarget(String path, @Nullable String queue, Map<String, String> pa
         parameters.put(parameter.getKey(), decodeUtf8(parameter.getValue().getFirst()));
       }
       String path = decoder.rawPath();
-      int start = Routes.QUEUES_PREFIX.length();
-      if (!path.startsWith(Routes.QUEUES_PREFIX) || path.length() == start) {
-        return new RequestTarget(path, null, parameters);
+      for (Map.Entry<String, String> route : Routes.FIELDS_BY_PREFIX.entrySet()) {
+        int start = route.getKey().length();
+        if (path.startsWith(route.getKey()) && path.length() > start) {
+          int slashIndex = path.indexOf('/', start);
+          int end = slashIndex < 0 ? path.length() : slashIndex;
+          String name = decodeUtf8(createDecoder(path.substring(start, end)).path());
+          return new RequestTarget(
+              route.getKey() + '{' + route.getValue() + '}' + path.substring(end),
+              Map.entry(route.getValue(), name),
+              parameters);
+        }
       }
-      int slashIndex = path.indexOf('/', start);
-      int end = slashIndex < 0 ? path.length() : slashIndex;
-      String queue = decodeUtf8(createDecoder(path.substring(start, end)).path());
-      return new RequestTarget(Routes.QUEUE_PATH + path.substring(end), queue, parameters);
+      return new RequestTarget(path, null, parameters);
     } catch (IllegalArgumentException | CharacterCodingException exception) {
       throw new RefusedException(
           FailureCode.INVALID_ARGUMENT,

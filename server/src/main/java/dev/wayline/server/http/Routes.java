@@ -1,6 +1,7 @@
 package dev.wayline.server.http;
 
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.wayline.api.v1.FailureCode;
@@ -11,8 +12,9 @@ import java.util.List;
 
 /** Finds the operation of an HTTP method and path. */
 final class Routes {
-  static final String QUEUES_PREFIX = "/v1/queues/";
-  static final String QUEUE_PATH = QUEUES_PREFIX + "{queue}";
+  /** The request field that the path segment after each prefix gives. */
+  static final ImmutableMap<String, String> FIELDS_BY_PREFIX =
+      ImmutableMap.of("/v1/queues/", "queue", "/v1/groups/", "group");
 
   private static final ImmutableListMultimap<String, Operation> OPERATIONS_BY_PATH =
       Multimaps.index(Operation.ALL, operation -> operation.options().getPath());
@@ -31,7 +33,7 @@ final class Routes {
     // Not NOT_FOUND: a caller must be able to rely on that meaning "the key has no state".
     String remedy =
         candidates.isEmpty()
-            ? "/openapi.json lists the routes. Write a slash in a queue name as %2F."
+            ? "/openapi.json lists the routes. Write a slash in a name as %2F."
             : "Use " + String.join(" or ", methods) + ".";
     throw new RefusedException(
         FailureCode.INVALID_ARGUMENT,

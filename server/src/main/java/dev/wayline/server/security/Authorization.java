@@ -18,9 +18,9 @@ public final class Authorization {
   private Authorization() {}
 
   /**
-   * Throws unless {@code caller} has {@code required} on every field named {@code key} or {@code
-   * queue} in {@code request}, at any depth. That includes a task's key, because a task gives its
-   * key's lease and state to its consumer.
+   * Throws unless {@code caller} has {@code required} on every field named {@code key}, {@code
+   * queue} or {@code group} in {@code request}, at any depth. That includes a task's key, because a
+   * task gives its key's lease and state to its consumer.
    */
   public static void checkRequest(Principal caller, Rights required, Message request)
       throws RefusedException {
@@ -79,7 +79,7 @@ public final class Authorization {
   }
 
   private static void checkNames(
-      Principal caller, Rights required, Message message, boolean isKeyOptional)
+      Principal caller, Rights required, Message message, boolean isNested)
       throws RefusedException {
     boolean hasRights = caller.rights().compareTo(required) >= 0;
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
@@ -96,9 +96,14 @@ public final class Authorization {
         if (!hasRights || !caller.coversQueue(queue)) {
           throw createDenial(caller, required, "queue", queue);
         }
+      } else if (field.getName().equals("group")) {
+        String group = (String) message.getField(field);
+        if (!(isNested && group.isEmpty()) && !(hasRights && caller.coversQueue(group))) {
+          throw createDenial(caller, required, "group", group);
+        }
       } else if (field.getName().equals("key") && !(message instanceof MapEntry)) {
         String key = (String) message.getField(field);
-        if (!(isKeyOptional && key.isEmpty()) && !(hasRights && caller.coversKey(key))) {
+        if (!(isNested && key.isEmpty()) && !(hasRights && caller.coversKey(key))) {
           throw createDenial(caller, required, "key", key);
         }
       }
@@ -110,6 +115,11 @@ public final class Authorization {
     return new RefusedException(
         FailureCode.PERMISSION_DENIED,
         "The bearer token named '%s' has no %s right on %s '%s'. Use a token whose rights and %s_prefixes cover it."
-            .formatted(caller.name(), required, kind, RefusedException.abbreviateText(name), kind));
+            .formatted(
+                caller.name(),
+                required,
+                kind,
+                RefusedException.abbreviateText(name),
+                kind.equals("group") ? "queue" : kind));
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.CatalogMachine;
+import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -20,6 +21,7 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.Outgoing;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.QueuedMessage;
@@ -77,11 +79,14 @@ final class LayoutConversion {
         .scanRows(catalog.version().getPaged())
         .forEachRemaining(
             row -> {
-              if (RowKind.fromKey(row.getKey()) != RowKind.ROOT_QUEUE) {
+              if (row.getEntry().hasQueue()
+                  && RowKind.fromKey(row.getKey()) != RowKind.ROOT_QUEUE) {
                 CatalogMachine.listRows(format, queues.addQueue(row.getEntry().getQueue()))
                     .forEach(converted -> addRow(RootId.CATALOG, converted, false, catalog));
               }
             });
+    // In `objects`, the catalog is the home of the groups.
+    convertRoot(catalog);
   }
 
   /** Thread-safe. */
@@ -115,6 +120,11 @@ final class LayoutConversion {
       for (Row row : inlinePayloads(root, batch)) {
         if (row.getEntry().hasKey()) {
           keys.add(row);
+        } else if (row.getEntry().hasGroup() || row.getEntry().hasGroupTally()) {
+          convertGroupRow(root, row, isResident);
+        } else if (row.getEntry().hasOriginalSequence()) {
+          // A deleted queue keeps its unique IDs, although it has no partition.
+          addRow(queues.getRoutes(row.getKey().getDigest()).target().getRoot(0), row, false, root);
         } else {
           convertPartitionRow(root, row, isResident);
         }
@@ -137,6 +147,7 @@ final class LayoutConversion {
       boolean isMoved =
           switch (RowKind.fromKey(row.getKey())) {
             case KEY, PARTITION, DELIVERY, BLOCKED_KEY, LANE -> true;
+            case KEY_LOCK, UNIQUE_ID, GROUP, ENDED_GROUP, GROUP_MEMBER, GROUP_TALLY -> true;
             case OUTGOING -> {
               outboxes
                   .computeIfAbsent(root.id(), _ -> new Outbox(root, new ArrayList<>()))
@@ -150,7 +161,14 @@ final class LayoutConversion {
               yield false;
             }
             // Results move with their keys, and the other kinds are rebuilt.
-            case TASK_RESULT, USAGE, OUTGOING_COUNTER, QUEUE, DELETED_QUEUE, ROOT_QUEUE -> false;
+            case TASK_RESULT,
+                USAGE,
+                RETENTION_TOTALS,
+                OUTGOING_COUNTER,
+                QUEUE,
+                DELETED_QUEUE,
+                ROOT_QUEUE ->
+                false;
           };
       if (isMoved) {
         batch.add(row);
@@ -219,6 +237,24 @@ final class LayoutConversion {
     entry.getTaskResultBuilder().setTask(task);
     entry.setPayload(Payloads.createInline(queues.convertFollowUps(entry.getPayload().getData())));
     return Optional.of(new Row(row.getKey(), entry.build()));
+  }
+
+  private void convertGroupRow(StoredRoot root, Row row, boolean isResident) {
+    Entry.Builder entry = row.getEntry().toBuilder();
+    RootId target;
+    if (entry.hasGroup()) {
+      entry.setPayload(
+          Payloads.createInline(queues.convertFollowUps(entry.getPayload().getData())));
+      target = GroupIds.getHome(format, entry.getGroup().getName());
+    } else {
+      PartitionRef member = queues.convertMember(entry.getGroupTally().getMember());
+      entry.getGroupTallyBuilder().setMember(member);
+      target =
+          RowKind.fromKey(row.getKey()) == RowKind.GROUP_TALLY
+              ? GroupIds.getRoot(format, member)
+              : GroupIds.getHome(format, entry.getGroupTally().getGroup());
+    }
+    addRow(target, new Row(row.getKey(), entry.build()), isResident, root);
   }
 
   private void convertPartitionRow(StoredRoot root, Row row, boolean isResident) {

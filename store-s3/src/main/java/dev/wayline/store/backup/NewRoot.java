@@ -6,7 +6,9 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RecordLog;
+import dev.wayline.core.proto.RetentionTotals;
 import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.TableBuilder;
 import java.util.SplittableRandom;
@@ -20,6 +22,8 @@ final class NewRoot {
   private long requestHorizonMillis;
   private long clusterTimeMillis;
   private long sequence;
+  private long retainedRowCount;
+  private double expirySumMillis;
 
   NewRoot(RootId id, Format format, Transfer transfer) {
     this.id = id;
@@ -49,11 +53,25 @@ final class NewRoot {
       // This root's logical clock starts at 0.
       entry.setDeadlineMs(Math.max(1, entry.getDeadlineMs() - origin.getClockMs()));
     }
+    if (entry.getExpiryMs() != 0) {
+      entry.setExpiryMs(Math.max(1, entry.getExpiryMs() - origin.getClockMs()));
+      retainedRowCount++;
+      expirySumMillis += entry.getExpiryMs();
+    }
     table.addRow(new Row(row.getKey(), entry.build()), isResident);
     table.flushRows(bufferBytes);
   }
 
   synchronized void writeRoot() {
+    if (retainedRowCount > 0) {
+      RetentionTotals.Builder totals =
+          RetentionTotals.newBuilder()
+              .setRowCount(retainedRowCount)
+              .setExpirySumMs(expirySumMillis);
+      table.addRow(
+          new Row(RetainedRows.TOTALS_KEY, Entry.newBuilder().setRetentionTotals(totals).build()),
+          true);
+    }
     RootVersion version =
         table
             .buildVersion(id)

@@ -2,6 +2,7 @@ package dev.wayline.store.backup;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
@@ -60,6 +61,15 @@ final class QueueMapping {
         : new Routes(
             new QueueRoutes(sourceFormat, unused, queue),
             new QueueRoutes(targetFormat, unused, queue));
+  }
+
+  /**
+   * A group keeps the tally of a partition that is left behind, since it counts the done messages.
+   */
+  PartitionRef convertMember(PartitionRef member) {
+    return GroupIds.isGroup(member)
+        ? member
+        : getRoutes(GroupIds.getDigest(member)).target.getPartition(member.getIndex());
   }
 
   /** Returns null if the task's partition is left behind, which implies that the task has ended. */

@@ -90,6 +90,14 @@ final class CallEvents {
       case NACK -> addReceipts(Kind.RELEASE, deliveries, response.getNack());
       case EXTEND -> addReceipts(Kind.RENEW, deliveries, response.getExtend());
       case COMPLETE -> addComplete(request.getComplete(), deliveries.getFirst(), stagedSha256);
+      case CREATE_GROUP ->
+          request
+              .getCreateGroup()
+              .getFollowUpsList()
+              .forEach(followUp -> addEffect(newFollowUpEvent(followUp).setIsConditional(true)));
+      case CANCEL_GROUP ->
+          addEffect(
+              newEvent(Kind.PURGE).setGroupHash(hashGroup(request.getCancelGroup().getGroup())));
       case PURGE_QUEUE -> addPurge(request.getPurgeQueue().getQueue());
       case DELETE_MESSAGES -> addDeletions(request.getDeleteMessages());
       case LIST_MESSAGES -> addListedMessages(request.getListMessages());
@@ -187,6 +195,8 @@ final class CallEvents {
                   message.getKey(),
                   message.getBody(),
                   message.getAttributesMap())
+              .setGroupHash(hashGroup(message.getGroup()))
+              .setIsConditional(!message.getUniqueId().isEmpty())
               .setMessageIdHash(hasResults ? (int) Digests.hashText(messageIds.get(index)) : 0));
     }
   }
@@ -259,13 +269,7 @@ final class CallEvents {
     addEffect(keyEvent.setEndsLease(true).setIsCompletion(true));
     addEffect(newMessageEvent(Kind.ACK, task).setIsCompletion(true));
     for (FollowUp followUp : complete.getFollowUpsList()) {
-      addEffect(
-          newEnqueueEvent(
-                  followUp.getQueue(),
-                  followUp.getKey(),
-                  followUp.getBody(),
-                  followUp.getAttributesMap())
-              .setIsCompletion(true));
+      addEffect(newFollowUpEvent(followUp).setIsCompletion(true));
     }
     addDeliveries(complete.getQueue(), response.getComplete().getNext());
   }
@@ -324,6 +328,16 @@ final class CallEvents {
         .setDigest(Digests.hashMessage(queue, key, body, attributes));
   }
 
+  private Event.Builder newFollowUpEvent(FollowUp followUp) {
+    return newEnqueueEvent(
+            followUp.getQueue(), followUp.getKey(), followUp.getBody(), followUp.getAttributesMap())
+        .setGroupHash(hashGroup(followUp.getGroup()));
+  }
+
+  private static int hashGroup(String group) {
+    return group.isEmpty() ? 0 : (int) Digests.hashText(group);
+  }
+
   private Event.Builder newMessageEvent(Kind kind, Delivery delivery) {
     return newEvent(kind).setBodyId(getBodyId(delivery.getBody())).setToken(delivery.getAttempt());
   }
@@ -369,7 +383,7 @@ final class CallEvents {
     observations.add(Events.createViolation(check, description));
   }
 
-  private static long getBodyId(ByteString body) {
+  static long getBodyId(ByteString body) {
     long bodyId = 0;
     for (int index = 0; index < Math.min(HistoryRecorder.BODY_ID_BYTES, body.size()); index++) {
       bodyId = (bodyId << Byte.SIZE) | Byte.toUnsignedLong(body.byteAt(index));
@@ -377,7 +391,7 @@ final class CallEvents {
     return bodyId;
   }
 
-  private static long toValidityMicros(int validForMillis) {
+  static long toValidityMicros(int validForMillis) {
     return (long) (validForMillis * 1000L * (1 - Limits.CLOCK_DRIFT_MARGIN));
   }
 

@@ -123,7 +123,9 @@ final class MessageChecks {
 
   private void checkPurges(Event enqueue, Event delivery) {
     // A follow-up may arrive at any time, and a purge can spare a task, which has no validity here.
-    if (enqueue.getIsCompletion() || delivery.getValidityMicros() == 0) {
+    if (enqueue.getIsCompletion()
+        || enqueue.getIsConditional()
+        || delivery.getValidityMicros() == 0) {
       return;
     }
     for (Event purge : purges) {
@@ -183,7 +185,9 @@ final class MessageChecks {
         history.reportCompletionEvidence(ack, false, "the task stayed in its queue");
       }
     }
-    if (confirmedAck != null || mayBePurged) {
+    if (confirmedAck != null
+        || mayBePurged
+        || (!isDelivered && enqueues.stream().allMatch(Event::getIsConditional))) {
       return;
     }
     Event lastEvidence = isDelivered ? deliveries.getLast() : confirmedEnqueue;
@@ -230,9 +234,13 @@ final class MessageChecks {
     long purgeMicros = Long.MAX_VALUE;
     for (Event purge : purges) {
       for (Event enqueue : enqueues) {
-        if (purge.getQueueHash() == enqueue.getQueueHash()
-            && Events.mayBeApplied(purge)
-            && getLatestEffectMicros(purge) >= getFirstSendMicros(enqueue)) {
+        // A cancel also removes the follow-ups that join its group later.
+        boolean isCovered =
+            purge.getGroupHash() != 0
+                ? purge.getGroupHash() == enqueue.getGroupHash()
+                : purge.getQueueHash() == enqueue.getQueueHash()
+                    && getLatestEffectMicros(purge) >= getFirstSendMicros(enqueue);
+        if (isCovered && Events.mayBeApplied(purge)) {
           purgeMicros = Math.min(purgeMicros, getFirstSendMicros(purge));
         }
       }

@@ -189,6 +189,27 @@ class CliCommandsTest extends CliFixture {
   }
 
   @Test
+  void runsAGroupWithUniqueTasksOnAnOrderedQueue() throws Exception {
+    shell.runScript(
+        """
+        wayline queue configure nightly --ordered-by-key --max-in-flight 2 --json |
+          jq -e '.settings | .ordered_by_key and .max_in_flight == 2'
+        echo '{"queue": "nightly-reports", "body_text": "report"}' |
+          wayline group create runs/1 --follow-ups -
+        wayline queue enqueue nightly first --key n --group runs/1 --unique-id 1 --unique-for 2d >id
+        wayline queue enqueue nightly again --key n --group runs/1 --unique-id 1 | cmp - id
+        wayline group close runs/1 --json | jq -e '.pending_count == "1"'
+        wayline work nightly --max-messages 1 -- sh -c 'test "$WAYLINE_GROUP" = runs/1'
+        wayline queue dequeue nightly-reports --wait 1m | grep 'body: report'
+        wayline queue configure nightly --no-ordered-by-key --json |
+          jq -e '.settings.ordered_by_key | not'
+        """);
+    assertThat(shell.runScript("wayline group get runs/1")).contains("finished", "done_count: 1");
+    shell.assertFailure("wayline group cancel runs/1", 82, "has finished");
+    shell.assertFailure("wayline group get runs/2", 83, "does not exist");
+  }
+
+  @Test
   void prefersAnOptionInAnyPositionToItsVariable() throws Exception {
     assertThat(
             shell.runScript(

@@ -10,7 +10,6 @@ import dev.wayline.api.v1.GetRoutingTableRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
-import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.RevokeRequest;
 import java.util.List;
@@ -80,7 +79,7 @@ final class Administrator {
     return ConfigureQueueRequest.newBuilder()
         .setQueue(queue)
         .setSettings(
-            QueueSettings.newBuilder()
+            workload.getPipelines().getSettings().toBuilder()
                 .setPartitions(random.nextInt(Workload.MAX_PARTITION_COUNT + 1))
                 .setMaxAttempts(random.nextBoolean() ? 0 : random.nextInt(1, 4))
                 .setMaxMessagesPerItem(random.nextInt(3)));

@@ -211,6 +211,10 @@ final class ClientCall {
           verify(isPlausible(response), "A valid request was refused: %s %s", request, response);
           clients.getIdGenerator().observeResponse(response);
           attempt.end(response, deadlineMicros);
+          clients
+              .getPipelineChecker()
+              .recordAttempt(
+                  name, request, deliveries, sendMicros, scheduler.getMicros(), response);
           clients.checkHistory();
           handler.accept(response);
         };
@@ -222,7 +226,8 @@ final class ClientCall {
 
   private boolean isPlausible(Response response) {
     return switch (response.getFailure().getCode()) {
-      case INVALID_ARGUMENT -> retryRequest.hasConfigureQueue() || isUnorderedWrite();
+      case INVALID_ARGUMENT ->
+          retryRequest.hasConfigureQueue() || retryRequest.hasCreateGroup() || isUnorderedWrite();
       case DATA_CORRUPTED -> FaultInjector.hasFrequentDamage(scheduler);
       case REQUEST_ID_CONFLICT, TOO_LARGE -> false;
       default -> true;

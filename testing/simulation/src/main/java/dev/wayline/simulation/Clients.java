@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.checker.HistoryChecker;
 import dev.wayline.checker.HistoryRecorder;
+import dev.wayline.checker.PipelineChecker;
 import dev.wayline.checker.proto.Report;
 import dev.wayline.checker.proto.Violation;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ final class Clients {
   // The first drops old events, as under load. The second sees the whole history at once.
   private final HistoryChecker onlineChecker = new HistoryChecker();
   private final HistoryChecker finalChecker = new HistoryChecker();
+  private final PipelineChecker pipelineChecker = new PipelineChecker();
   private final HistoryRecorder recorder;
   private final RequestIdGenerator idGenerator;
   private long lastId;
@@ -82,6 +84,10 @@ final class Clients {
     return idGenerator;
   }
 
+  PipelineChecker getPipelineChecker() {
+    return pipelineChecker;
+  }
+
   HistoryRecorder getRecorder() {
     return recorder;
   }
@@ -101,6 +107,7 @@ final class Clients {
   }
 
   void checkFinalHistory() {
+    verifyReport(pipelineChecker.checkDrainedHistory());
     verifyReport(HistoryChecker.merge(List.of(finalChecker.finish(true))));
     verifyReport(HistoryChecker.merge(List.of(onlineChecker.finish(true))));
   }

@@ -159,6 +159,7 @@ final class QueueConsumer {
           .addFollowUpsBuilder()
           .setQueue(isForSink ? Workload.SINK_QUEUE : workload.drawQueue())
           .setKey(isForSink ? "" : workload.drawMessageKey())
+          .setGroup(isForSink ? "" : workload.getPipelines().drawFollowUpGroup(task))
           .setBody(workload.drawMessageBody())
           .putAllAttributes(workload.drawAttributes())
           .setPriority(workload.drawPriority())

@@ -36,6 +36,7 @@ final class QueueProducer {
           .setPriority(hasCommonDelay ? commonPriority : workload.drawPriority())
           .setDelayMs(hasCommonDelay ? commonDelayMillis : workload.drawDelayMillis());
     }
+    workload.getPipelines().addDrawnFields(request);
     workload
         .createCall(request)
         .start(

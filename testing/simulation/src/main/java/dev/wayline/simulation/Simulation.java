@@ -127,6 +127,7 @@ final class Simulation {
       scheduler.runForMillis(5_000);
       new OutageRun(this).runRandomOutage();
     }
+    workload.getPipelines().finishGroups(audit);
     finishAudit(workload.getKeys(), workload.getQueues());
   }
 

@@ -40,6 +40,7 @@ final class Workload {
   private final Set<ByteString> confirmedSinkBodies = new LinkedHashSet<>();
   private final Set<String> longLeaseKeys = new LinkedHashSet<>();
   private final List<IdKind> idKinds;
+  private final PipelineWorkload pipelines;
   private long idleStartMillis;
   private long idleEndMillis;
   private boolean isStopped;
@@ -60,6 +61,7 @@ final class Workload {
     this.stallFraction = random.drawOptionalFraction(0.2);
     this.singleAttemptFraction = random.drawOptionalFraction(1);
     this.idKinds = Stream.generate(() -> random.drawElement(ID_KINDS)).limit(3).toList();
+    this.pipelines = new PipelineWorkload(this, clients);
   }
 
   void start() {
@@ -75,6 +77,7 @@ final class Workload {
       startClients(random.nextInt(1, 3), () -> new QueueProducer(this).enqueueMessages());
       startClients(random.nextInt(1, 7), () -> new QueueConsumer(this).dequeueMessages());
       startClients(random.drawBoolean(0.4) ? 1 : 0, () -> new BacklogWorker(this).enqueueTasks());
+      startClients(random.drawBoolean(0.4) ? 2 : 0, pipelines::sendNextCall);
       startClients(random.drawBoolean(0.4) ? 1 : 0, () -> new MessageOperator(this).startListing());
     }
   }
@@ -215,6 +218,10 @@ final class Workload {
 
   List<String> getQueues() {
     return queues;
+  }
+
+  PipelineWorkload getPipelines() {
+    return pipelines;
   }
 
   RandomSource getRandom() {

@@ -179,6 +179,7 @@ final class BackupTest {
       simulation.cluster.startAllServers();
       simulation.audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
       simulation.audit.awaitLongLeases(workload.getLongLeaseKeys());
+      workload.getPipelines().finishGroups(simulation.audit);
       simulation.finishAudit(workload.getKeys(), workload.getQueues());
     }
 

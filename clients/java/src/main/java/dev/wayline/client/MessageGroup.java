@@ -1,0 +1,68 @@
+package dev.wayline.client;
+
+import dev.wayline.api.v1.CancelGroupRequest;
+import dev.wayline.api.v1.CloseGroupRequest;
+import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.FollowUp;
+import dev.wayline.api.v1.GetGroupRequest;
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import java.util.List;
+
+/**
+ * A named set of messages, in any queues, that ends as a whole. A message or a follow-up joins it
+ * by its {@code group} field. Thread-safe.
+ */
+public final class MessageGroup {
+  private final WaylineClient client;
+  private final String name;
+
+  MessageGroup(WaylineClient client, String name) {
+    this.client = client;
+    this.name = name;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /**
+   * Creates the group. Once it is closed and none of its messages is left, {@code followUps} are
+   * enqueued exactly once. A repeat with the same follow-ups changes nothing.
+   */
+  public Outcome<GroupStatus> create(List<FollowUp> followUps) throws InterruptedException {
+    CreateGroupRequest.Builder request =
+        CreateGroupRequest.newBuilder().setGroup(name).addAllFollowUps(followUps);
+    return client
+        .call(Request.newBuilder().setCreateGroup(request).build())
+        .map(Response::getCreateGroup);
+  }
+
+  /** Returns the state and the message counts. */
+  public Outcome<GroupStatus> getStatus() throws InterruptedException {
+    GetGroupRequest.Builder request = GetGroupRequest.newBuilder().setGroup(name);
+    return client
+        .call(Request.newBuilder().setGetGroup(request).build())
+        .map(Response::getGetGroup);
+  }
+
+  /** Afterwards the group accepts only the follow-ups of its own tasks. */
+  public Outcome<GroupStatus> close() throws InterruptedException {
+    CloseGroupRequest.Builder request = CloseGroupRequest.newBuilder().setGroup(name);
+    return client
+        .call(Request.newBuilder().setCloseGroup(request).build())
+        .map(Response::getCloseGroup);
+  }
+
+  /**
+   * Afterwards no message of the group is delivered, and its follow-ups are not enqueued. Refused
+   * with {@code GROUP_CLOSED} if it has finished.
+   */
+  public Outcome<GroupStatus> cancel() throws InterruptedException {
+    CancelGroupRequest.Builder request = CancelGroupRequest.newBuilder().setGroup(name);
+    return client
+        .call(Request.newBuilder().setCancelGroup(request).build())
+        .map(Response::getCancelGroup);
+  }
+}

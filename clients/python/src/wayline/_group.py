@@ -1,0 +1,63 @@
+"""Groups: sets of messages that end as a whole."""
+
+import urllib.parse
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Literal
+
+from ._caller import Caller, Request
+from ._models import FollowUp, encode_message
+
+
+@dataclass(frozen=True)
+class GroupStatus:
+    """`removed_count` has the messages that were deleted, purged or cancelled."""
+
+    state: Literal["open", "closed", "finished", "cancelled"]
+    pending_count: int
+    done_count: int
+    dead_count: int
+    removed_count: int
+
+
+class Group:
+    """A message joins it with `group=name`, in any queue. Get one from `Client.get_group`."""
+
+    def __init__(self, caller: Caller, name: str) -> None:
+        if not name:
+            raise ValueError("the group name must not be empty")
+        self.name = name
+        self._caller = caller
+        self._path = f"/v1/groups/{urllib.parse.quote(name, safe='')}"
+
+    def create(self, follow_ups: Iterable[FollowUp] = ()) -> GroupStatus:
+        """Creates the group. A repeat with the same `follow_ups` changes nothing.
+
+        They are enqueued exactly once, when the group is closed and none of its messages is left.
+        """
+        fields = {"follow_ups": [encode_message(follow_up) for follow_up in follow_ups]}
+        return self._send_request(Request("PUT", self._path, fields))
+
+    def get_status(self) -> GroupStatus:
+        return self._send_request(Request("GET", self._path))
+
+    def close(self) -> GroupStatus:
+        """Afterwards the group accepts only the follow-ups of its own tasks."""
+        return self._send_request(Request("POST", f"{self._path}/close"))
+
+    def cancel(self) -> GroupStatus:
+        """Afterwards no message of the group is delivered, and its follow-ups are not enqueued.
+
+        Raises `GroupClosedError` if the group has finished.
+        """
+        return self._send_request(Request("POST", f"{self._path}/cancel"))
+
+    def _send_request(self, request: Request) -> GroupStatus:
+        fields = self._caller.call_json(request)
+        return GroupStatus(
+            state=fields["state"],
+            pending_count=int(fields.get("pending_count", 0)),
+            done_count=int(fields.get("done_count", 0)),
+            dead_count=int(fields.get("dead_count", 0)),
+            removed_count=int(fields.get("removed_count", 0)),
+        )

@@ -1,0 +1,124 @@
+package dev.wayline.core.frontend;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.CancelGroupRequest;
+import dev.wayline.api.v1.CloseGroupRequest;
+import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetGroupRequest;
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.group.GroupRules;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.runtime.Outcomes;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** The public operations on groups. */
+final class GroupOperations {
+  private static final Command.Empty EMPTY = Command.Empty.getDefaultInstance();
+
+  private final QueueDirectory directory;
+
+  GroupOperations(QueueDirectory directory) {
+    this.directory = directory;
+  }
+
+  void createGroup(Attempt attempt, CreateGroupRequest request) {
+    String group = request.getGroup();
+    identifyRequest(attempt, group, request.getRequestId(), request.getFirstAttempt());
+    FollowUpEncoder encoder = new FollowUpEncoder(attempt, request.getFollowUpsList());
+    Command.CreateGroup.Builder create =
+        Command.CreateGroup.newBuilder()
+            .addAllHeldGroups(encoder.getGroups())
+            .setFingerprint(
+                RequestFingerprints.computeFingerprint(
+                    Request.newBuilder().setCreateGroup(request).build()));
+    encoder.encodeFollowUps(
+        directory,
+        followUps ->
+            sendCommand(
+                attempt,
+                Command.newBuilder().setGroup(group).setCreateGroup(create.setFollowUps(followUps)),
+                Response.Builder::setCreateGroup,
+                refusal ->
+                    refusal.getRefusal() == FailureCode.INVALID_ARGUMENT
+                        ? describeRefusal(
+                            refusal, group, "exists with other follow_ups; use a new name")
+                        : GroupRules.describeRefusal(refusal, encoder.getGroups())));
+  }
+
+  void getGroup(Attempt attempt, GetGroupRequest request) {
+    Validation.checkGroup(attempt, request.getGroup());
+    sendToExisting(
+        attempt,
+        Command.newBuilder().setGroup(request.getGroup()).setGetGroup(EMPTY),
+        Response.Builder::setGetGroup);
+  }
+
+  void closeGroup(Attempt attempt, CloseGroupRequest request) {
+    identifyRequest(attempt, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
+    sendToExisting(
+        attempt,
+        Command.newBuilder().setGroup(request.getGroup()).setCloseGroup(EMPTY),
+        Response.Builder::setCloseGroup);
+  }
+
+  void cancelGroup(Attempt attempt, CancelGroupRequest request) {
+    identifyRequest(attempt, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
+    sendToExisting(
+        attempt,
+        Command.newBuilder().setGroup(request.getGroup()).setCancelGroup(EMPTY),
+        Response.Builder::setCancelGroup);
+  }
+
+  private static void identifyRequest(
+      Attempt attempt, String group, String requestId, boolean isFirstAttempt) {
+    attempt.identifyRequest(
+        "group/" + Validation.checkGroup(attempt, group), requestId, isFirstAttempt);
+  }
+
+  private void sendToExisting(
+      Attempt attempt,
+      Command.Builder command,
+      BiFunction<Response.Builder, GroupStatus, Response.Builder> setter) {
+    sendCommand(
+        attempt,
+        command,
+        setter,
+        refusal ->
+            describeRefusal(
+                refusal,
+                command.getGroup(),
+                refusal.getRefusal() == FailureCode.NOT_FOUND
+                    ? "does not exist"
+                    : "has finished, so it cannot be cancelled"));
+  }
+
+  private void sendCommand(
+      Attempt attempt,
+      Command.Builder command,
+      BiFunction<Response.Builder, GroupStatus, Response.Builder> setter,
+      Function<Outcome, Failure> toFailure) {
+    attempt.sendCommand(
+        GroupIds.getHome(directory.getFormat(), command.getGroup()),
+        command,
+        attempt.onSuccess(
+            reply -> {
+              if (Outcomes.isRefusal(reply.getOutcome())) {
+                attempt.sendFailure(toFailure.apply(reply.getOutcome()));
+              } else {
+                attempt.sendResponse(setter.apply(Response.newBuilder(), reply.getGroupStatus()));
+              }
+            }));
+  }
+
+  private static Failure describeRefusal(Outcome refusal, String group, String predicate) {
+    return Failures.create(refusal.getRefusal(), "The group \"" + group + "\" " + predicate);
+  }
+}

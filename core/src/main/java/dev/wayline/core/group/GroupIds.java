@@ -1,0 +1,62 @@
+package dev.wayline.core.group;
+
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.GroupTallyOrBuilder;
+import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+
+/** The roots and row keys of groups and their members. */
+public final class GroupIds {
+  private GroupIds() {}
+
+  /** Differs from the digest of a queue with the same name, because both can be members. */
+  public static Digest hashName(String group) {
+    Digest digest = Digests.hashText(group);
+    return new Digest(~digest.high(), ~digest.low());
+  }
+
+  /** Returns a root that is loaded after every change of owner, even if no client uses it. */
+  public static RootId getHome(Format format, String group) {
+    return getRoot(format, toMember(group));
+  }
+
+  /** Names a group as a member of the groups that its follow-ups join. */
+  static PartitionRef toMember(String group) {
+    Digest digest = hashName(group);
+    return PartitionRef.newBuilder()
+        .setRootKind(RootRef.Kind.CATALOG)
+        .setHigh(digest.high())
+        .setLow(digest.low())
+        .build();
+  }
+
+  public static boolean isGroup(PartitionRef member) {
+    return member.getRootKind() == RootRef.Kind.CATALOG;
+  }
+
+  public static RootId getRoot(Format format, PartitionRef member) {
+    if (!isGroup(member)) {
+      return RootId.forPartition(format, member);
+    }
+    return format.getShardCount() == 0 ? RootId.CATALOG : RootId.forKey(format, getDigest(member));
+  }
+
+  public static Digest getDigest(PartitionRef member) {
+    return new Digest(member.getHigh(), member.getLow());
+  }
+
+  static RowKey toRowKey(RowKind kind, String group) {
+    return kind.toKey().withDigest(hashName(group));
+  }
+
+  static RowKey toRowKey(RowKind kind, GroupTallyOrBuilder tally) {
+    return toRowKey(kind, tally.getGroup())
+        .withDigest(getDigest(tally.getMember()))
+        .withInt(tally.getMember().getIndex());
+  }
+}

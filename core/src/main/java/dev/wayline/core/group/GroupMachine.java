@@ -1,0 +1,297 @@
+package dev.wayline.core.group;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.core.async.Backoff;
+import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Group;
+import dev.wayline.core.proto.GroupPhase;
+import dev.wayline.core.proto.GroupTally;
+import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.retention.RetainedRows;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+
+/**
+ * One group in its home, from its creation until every member has dropped its tally. A close, a
+ * cancel and a read each wait for a round that starts after them, and concurrent ones share it.
+ */
+final class GroupMachine {
+  private static final int ROUND_CONCURRENCY = 256;
+
+  /** A report postpones the idle deadline only in steps of this size, which spares the row. */
+  private static final long DEADLINE_STEP_MILLIS = 3_600_000;
+
+  private final Context context;
+  private final Root root;
+  private final RowKey key;
+  private final Map<RowKey, GroupTally> talliesByKey = new LinkedHashMap<>();
+  private Deque<Call> waitingCalls = new ArrayDeque<>(0);
+  private GroupRules.Summary summary = GroupRules.Summary.EMPTY;
+  private boolean isInRound;
+
+  /**
+   * What the groups of one root share.
+   *
+   * @param outbox takes serialized {@link FollowUps}, and the hash of their source
+   * @param onArchived takes the name of a group that has no resident row any more
+   */
+  record Context(
+      Root root,
+      CommandSender sender,
+      Tallies tallies,
+      RetainedRows retained,
+      ObjLongConsumer<ByteString> outbox,
+      Consumer<String> onArchived) {}
+
+  GroupMachine(Context context, RowKey key) {
+    this.context = context;
+    this.root = context.root;
+    this.key = key;
+  }
+
+  Group getGroup() {
+    return getEntry().getGroup();
+  }
+
+  GroupStatus getStatus() {
+    return GroupRules.describeGroup(getGroup(), summary);
+  }
+
+  void loadTally(RowKey memberKey, GroupTally tally) {
+    summary = summary.replaceTally(talliesByKey.put(memberKey, tally), tally);
+  }
+
+  /** Adds a member unless the group has ended, and returns its initial tally. */
+  GroupTally addMember(PartitionRef member) {
+    GroupTally tally = createTally(getGroup(), member);
+    recordTally(tally);
+    return tally;
+  }
+
+  /** Stores {@code tally} unless a newer one of its member is known. */
+  void recordTally(GroupTally tally) {
+    RowKey memberKey = GroupIds.toRowKey(RowKind.GROUP_MEMBER, tally);
+    GroupTally known = talliesByKey.get(memberKey);
+    if (getGroup().hasFinalCounts()
+        || (known != null && known.getRevision() >= tally.getRevision())) {
+      return;
+    }
+    loadTally(memberKey, tally);
+    root.getTable().putResident(memberKey, Entry.newBuilder().setGroupTally(tally).build());
+    if (getEntry().getDeadlineMs() < root.getClockMillis() + Limits.GROUP_RETENTION_MILLIS) {
+      putGroup(getGroup());
+    }
+    startRoundIfNeeded();
+  }
+
+  void raisePhase(GroupPhase phase) {
+    putGroup(GroupRules.raisePhase(getGroup(), phase));
+  }
+
+  /** Answers {@code call} once every member has committed the present phase. */
+  void replyAfterRound(Call call) {
+    if (getGroup().hasFinalCounts()) {
+      sendStatus(List.of(call));
+      return;
+    }
+    while (!waitingCalls.isEmpty() && !waitingCalls.getFirst().isLive()) {
+      waitingCalls.removeFirst();
+    }
+    call.markInFlight();
+    waitingCalls.add(call);
+    startRoundIfNeeded();
+  }
+
+  /** Frees a group that was abandoned: an empty open one, or a cancelled one that cannot end. */
+  void onIdleTimeout() {
+    Group group = getGroup();
+    if (group.getPhase() == GroupPhase.CANCELLED && summary.counts().getStoredCount() == 0) {
+      // A recovery has lost messages that were counted.
+      endGroup(ByteString.EMPTY);
+    } else if (group.getPhase() == GroupPhase.OPEN && GroupRules.isEmpty(summary)) {
+      raisePhase(GroupPhase.CANCELLED);
+    }
+    putGroup(getGroup());
+    startRoundIfNeeded();
+  }
+
+  /** Loads the selected members of a closed group, whose lost owners may not have reported. */
+  void loadMembers(Predicate<RootId> isSelected) {
+    if (getGroup().getPhase() != GroupPhase.OPEN) {
+      talliesByKey.values().stream()
+          .map(tally -> GroupIds.getRoot(root.getFormat(), tally.getMember()))
+          .filter(isSelected)
+          .forEach(member -> Tallies.loadRoot(context.sender, member));
+    }
+  }
+
+  void startRoundIfNeeded() {
+    Group announced = getGroup();
+    if (isInRound || (waitingCalls.isEmpty() && !GroupRules.needsRound(announced, summary))) {
+      return;
+    }
+    isInRound = true;
+    Deque<Call> calls = waitingCalls;
+    waitingCalls = new ArrayDeque<>(0);
+    // Members may learn only a committed phase.
+    if (announced.getIsAnnounced()) {
+      root.getScope().executeTask(() -> runRound(announced, calls));
+    } else {
+      root.afterCommit(() -> runRound(announced, calls));
+    }
+  }
+
+  private void runRound(Group announced, Deque<Call> calls) {
+    GroupRules.Summary before = summary;
+    Pipeline.runSteps(
+        talliesByKey.values().stream()
+            .map(tally -> createTally(announced, tally.getMember()))
+            .toList(),
+        ROUND_CONCURRENCY,
+        (tally, onDone) -> syncMember(tally, 0, onDone),
+        () -> {
+          switch (GroupRules.decideRound(announced, before, getGroup(), summary)) {
+            case GroupRules.Continue(Group next) -> {
+              if (!next.equals(getGroup())) {
+                putGroup(next);
+              }
+              finishRound(calls);
+            }
+            case GroupRules.End() -> readFollowUpsAndEnd(calls);
+            case GroupRules.Archive() -> archiveGroup(calls);
+          }
+        });
+  }
+
+  private void syncMember(GroupTally announced, int failureCount, Runnable onDone) {
+    context.sender.sendCommand(
+        GroupIds.getRoot(root.getFormat(), announced.getMember()),
+        Command.newBuilder().setSyncTally(announced),
+        root.getScope()
+            .guardCallback(
+                reply -> {
+                  if (reply.hasFailure()) {
+                    retryLater(failureCount, () -> syncMember(announced, failureCount + 1, onDone));
+                    return;
+                  }
+                  if (reply.hasGroupTally()) {
+                    recordTally(reply.getGroupTally());
+                  }
+                  onDone.run();
+                }));
+  }
+
+  private void finishRound(Deque<Call> calls) {
+    sendStatus(calls);
+    isInRound = false;
+    startRoundIfNeeded();
+  }
+
+  /** The calls do not depend on the read that has failed, and the next round repeats it. */
+  private void repeatRoundLater(Deque<Call> calls) {
+    retryLater(Integer.SIZE, () -> finishRound(calls));
+  }
+
+  private void readFollowUpsAndEnd(Deque<Call> calls) {
+    root.readPayload(
+        getGroup().getPhase() == GroupPhase.CLOSED
+            ? getEntry().getPayload()
+            : Payload.getDefaultInstance(),
+        root.getScope()
+            .guardCallback(
+                followUps -> {
+                  endGroup(followUps);
+                  finishRound(calls);
+                }),
+        root.getScope().guardCallback(_ -> repeatRoundLater(calls)));
+  }
+
+  /** A cancel can arrive during the last round or the read, so the present row decides. */
+  private void endGroup(ByteString followUps) {
+    Group group = getGroup();
+    if (group.hasFinalCounts()) {
+      return;
+    }
+    Group ended = GroupRules.endGroup(group, summary);
+    PartitionRef member = GroupIds.toMember(group.getName());
+    if (GroupRules.isFinished(ended)) {
+      root.getStorage().counters().incrementCounter(Counter.FINISHED_GROUPS);
+      context.tallies.countFollowUps(member, followUps);
+      context.outbox.accept(followUps, member.getHigh());
+    }
+    group
+        .getHeldGroupsList()
+        .forEach(held -> context.tallies.countEvent(member, held, TallyEvent.HOLD_ENDED, 1));
+    root.getTable().putResident(key, getEntry().toBuilder().clearPayload().setGroup(ended).build());
+  }
+
+  private void archiveGroup(Deque<Call> calls) {
+    Group group = getGroup();
+    RowKey endedKey = GroupIds.toRowKey(RowKind.ENDED_GROUP, group.getName());
+    context.retained.loadRows(
+        List.of(endedKey),
+        () -> true,
+        () -> {
+          sendStatus(calls);
+          context.retained.putRow(
+              endedKey, Entry.newBuilder().setGroup(group), Limits.GROUP_RETENTION_MILLIS);
+          talliesByKey.keySet().forEach(root.getTable()::removeResident);
+          root.getTable().removeResident(key);
+          root.requestCommit();
+          context.onArchived.accept(group.getName());
+        },
+        _ -> repeatRoundLater(calls));
+  }
+
+  private void sendStatus(Collection<Call> calls) {
+    Reply reply = Reply.newBuilder().setGroupStatus(getStatus()).build();
+    calls.forEach(call -> root.confirmReply(call, reply));
+  }
+
+  private void retryLater(int failureCount, Runnable retry) {
+    Backoff.scheduleRetry(root.getLoop(), failureCount + 2, () -> root.getScope().runTask(retry));
+  }
+
+  private void putGroup(Group group) {
+    long deadlineMillis =
+        root.getClockMillis() + Limits.GROUP_RETENTION_MILLIS + DEADLINE_STEP_MILLIS;
+    root.getTable()
+        .putResident(
+            key, getEntry().toBuilder().setGroup(group).setDeadlineMs(deadlineMillis).build());
+  }
+
+  private Entry getEntry() {
+    return requireNonNull(root.getTable().getResident(key));
+  }
+
+  private static GroupTally createTally(Group group, PartitionRef member) {
+    return GroupTally.newBuilder()
+        .setGroup(group.getName())
+        .setNonce(group.getNonce())
+        .setMember(member)
+        .setPhase(GroupRules.getMemberPhase(group))
+        .build();
+  }
+}

@@ -1,0 +1,160 @@
+package dev.wayline.core.group;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.core.proto.Group;
+import dev.wayline.core.proto.GroupCounts;
+import dev.wayline.core.proto.GroupPhase;
+import dev.wayline.core.proto.GroupTally;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.runtime.Outcomes;
+import java.util.Collection;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** When a group ends, as pure functions of its row and its members' tallies. */
+public final class GroupRules {
+  private GroupRules() {}
+
+  /** What the home knows of all members at one time. */
+  record Summary(int memberCount, long revisionSum, GroupCounts counts) {
+    static final Summary EMPTY = new Summary(0, 0, GroupCounts.getDefaultInstance());
+
+    /** {@code previous} is null for a new member. */
+    Summary replaceTally(@Nullable GroupTally previous, GroupTally tally) {
+      GroupTally removed = requireNonNullElse(previous, GroupTally.getDefaultInstance());
+      ToLongFunction<ToLongFunction<GroupCounts>> update =
+          field ->
+              field.applyAsLong(counts)
+                  + field.applyAsLong(tally.getCounts())
+                  - field.applyAsLong(removed.getCounts());
+      return new Summary(
+          memberCount + (previous == null ? 1 : 0),
+          revisionSum + tally.getRevision() - removed.getRevision(),
+          GroupCounts.newBuilder()
+              .setAddedCount(update.applyAsLong(GroupCounts::getAddedCount))
+              .setDoneCount(update.applyAsLong(GroupCounts::getDoneCount))
+              .setRemovedCount(update.applyAsLong(GroupCounts::getRemovedCount))
+              .setStoredCount(update.applyAsLong(GroupCounts::getStoredCount))
+              .setDeadCount(update.applyAsLong(GroupCounts::getDeadCount))
+              .setHoldCount(update.applyAsLong(GroupCounts::getHoldCount))
+              .build());
+    }
+  }
+
+  /** What follows a round. */
+  sealed interface Decision {}
+
+  /** The group's row becomes {@code next}. */
+  record Continue(Group next) implements Decision {}
+
+  /** No message is left, and none can be added. */
+  record End() implements Decision {}
+
+  /** Every member has dropped its tally, so the group needs no resident row. */
+  record Archive() implements Decision {}
+
+  /** Returns the phase that members are told. */
+  static GroupPhase getMemberPhase(Group group) {
+    return group.hasFinalCounts() ? GroupPhase.ENDED : group.getPhase();
+  }
+
+  /** Phases only rise, so a late reply cannot open a closed tally again. */
+  static GroupPhase mergePhases(GroupPhase first, GroupPhase second) {
+    return first.getNumber() >= second.getNumber() ? first : second;
+  }
+
+  /** Applies a close or a cancel. */
+  static Group raisePhase(Group group, GroupPhase phase) {
+    return mergePhases(getMemberPhase(group), phase) == getMemberPhase(group)
+        ? group
+        : group.toBuilder().setPhase(phase).setIsAnnounced(false).build();
+  }
+
+  static boolean needsRound(Group group, Summary summary) {
+    return !group.getIsAnnounced() || mayEnd(group, summary);
+  }
+
+  /**
+   * Reports arrive in any order, so a follow-up can be reported as done before it is reported as
+   * added, and their sum proves nothing. But if no tally has changed in a round, each member had
+   * exactly that tally when the round started.
+   *
+   * @param announced the group's row when the round started
+   */
+  static Decision decideRound(Group announced, Summary before, Group group, Summary after) {
+    if (announced.hasFinalCounts()) {
+      return new Archive();
+    }
+    if (mayEnd(announced, before) && before.equals(after)) {
+      return new End();
+    }
+    return new Continue(
+        group.toBuilder().setIsAnnounced(getMemberPhase(group) == announced.getPhase()).build());
+  }
+
+  static Group endGroup(Group group, Summary summary) {
+    return group.toBuilder()
+        .setFinalCounts(summary.counts)
+        .setIsAnnounced(false)
+        .clearHeldGroups()
+        .build();
+  }
+
+  static boolean isFinished(Group group) {
+    return group.hasFinalCounts() && group.getPhase() == GroupPhase.CLOSED;
+  }
+
+  static boolean isEmpty(Summary summary) {
+    return countUnfinished(summary.counts) <= 0
+        && summary.counts.getStoredCount() + summary.counts.getHoldCount() == 0;
+  }
+
+  static GroupStatus describeGroup(Group group, Summary summary) {
+    GroupCounts counts = group.hasFinalCounts() ? group.getFinalCounts() : summary.counts;
+    return GroupStatus.newBuilder()
+        .setGroup(group.getName())
+        .setState(isFinished(group) ? "finished" : Ascii.toLowerCase(group.getPhase().name()))
+        .setPendingCount(Math.max(0, countUnfinished(counts) - counts.getDeadCount()))
+        .setDoneCount(counts.getDoneCount())
+        .setDeadCount(counts.getDeadCount())
+        .setRemovedCount(counts.getRemovedCount())
+        .build();
+  }
+
+  /** Returns the outcome of adding a message from outside to a group in {@code phase}. */
+  public static Outcome decideAdmission(GroupPhase phase) {
+    return switch (phase) {
+      case OPEN -> Outcomes.ACCEPTED;
+      case ABSENT -> Outcomes.createRefusal(FailureCode.NOT_FOUND);
+      default -> Outcomes.createRefusal(FailureCode.GROUP_CLOSED);
+    };
+  }
+
+  /** Describes a refusal of {@link #decideAdmission}, whose record does not name the group. */
+  public static Failure describeRefusal(Outcome refusal, Collection<String> groups) {
+    String subject =
+        (groups.size() == 1 ? "The group " : "One of the groups ")
+            + Ascii.truncate(
+                '"' + String.join("\", \"", groups) + '"', 2 * Limits.MAX_NAME_BYTES, "...");
+    return Failures.create(
+        refusal.getRefusal(),
+        refusal.getRefusal() == FailureCode.NOT_FOUND
+            ? subject + " does not exist; create it first"
+            : subject + " is not open, so it accepts only the follow-ups of its own tasks");
+  }
+
+  private static boolean mayEnd(Group group, Summary summary) {
+    return group.getPhase() != GroupPhase.OPEN && isEmpty(summary);
+  }
+
+  private static long countUnfinished(GroupCounts counts) {
+    return counts.getAddedCount() - counts.getDoneCount() - counts.getRemovedCount();
+  }
+}

@@ -1,0 +1,237 @@
+package dev.wayline.core.group;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Group;
+import dev.wayline.core.proto.GroupPhase;
+import dev.wayline.core.proto.GroupTally;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.retention.RetainedRows;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.StateMachine;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The groups whose home is one root. A group is resident until it has ended, and then paged. */
+public final class Groups implements StateMachine {
+  private final Root root;
+  private final Tallies tallies;
+  private final RetainedRows retained;
+  private final GroupMachine.Context context;
+  private final Map<String, GroupMachine> machines = new LinkedHashMap<>(0);
+
+  /** {@code outbox} takes a group's serialized {@link FollowUps}, and the hash of its name. */
+  public Groups(
+      Root root,
+      CommandSender sender,
+      Tallies tallies,
+      RetainedRows retained,
+      ObjLongConsumer<ByteString> outbox) {
+    this.root = root;
+    this.tallies = tallies;
+    this.retained = retained;
+    context = new GroupMachine.Context(root, sender, tallies, retained, outbox, machines::remove);
+    for (Row row : root.getTable().listResident(RowKind.GROUP.toKey())) {
+      machines.put(row.getEntry().getGroup().getName(), new GroupMachine(context, row.getKey()));
+    }
+    for (Row row : root.getTable().listResident(RowKind.GROUP_MEMBER.toKey())) {
+      GroupTally tally = row.getEntry().getGroupTally();
+      requireNonNull(machines.get(tally.getGroup())).loadTally(row.getKey(), tally);
+    }
+    machines.values().forEach(GroupMachine::startRoundIfNeeded);
+    onOwnersChanged(member -> !member.equals(root.getId()));
+  }
+
+  @Override
+  public void applyCall(Call call) {
+    if (call.getCommand().hasReportTallies()) {
+      recordTallies(call);
+    } else {
+      loadGroup(call, ended -> applyToGroup(call, ended));
+    }
+  }
+
+  @Override
+  public void expireRow(RowKey key, Entry entry) {
+    requireNonNull(machines.get(entry.getGroup().getName())).onIdleTimeout();
+  }
+
+  @Override
+  public void onOwnersChanged(Predicate<RootId> hasMoved) {
+    Set<RootId> loadedRoots = new HashSet<>();
+    machines.values().forEach(machine -> machine.loadMembers(hasMoved.and(loadedRoots::add)));
+  }
+
+  /** {@code action} gets the call's group if that is paged, and otherwise null. */
+  private void loadGroup(Call call, Consumer<@Nullable Group> action) {
+    String name = call.getCommand().getGroup();
+    if (machines.containsKey(name)) {
+      action.accept(null);
+      return;
+    }
+    RowKey key = GroupIds.toRowKey(RowKind.ENDED_GROUP, name);
+    retained.loadRows(
+        List.of(key),
+        call::isLive,
+        () -> {
+          Entry row = retained.findRow(key);
+          action.accept(row == null ? null : row.getGroup());
+        },
+        call::sendFailure);
+  }
+
+  private void applyToGroup(Call call, @Nullable Group ended) {
+    Command command = call.getCommand();
+    GroupMachine machine = machines.get(command.getGroup());
+    if (command.hasJoinGroup()) {
+      addMember(call, machine, ended != null);
+    } else if (command.hasCreateGroup() && machine == null && ended == null) {
+      tallies.joinGroups(
+          GroupIds.toMember(command.getGroup()),
+          command.getCreateGroup().getHeldGroupsList(),
+          admission -> loadGroup(call, present -> applyRequest(call, present, admission)),
+          call::sendFailure);
+    } else {
+      applyRequest(call, ended, Outcomes.ACCEPTED);
+    }
+  }
+
+  /** {@code admission} is a refusal if the follow-ups of a new group name one that is not open. */
+  private void applyRequest(Call call, @Nullable Group ended, Outcome admission) {
+    Command command = call.getCommand();
+    if (command.hasCreateGroup()
+        && ended == null
+        && !machines.containsKey(command.getGroup())
+        && !tryAdmitGroup()) {
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds the limit on groups that have not ended");
+      return;
+    }
+    Supplier<Outcome> rule = () -> runRule(command, ended, admission);
+    Outcome outcome =
+        command.hasRequest() ? root.getDeduplicator().applyOnce(call, rule) : rule.get();
+    if (outcome == null) {
+      return;
+    }
+    GroupMachine machine = machines.get(command.getGroup());
+    if (Outcomes.isRefusal(outcome)) {
+      root.confirmReply(call, Outcomes.createReply(outcome));
+    } else if (machine != null && !command.hasCreateGroup()) {
+      machine.replyAfterRound(call);
+    } else {
+      GroupStatus status =
+          machine != null
+              ? machine.getStatus()
+              : GroupRules.describeGroup(requireNonNull(ended), GroupRules.Summary.EMPTY);
+      root.confirmReply(call, Reply.newBuilder().setGroupStatus(status).build());
+    }
+  }
+
+  private Outcome runRule(Command command, @Nullable Group ended, Outcome admission) {
+    GroupMachine machine = machines.get(command.getGroup());
+    Group group = machine != null ? machine.getGroup() : ended;
+    if (group == null) {
+      return command.hasCreateGroup()
+          ? createGroup(command, admission)
+          : Outcomes.createRefusal(FailureCode.NOT_FOUND);
+    }
+    if (command.hasCreateGroup()
+        && command.getCreateGroup().getFingerprint() != group.getFingerprint()) {
+      return Outcomes.createRefusal(FailureCode.INVALID_ARGUMENT);
+    }
+    if (command.hasCancelGroup() && GroupRules.isFinished(group)) {
+      return Outcomes.createRefusal(FailureCode.GROUP_CLOSED);
+    }
+    if (machine != null && (command.hasCloseGroup() || command.hasCancelGroup())) {
+      machine.raisePhase(command.hasCloseGroup() ? GroupPhase.CLOSED : GroupPhase.CANCELLED);
+    }
+    return Outcomes.ACCEPTED;
+  }
+
+  private Outcome createGroup(Command command, Outcome admission) {
+    Command.CreateGroup create = command.getCreateGroup();
+    PartitionRef member = GroupIds.toMember(command.getGroup());
+    if (!tallies.areOpen(member, create.getHeldGroupsList())) {
+      return Outcomes.isRefusal(admission)
+          ? admission
+          : GroupRules.decideAdmission(GroupPhase.CLOSED);
+    }
+    create
+        .getHeldGroupsList()
+        .forEach(held -> tallies.countEvent(member, held, TallyEvent.HOLD_STARTED, 1));
+    Group.Builder group =
+        Group.newBuilder()
+            .setName(command.getGroup())
+            .setNonce(root.getLoop().getRandom().nextLong())
+            .setPhase(GroupPhase.OPEN)
+            .setIsAnnounced(true)
+            .setFingerprint(create.getFingerprint())
+            .addAllHeldGroups(create.getHeldGroupsList());
+    RowKey key = GroupIds.toRowKey(RowKind.GROUP, command.getGroup());
+    root.getTable()
+        .putResident(
+            key,
+            Entry.newBuilder()
+                .setGroup(group)
+                .setPayload(Payloads.createInline(create.getFollowUps()))
+                .setDeadlineMs(root.getClockMillis() + Limits.GROUP_RETENTION_MILLIS)
+                .build());
+    machines.put(command.getGroup(), new GroupMachine(context, key));
+    return Outcomes.ACCEPTED;
+  }
+
+  private boolean tryAdmitGroup() {
+    return machines.size() < Limits.MAX_ACTIVE_GROUP_COUNT
+        && root.getStorage().stateMemory().tryAdmitMessages(root.getLoop().getMonotonicMillis());
+  }
+
+  private void addMember(Call call, @Nullable GroupMachine machine, boolean isPaged) {
+    if (!root.getStorage().stateMemory().tryAdmitGrowth(0, root.getLoop().getMonotonicMillis())) {
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for groups");
+      return;
+    }
+    GroupTally tally =
+        machine != null
+            ? machine.addMember(call.getCommand().getJoinGroup())
+            : GroupTally.newBuilder()
+                .setPhase(isPaged ? GroupPhase.ENDED : GroupPhase.ABSENT)
+                .build();
+    root.confirmReply(call, Reply.newBuilder().setGroupTally(tally).build());
+  }
+
+  private void recordTallies(Call call) {
+    Reply.Builder reply = Reply.newBuilder();
+    for (GroupTally tally : call.getCommand().getReportTallies().getTalliesList()) {
+      GroupMachine machine = machines.get(tally.getGroup());
+      if (machine != null && machine.getGroup().getNonce() == tally.getNonce()) {
+        machine.recordTally(tally);
+      } else {
+        reply.addEndedGroupNonces(tally.getNonce());
+      }
+    }
+    root.confirmReply(call, reply.build());
+  }
+}

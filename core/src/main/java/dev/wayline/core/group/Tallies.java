@@ -1,0 +1,327 @@
+package dev.wayline.core.group;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.async.Join;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.FollowUps;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.GroupCounts;
+import dev.wayline.core.proto.GroupPhase;
+import dev.wayline.core.proto.GroupTally;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tallies of one root's members. They are resident, so counting needs no read, and a tally's
+ * row changes once for each commit.
+ *
+ * <p>A round can overtake the reply to a join, and finds no tally then. Its phase is merged into
+ * the open join. If the round reached another load of this root, its commit has fenced this one.
+ */
+public final class Tallies {
+  private static final long CLEANUP_INTERVAL_MILLIS = 2000;
+
+  private final Root root;
+  private final CommandSender sender;
+  private final TallyReporter reporter;
+  private final Map<PartitionRef, Map<String, Tally>> talliesByMember = new LinkedHashMap<>(0);
+  private final Map<RowKey, OpenJoin> openJoins = new HashMap<>(0);
+  private final Set<Tally> changedTallies = new LinkedHashSet<>(0);
+  private final Set<PartitionRef> membersToClean = new LinkedHashSet<>(0);
+  private Consumer<PartitionRef> cleanupListener = _ -> {};
+  private Cancellable cleanupTimer = Cancellable.NONE;
+
+  private static final class Tally {
+    final RowKey key;
+    final RootId home;
+    final GroupTally.Builder state;
+
+    Tally(Format format, GroupTally stored) {
+      key = GroupIds.toRowKey(RowKind.GROUP_TALLY, stored);
+      home = GroupIds.getHome(format, stored.getGroup());
+      state = stored.toBuilder();
+    }
+  }
+
+  private static final class OpenJoin {
+    final List<Consumer<Reply>> callbacks = new ArrayList<>();
+    GroupPhase phase = GroupPhase.ABSENT;
+  }
+
+  public Tallies(Root root, CommandSender sender) {
+    this.root = root;
+    this.sender = sender;
+    reporter = new TallyReporter(root, sender, this::onReported);
+    for (Row row : root.getTable().listResident(RowKind.GROUP_TALLY.toKey())) {
+      GroupTally stored = row.getEntry().getGroupTally();
+      Tally tally = addTally(stored);
+      if (stored.getRevision() > stored.getReportedRevision()) {
+        reporter.reportTally(tally.home, tally.key, stored);
+      }
+    }
+  }
+
+  /** {@code listener} is called regularly for each member with messages of a cancelled group. */
+  public void setCleanupListener(Consumer<PartitionRef> listener) {
+    cleanupListener = listener;
+  }
+
+  /** Returns {@code ABSENT} if {@code member} has no tally of {@code group}. */
+  public GroupPhase getPhase(PartitionRef member, String group) {
+    Tally tally = getTallies(member).get(group);
+    return tally == null ? GroupPhase.ABSENT : tally.state.getPhase();
+  }
+
+  /** Returns a copy of the counts of each group of {@code member}. */
+  public ImmutableMap<String, GroupCounts> getCounts(PartitionRef member) {
+    return ImmutableMap.copyOf(
+        Maps.transformValues(getTallies(member), tally -> tally.state.getCounts()));
+  }
+
+  public long countCancelledMessages(PartitionRef member) {
+    return getTallies(member).values().stream()
+        .filter(tally -> tally.state.getPhase() == GroupPhase.CANCELLED)
+        .mapToLong(tally -> tally.state.getCountsOrBuilder().getStoredCount())
+        .sum();
+  }
+
+  /** Returns whether the homes have committed every change of the tallies of {@code member}. */
+  public boolean isReported(PartitionRef member) {
+    return Iterables.all(
+        getTallies(member).values(),
+        tally ->
+            !changedTallies.contains(tally)
+                && tally.state.getRevision() == tally.state.getReportedRevision());
+  }
+
+  /**
+   * Makes {@code member} a member of those of {@code groups} that have not ended. The callback gets
+   * a refusal if a group then is not open. A group can close before the callback runs, so {@link
+   * #areOpen} still decides.
+   */
+  public void joinGroups(
+      PartitionRef member,
+      Collection<String> groups,
+      Consumer<Outcome> onJoined,
+      Consumer<Failure> onFailure) {
+    Join.<String, GroupPhase>runAll(
+        List.copyOf(groups),
+        (group, onPhase, onJoinFailure) -> joinGroup(member, group, onPhase, onJoinFailure),
+        phases ->
+            onJoined.accept(
+                phases.stream()
+                    .map(GroupRules::decideAdmission)
+                    .filter(Outcomes::isRefusal)
+                    .findFirst()
+                    .orElse(Outcomes.ACCEPTED)),
+        onFailure);
+  }
+
+  public boolean areOpen(PartitionRef member, Collection<String> groups) {
+    return Iterables.all(groups, group -> getPhase(member, group) == GroupPhase.OPEN);
+  }
+
+  /** Does nothing without a tally, which a recovery can have lost. */
+  public void countEvent(PartitionRef member, String group, TallyEvent event, long count) {
+    Tally tally = getTallies(member).get(group);
+    if (tally != null && count > 0) {
+      event.applyTo(tally.state.getCountsBuilder(), count);
+      changedTallies.add(tally);
+    }
+  }
+
+  /** Counts the follow-ups that name a group, from their serialized {@link FollowUps}. */
+  public void countFollowUps(PartitionRef member, ByteString followUps) {
+    for (FollowUps.GroupShare share :
+        Envelope.parseVerified(followUps, FollowUps.parser()).getGroupSharesList()) {
+      countEvent(member, share.getGroup(), TallyEvent.ADDED, share.getMessageCount());
+    }
+  }
+
+  /** Applies the phase of a round, and returns the tally once that is committed. */
+  public void answerRound(Call call) {
+    GroupTally announced = call.getCommand().getSyncTally();
+    OpenJoin join = openJoins.get(GroupIds.toRowKey(RowKind.GROUP_TALLY, announced));
+    if (join != null) {
+      join.phase = GroupRules.mergePhases(join.phase, announced.getPhase());
+    }
+    Reply.Builder reply = Reply.newBuilder();
+    Tally tally = findTally(announced);
+    if (tally != null && announced.getPhase() == GroupPhase.ENDED) {
+      removeTally(tally);
+    } else if (tally != null) {
+      tally.state.setPhase(GroupRules.mergePhases(tally.state.getPhase(), announced.getPhase()));
+      requestCleanup(tally);
+      reply.setGroupTally(changedTallies.remove(tally) ? saveRevision(tally) : putRow(tally));
+    }
+    root.confirmReply(call, reply.build());
+  }
+
+  public void prepareCommit() {
+    if (!changedTallies.isEmpty()) {
+      changedTallies.forEach(this::saveRevision);
+      changedTallies.clear();
+    }
+  }
+
+  /**
+   * Loads the moved homes of closed groups, whose previous owners may have been about to end them.
+   */
+  public void onOwnersChanged(Predicate<RootId> hasMoved) {
+    talliesByMember.values().stream()
+        .flatMap(tallies -> tallies.values().stream())
+        .filter(tally -> tally.state.getPhase() != GroupPhase.OPEN)
+        .map(tally -> tally.home)
+        .distinct()
+        .filter(hasMoved)
+        .forEach(home -> loadRoot(sender, home));
+  }
+
+  public boolean hasBackgroundWork() {
+    return reporter.isReporting() || !membersToClean.isEmpty();
+  }
+
+  static void loadRoot(CommandSender sender, RootId root) {
+    sender.sendCommand(
+        root, Command.newBuilder().setConfirm(Command.Empty.getDefaultInstance()), _ -> {});
+  }
+
+  private void joinGroup(
+      PartitionRef member,
+      String group,
+      Consumer<GroupPhase> onPhase,
+      Consumer<Failure> onFailure) {
+    if (getPhase(member, group) != GroupPhase.ABSENT) {
+      onPhase.accept(getPhase(member, group));
+      return;
+    }
+    GroupTally request = GroupTally.newBuilder().setGroup(group).setMember(member).build();
+    RowKey key = GroupIds.toRowKey(RowKind.GROUP_TALLY, request);
+    if (!openJoins.containsKey(key)) {
+      if (!root.getStorage().stateMemory().tryAdmitGrowth(0, root.getLoop().getMonotonicMillis())) {
+        onFailure.accept(
+            Failures.create(
+                FailureCode.OVERLOADED,
+                "The server has no memory for group \"" + group + "\"; retry"));
+        return;
+      }
+      sender.sendCommand(
+          GroupIds.getHome(root.getFormat(), group),
+          Command.newBuilder().setGroup(group).setJoinGroup(member),
+          root.getScope().guardCallback(reply -> finishJoin(key, reply)));
+    }
+    OpenJoin join = openJoins.computeIfAbsent(key, _ -> new OpenJoin());
+    join.callbacks.add(
+        reply -> {
+          if (reply.hasFailure()) {
+            onFailure.accept(reply.getFailure());
+          } else {
+            onPhase.accept(join.phase);
+          }
+        });
+  }
+
+  private void finishJoin(RowKey key, Reply reply) {
+    OpenJoin join = requireNonNull(openJoins.remove(key));
+    join.phase = GroupRules.mergePhases(join.phase, reply.getGroupTally().getPhase());
+    if (reply.getGroupTally().hasMember() && join.phase != GroupPhase.ENDED) {
+      putRow(addTally(reply.getGroupTally().toBuilder().setPhase(join.phase).build()));
+    }
+    join.callbacks.forEach(callback -> callback.accept(reply));
+  }
+
+  private void onReported(GroupTally reported, boolean hasGroupEnded) {
+    Tally tally = findTally(reported);
+    if (tally != null && hasGroupEnded) {
+      removeTally(tally);
+    } else if (tally != null) {
+      tally.state.setReportedRevision(reported.getRevision());
+      putRow(tally);
+    }
+  }
+
+  private GroupTally saveRevision(Tally tally) {
+    tally.state.setRevision(Math.max(tally.state.getRevision(), root.getNumberFloor()) + 1);
+    GroupTally saved = putRow(tally);
+    root.afterCommit(() -> reporter.reportTally(tally.home, tally.key, saved));
+    return saved;
+  }
+
+  private GroupTally putRow(Tally tally) {
+    GroupTally saved = tally.state.build();
+    root.getTable().putResident(tally.key, Entry.newBuilder().setGroupTally(saved).build());
+    return saved;
+  }
+
+  private Tally addTally(GroupTally stored) {
+    Tally tally = new Tally(root.getFormat(), stored);
+    talliesByMember
+        .computeIfAbsent(stored.getMember(), _ -> new LinkedHashMap<>())
+        .put(stored.getGroup(), tally);
+    requestCleanup(tally);
+    return tally;
+  }
+
+  private void removeTally(Tally tally) {
+    getTallies(tally.state.getMember()).remove(tally.state.getGroup());
+    talliesByMember.remove(tally.state.getMember(), Map.of());
+    changedTallies.remove(tally);
+    root.getTable().removeResident(tally.key);
+  }
+
+  private void requestCleanup(Tally tally) {
+    if (tally.state.getPhase() == GroupPhase.CANCELLED
+        && membersToClean.add(tally.state.getMember())) {
+      cleanupTimer.cancel();
+      cleanupTimer = root.getScope().scheduleTask(0, this::runCleanup);
+    }
+  }
+
+  private void runCleanup() {
+    membersToClean.removeIf(member -> countCancelledMessages(member) == 0);
+    if (!membersToClean.isEmpty()) {
+      cleanupTimer = root.getScope().scheduleTask(CLEANUP_INTERVAL_MILLIS, this::runCleanup);
+      List.copyOf(membersToClean).forEach(cleanupListener);
+    }
+  }
+
+  private @Nullable Tally findTally(GroupTally other) {
+    Tally tally = getTallies(other.getMember()).get(other.getGroup());
+    return tally != null && tally.state.getNonce() == other.getNonce() ? tally : null;
+  }
+
+  private Map<String, Tally> getTallies(PartitionRef member) {
+    return talliesByMember.getOrDefault(member, Map.of());
+  }
+}

@@ -1,0 +1,80 @@
+package dev.wayline.core.node;
+
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.catalog.CatalogMachine;
+import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.group.Groups;
+import dev.wayline.core.group.Tallies;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.queue.Partitions;
+import dev.wayline.core.retention.RetainedRows;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.StateMachine;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.task.KeyClient;
+import java.util.function.Predicate;
+
+/** Everything but the keys of a shard, a partition's root or the catalog. */
+final class SharedRootMachine implements StateMachine {
+  final Partitions partitions;
+  private final RetainedRows retained;
+  private final Tallies tallies;
+  private final Groups groups;
+
+  /** The catalog's root has no partitions. It uses their outbox for its groups' follow-ups. */
+  private final StateMachine queues;
+
+  SharedRootMachine(Root root, CommandSender sender, QueueDirectory directory, KeyClient keys) {
+    retained = new RetainedRows(root);
+    tallies = new Tallies(root, sender);
+    partitions = new Partitions(root, sender, directory, keys, tallies, retained);
+    groups = new Groups(root, sender, tallies, retained, partitions::addFollowUps);
+    queues = root.getId().equals(RootId.CATALOG) ? new CatalogMachine(root) : partitions;
+  }
+
+  @Override
+  public void applyCall(Call call) {
+    switch (call.getCommand().getOperationCase()) {
+      case CREATE_GROUP, GET_GROUP, CLOSE_GROUP, CANCEL_GROUP, JOIN_GROUP, REPORT_TALLIES ->
+          groups.applyCall(call);
+      case SYNC_TALLY -> tallies.answerRound(call);
+      default -> queues.applyCall(call);
+    }
+  }
+
+  @Override
+  public void expireRow(RowKey key, Entry entry) {
+    (entry.hasGroup() ? groups : queues).expireRow(key, entry);
+  }
+
+  @Override
+  public void prepareCommit() {
+    partitions.prepareCommit();
+    tallies.prepareCommit();
+  }
+
+  @Override
+  public void onOwnersChanged(Predicate<RootId> hasMoved) {
+    partitions.onOwnersChanged(hasMoved);
+    tallies.onOwnersChanged(hasMoved);
+    groups.onOwnersChanged(hasMoved);
+  }
+
+  @Override
+  public boolean hasBackgroundWork() {
+    return partitions.hasBackgroundWork() || tallies.hasBackgroundWork() || retained.isScanning();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return partitions.isClosed();
+  }
+
+  @Override
+  public void addStatus(ServerStatus.Builder status) {
+    partitions.addStatus(status);
+  }
+}

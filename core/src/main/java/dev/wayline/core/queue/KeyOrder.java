@@ -1,0 +1,138 @@
+package dev.wayline.core.queue;
+
+import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.KeyLock;
+import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Implements {@code ordered_by_key}. Such a queue has one partition, whose new tasks leave one lane
+ * in order, and {@link BlockedTasks} keeps that order on each key. A task can only be overtaken
+ * from another lane: as a retry, a delayed task or a dead letter. So it keeps its key's lock while
+ * it is there, in a resident row.
+ */
+final class KeyOrder {
+  /** With about 800 bytes each, one partition's locks take a tenth of the memory budget. */
+  private static final int BUDGET_BYTES_PER_LOCK = 8000;
+
+  private final Partition partition;
+  private final BlockedTasks blocked;
+  private final Map<String, Entry> locksByKey = new LinkedHashMap<>(0);
+
+  KeyOrder(Partition partition, BlockedTasks blocked) {
+    this.partition = partition;
+    this.blocked = blocked;
+  }
+
+  boolean isEnabled() {
+    return partition.getQueue().getSettings().getOrderedByKey();
+  }
+
+  /** Makes a new run of tasks enter the lane of all others, whatever its priority and delay. */
+  static Entry toOrderedRun(Entry entry) {
+    Entry.Builder ordered = entry.toBuilder();
+    ordered
+        .getRunBuilder()
+        .clearDueWallMs()
+        .getTraitsBuilder()
+        .clearPriority()
+        .setNotBeforeWallMs(
+            Math.max(
+                entry.getRun().getDueWallMs(), entry.getRun().getTraits().getNotBeforeWallMs()));
+    return ordered.build();
+  }
+
+  /** Returns whether {@code message} comes from such a run, and must now wait for its delay. */
+  boolean isEarly(Entry message) {
+    long dueWallMillis = message.getMessage().getTraits().getNotBeforeWallMs();
+    return dueWallMillis != 0 && dueWallMillis > partition.getWallMillis();
+  }
+
+  static Entry toDelayedMessage(Entry early) {
+    Entry.Builder delayed = early.toBuilder();
+    long dueWallMillis = early.getMessage().getTraits().getNotBeforeWallMs();
+    delayed
+        .getMessageBuilder()
+        .setDueWallMs(dueWallMillis)
+        .setReadyWallMs(dueWallMillis)
+        .getTraitsBuilder()
+        .clearNotBeforeWallMs();
+    return delayed.build();
+  }
+
+  /** Returns whether new tasks must wait until a lock has been released. */
+  boolean isFull() {
+    return !locksByKey.isEmpty()
+        && (locksByKey.size() >= partition.getLimits().stateBytes() / BUDGET_BYTES_PER_LOCK
+            || partition.root.getStorage().stateMemory().isFull());
+  }
+
+  void loadLock(Entry row) {
+    Entry task =
+        Entry.newBuilder()
+            .setMessage(
+                QueuedMessage.newBuilder()
+                    .setKey(row.getKeyLock().getKey())
+                    .setSequence(row.getKeyLock().getSequence()))
+            .build();
+    locksByKey.put(row.getKeyLock().getKey(), task);
+    blocked.lockKey(task);
+  }
+
+  /** Stores the lock of a task that enters a lane, if the queue is ordered. */
+  void storeLock(Entry task) {
+    if (!isEnabled()
+        || !MessageRules.isTask(task)
+        || locksByKey.containsKey(task.getMessage().getKey())) {
+      return;
+    }
+    QueuedMessage message = task.getMessage();
+    Entry row =
+        Entry.newBuilder()
+            .setKeyLock(
+                KeyLock.newBuilder().setKey(message.getKey()).setSequence(message.getSequence()))
+            .build();
+    partition.table.putResident(toRowKey(message.getKey()), row);
+    loadLock(row);
+  }
+
+  boolean hasLock(Entry task) {
+    Entry lock = locksByKey.isEmpty() ? null : locksByKey.get(task.getMessage().getKey());
+    return lock != null && lock.getMessage().getSequence() == task.getMessage().getSequence();
+  }
+
+  /** Removes the stored lock of a task that has left its lane, and returns false if it had none. */
+  boolean tryRemoveLock(Entry task) {
+    if (!hasLock(task)) {
+      return false;
+    }
+    locksByKey.remove(task.getMessage().getKey());
+    partition.table.removeResident(toRowKey(task.getMessage().getKey()));
+    return true;
+  }
+
+  /** Lets the next task of the key proceed, after {@code entry} was deleted from its lane. */
+  void releaseLock(Entry entry) {
+    if (tryRemoveLock(entry)) {
+      blocked.unlockKey(entry);
+    }
+  }
+
+  void releaseAllLocks() {
+    List.copyOf(locksByKey.values()).forEach(this::releaseLock);
+  }
+
+  int getLockCount() {
+    return locksByKey.size();
+  }
+
+  private RowKey toRowKey(String key) {
+    return partition.getRowPrefix(RowKind.KEY_LOCK).withDigest(Digests.hashText(key));
+  }
+}

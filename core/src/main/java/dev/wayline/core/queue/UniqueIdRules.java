@@ -1,0 +1,79 @@
+package dev.wayline.core.queue;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.lane.Runs;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.proto.Outcome;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Which messages of an enqueue are duplicates, and which IDs the reply has, as pure functions. */
+public final class UniqueIdRules {
+  private UniqueIdRules() {}
+
+  /** Returns the indexes of the messages whose ID is stored, or occurs earlier in {@code ids}. */
+  static BitSet findDuplicates(List<Command.UniqueId> ids, Predicate<Command.UniqueId> isStored) {
+    BitSet duplicateIndexes = new BitSet();
+    Set<Digest> seenDigests = new HashSet<>();
+    for (Command.UniqueId id : ids) {
+      duplicateIndexes.set(
+          id.getMessageIndex(), !seenDigests.add(getDigest(id)) || isStored.test(id));
+    }
+    return duplicateIndexes;
+  }
+
+  static Digest getDigest(Command.UniqueId id) {
+    return new Digest(id.getHigh(), id.getLow());
+  }
+
+  /** Returns {@code runs} without the messages at {@code indexes}, and without empty runs. */
+  static List<NewRun> removeMessages(List<NewRun> runs, BitSet indexes) {
+    if (indexes.isEmpty()) {
+      return runs;
+    }
+    List<NewRun> remainingRuns = new ArrayList<>();
+    int messageIndex = 0;
+    for (NewRun run : runs) {
+      List<ByteString> messages = new ArrayList<>();
+      Runs.Reader reader = new Runs.Reader(run.getData(), 0);
+      for (int count = run.getMessageCount(); count > 0; count--) {
+        int offset = reader.getOffset();
+        reader.readMessage();
+        if (!indexes.get(messageIndex++)) {
+          messages.add(run.getData().substring(offset, reader.getOffset()));
+        }
+      }
+      if (!messages.isEmpty()) {
+        remainingRuns.add(
+            run.toBuilder()
+                .setMessageCount(messages.size())
+                .setData(Payloads.concatenateParts(messages))
+                .build());
+      }
+    }
+    return remainingRuns;
+  }
+
+  /** Returns the sequence number of each of a request's messages, or of its original. */
+  public static long[] listSequences(Outcome outcome, int messageCount) {
+    long[] sequences = new long[messageCount];
+    int duplicateCount = 0;
+    for (int index = 0; index < messageCount; index++) {
+      boolean isDuplicate =
+          duplicateCount < outcome.getDuplicateIndexesCount()
+              && outcome.getDuplicateIndexes(duplicateCount) == index;
+      sequences[index] =
+          isDuplicate
+              ? outcome.getOriginalSequences(duplicateCount++)
+              : outcome.getFirstSequence() + index - duplicateCount;
+    }
+    return sequences;
+  }
+}

@@ -1,0 +1,173 @@
+package dev.wayline.core.group;
+
+import static dev.wayline.core.group.TallyEvent.ADDED;
+import static dev.wayline.core.group.TallyEvent.ARRIVED;
+import static dev.wayline.core.group.TallyEvent.BECAME_DEAD;
+import static dev.wayline.core.group.TallyEvent.DONE;
+import static dev.wayline.core.group.TallyEvent.HOLD_ENDED;
+import static dev.wayline.core.group.TallyEvent.HOLD_STARTED;
+import static dev.wayline.core.group.TallyEvent.LEFT_DEAD;
+import static dev.wayline.core.group.TallyEvent.MOVED;
+import static dev.wayline.core.group.TallyEvent.REMOVED;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.core.proto.Group;
+import dev.wayline.core.proto.GroupPhase;
+import dev.wayline.core.proto.GroupTally;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Scripts the races between a group's home and its members "a", "b" and "c". */
+final class GroupRulesTest {
+  private final Map<String, GroupTally.Builder> tallies = new TreeMap<>();
+  private final Map<String, GroupTally> reportedTallies = new HashMap<>();
+  private Group group = Group.newBuilder().setPhase(GroupPhase.OPEN).setIsAnnounced(true).build();
+  private GroupRules.Summary summary = GroupRules.Summary.EMPTY;
+
+  @BeforeEach
+  void joinMembers() {
+    for (String member : List.of("a", "b", "c")) {
+      tallies.put(member, GroupTally.newBuilder());
+      reportTally(member);
+    }
+  }
+
+  @Test
+  void followUpThatIsReportedDoneBeforeItIsReportedAddedEndsNothing() {
+    countEvents("a", ADDED, ARRIVED, MOVED);
+    closeGroup();
+    // The task completes at b with two follow-ups. One is done at c, and only c reports.
+    countEvents("b", ARRIVED, ADDED, ADDED, DONE);
+    countEvents("c", ARRIVED, DONE);
+    reportTally("c");
+    assertThat(GroupRules.needsRound(group, summary)).isTrue();
+
+    runRound(() -> {});
+    assertStatus("closed", 1, 2, 0);
+
+    countEvents("c", ARRIVED, DONE);
+    reportTally("c");
+    runRound(() -> {});
+    assertStatus("finished", 0, 3, 0);
+  }
+
+  @Test
+  void roundWhoseRepliesAddUpByChanceEndsNothing() {
+    group = GroupRules.raisePhase(group, GroupPhase.CLOSED);
+    GroupRules.Summary before = summary;
+    reportTally("b");
+    // An enqueue reaches a before the round does. Its task completes at b, which has replied.
+    countEvents("a", ADDED, ARRIVED, MOVED);
+    countEvents("b", ARRIVED, ADDED, ADDED, DONE);
+    countEvents("c", ARRIVED, DONE);
+    reportTally("a");
+    reportTally("c");
+
+    assertThat(GroupRules.isEmpty(summary)).isTrue();
+    assertThat(GroupRules.decideRound(group, before, group, summary))
+        .isInstanceOf(GroupRules.Continue.class);
+  }
+
+  @Test
+  void holdCoversAFollowUpThatOnlyItsKeyKnows() {
+    countEvents("a", HOLD_STARTED);
+    closeGroup();
+    runRound(() -> {});
+    assertStatus("closed", 0, 0, 0);
+
+    countEvents("a", ADDED, HOLD_ENDED);
+    runRound(() -> {});
+    assertStatus("closed", 1, 0, 0);
+  }
+
+  @Test
+  void deadLetterKeepsTheGroupClosedUntilItIsDeleted() {
+    countEvents("a", ADDED, ARRIVED, BECAME_DEAD);
+    closeGroup();
+    assertStatus("closed", 0, 0, 1);
+    assertThat(GroupRules.needsRound(group, summary)).isFalse();
+
+    countEvents("a", LEFT_DEAD, REMOVED);
+    reportTally("a");
+    runRound(() -> {});
+    assertStatus("finished", 0, 0, 0);
+  }
+
+  @Test
+  void cancelDuringTheLastRoundWins() {
+    group = GroupRules.raisePhase(group, GroupPhase.CLOSED);
+    runRound(() -> group = GroupRules.raisePhase(group, GroupPhase.CANCELLED));
+
+    assertStatus("cancelled", 0, 0, 0);
+    assertThat(GroupRules.decideRound(group, summary, group, summary))
+        .isEqualTo(new GroupRules.Archive());
+  }
+
+  @Test
+  void cancelDuringTheRoundOfACloseNeedsItsOwnRound() {
+    countEvents("a", ADDED, ARRIVED);
+    group = GroupRules.raisePhase(group, GroupPhase.CLOSED);
+    runRound(() -> group = GroupRules.raisePhase(group, GroupPhase.CANCELLED));
+
+    assertThat(GroupRules.needsRound(group, summary)).isTrue();
+    assertThat(GroupRules.raisePhase(group, GroupPhase.CLOSED)).isEqualTo(group);
+  }
+
+  @Test
+  void openGroupNeverEndsAndFinishedGroupStaysFinished() {
+    runRound(() -> {});
+    assertStatus("open", 0, 0, 0);
+
+    closeGroup();
+    group = GroupRules.raisePhase(group, GroupPhase.CANCELLED);
+    assertStatus("finished", 0, 0, 0);
+  }
+
+  /** Commits {@code events}, each for one message, at {@code member}. */
+  private void countEvents(String member, TallyEvent... events) {
+    GroupTally.Builder tally = requireNonNull(tallies.get(member));
+    for (TallyEvent event : events) {
+      event.applyTo(tally.getCountsBuilder(), 1);
+    }
+    tally.setRevision(tally.getRevision() + 1);
+  }
+
+  private void reportTally(String member) {
+    GroupTally tally = requireNonNull(tallies.get(member)).build();
+    summary = summary.replaceTally(reportedTallies.put(member, tally), tally);
+  }
+
+  private void closeGroup() {
+    group = GroupRules.raisePhase(group, GroupPhase.CLOSED);
+    runRound(() -> {});
+  }
+
+  private void runRound(Runnable concurrentStep) {
+    Group announced = group;
+    GroupRules.Summary before = summary;
+    concurrentStep.run();
+    tallies.keySet().forEach(this::reportTally);
+    group =
+        GroupRules.decideRound(announced, before, group, summary)
+                instanceof GroupRules.Continue(Group next)
+            ? next
+            : GroupRules.endGroup(group, summary);
+  }
+
+  private void assertStatus(String state, int pendingCount, int doneCount, int deadCount) {
+    assertThat(GroupRules.describeGroup(group, summary).toBuilder().clearRemovedCount().build())
+        .isEqualTo(
+            GroupStatus.newBuilder()
+                .setState(state)
+                .setPendingCount(pendingCount)
+                .setDoneCount(doneCount)
+                .setDeadCount(deadCount)
+                .build());
+  }
+}

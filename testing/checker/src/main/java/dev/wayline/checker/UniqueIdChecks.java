@@ -1,0 +1,84 @@
+package dev.wayline.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
+import dev.wayline.api.Limits;
+import dev.wayline.checker.proto.Violation.Check;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/** Checks that a unique ID adds one message in its duration, and that replies name that message. */
+final class UniqueIdChecks {
+  private UniqueIdChecks() {}
+
+  static void checkUniqueIds(PipelineHistory history) {
+    Multimaps.index(
+            Iterables.filter(
+                history.messagesByBodyId.values(),
+                message ->
+                    !message.fields.getUniqueId().isEmpty() && message.origin.mayBeApplied()),
+            message -> List.of(message.queue, message.fields.getUniqueId()))
+        .asMap()
+        .forEach((id, messages) -> checkId(history, "unique ID " + id + ": ", messages));
+  }
+
+  private static void checkId(
+      PipelineHistory history, String subject, Collection<RecordedMessage> messages) {
+    // For each message ID, a time by which its message had been added.
+    Map<String, Long> addedMicrosById = new LinkedHashMap<>();
+    Map<String, RecordedMessage> originalsById = new LinkedHashMap<>();
+    for (RecordedMessage message : messages) {
+      if (message.origin.isConfirmed()) {
+        addedMicrosById.merge(
+            message.origin.response.getEnqueue().getMessageIds(message.index),
+            message.origin.confirmationMicros,
+            Math::min);
+      }
+      for (RecordedMessage.Receipt receipt : message.receipts) {
+        addedMicrosById.merge(
+            receipt.delivery().getMessageId(), receipt.receiveMicros(), Math::min);
+        originalsById.put(receipt.delivery().getMessageId(), message);
+      }
+    }
+    BiPredicate<String, String> mayFollow =
+        (laterId, earlierId) ->
+            requireNonNull(addedMicrosById.get(laterId))
+                >= getEarliestExpiryMicros(requireNonNull(originalsById.get(earlierId)));
+    for (String first : originalsById.keySet()) {
+      for (String second : originalsById.keySet()) {
+        if (first.compareTo(second) < 0
+            && !mayFollow.test(first, second)
+            && !mayFollow.test(second, first)) {
+          history.reportViolation(
+              Check.DUPLICATE_ADDED, subject + "it added both " + first + " and " + second);
+        }
+      }
+    }
+    boolean mayBeRemoved =
+        messages.stream()
+            .anyMatch(
+                message ->
+                    !message.fields.getGroup().isEmpty()
+                        || history.getRemovalMicros(message) != RecordedRequest.NEVER);
+    if (!mayBeRemoved) {
+      Sets.difference(addedMicrosById.keySet(), originalsById.keySet())
+          .forEach(
+              id ->
+                  history.reportViolation(
+                      Check.MESSAGE_LOST, subject + "none of its messages was delivered as " + id));
+    }
+  }
+
+  private static long getEarliestExpiryMicros(RecordedMessage original) {
+    int durationMillis = original.fields.getUniqueForMs();
+    return original.origin.firstSendMicros
+        + CallEvents.toValidityMicros(
+            durationMillis == 0 ? Limits.DEFAULT_UNIQUE_MILLIS : durationMillis);
+  }
+}

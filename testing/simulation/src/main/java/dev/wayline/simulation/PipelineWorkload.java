@@ -1,0 +1,162 @@
+package dev.wayline.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.Message;
+import dev.wayline.api.v1.CancelGroupRequest;
+import dev.wayline.api.v1.CloseGroupRequest;
+import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetGroupRequest;
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The groups, unique IDs and queue settings of one run, and a client that administers them. */
+final class PipelineWorkload {
+  private static final int RECENT_GROUP_COUNT = 3;
+  private static final int MAX_DRAIN_COUNT_PER_GROUP = 20;
+
+  private final Workload workload;
+  private final Clients clients;
+  private final RandomSource random;
+  private final double groupFraction;
+  private final double uniqueFraction;
+  private final double cancelFraction;
+  private final QueueSettings targetSettings;
+
+  /** Oldest first. The first creation also proves that the bucket's feature level has risen. */
+  private final List<String> createdGroups = new ArrayList<>();
+
+  private QueueSettings settings = QueueSettings.getDefaultInstance();
+  private int lastGroupNumber;
+
+  PipelineWorkload(Workload workload, Clients clients) {
+    this.workload = workload;
+    this.clients = clients;
+    this.random = workload.getRandom();
+    groupFraction = random.drawElement(List.of(0.0, 0.3, 0.9));
+    uniqueFraction = random.drawElement(List.of(0.0, 0.0, 0.5));
+    cancelFraction = random.drawElement(List.of(0.0, 0.5));
+    targetSettings =
+        QueueSettings.newBuilder()
+            .setOrderedByKey(random.drawBoolean(0.4))
+            .setMaxInFlight(random.drawBoolean(0.4) ? random.nextInt(1, 5) : 0)
+            .build();
+  }
+
+  void sendNextCall() {
+    Runnable next = () -> workload.scheduleStep(random.nextInt(1_000), this::sendNextCall);
+    int choice = createdGroups.isEmpty() ? 0 : random.nextInt(5);
+    if (choice == 0) {
+      createGroup(next);
+      return;
+    }
+    Message.Builder request;
+    if (choice <= 2 && !settings.equals(targetSettings)) {
+      // The queues may have grown by now, so their retired partitions drain under the settings.
+      settings = targetSettings;
+      workload.getQueues().forEach(new Administrator(workload)::configureQueue);
+    }
+    if (choice <= 2) {
+      request = GetGroupRequest.newBuilder().setGroup(drawRecentGroup());
+    } else if (random.drawBoolean(cancelFraction)) {
+      request = CancelGroupRequest.newBuilder().setGroup(drawRecentGroup());
+    } else {
+      request = CloseGroupRequest.newBuilder().setGroup(drawRecentGroup());
+    }
+    workload.createCall(request).start(_ -> next.run());
+  }
+
+  /** Returns the settings that every configuration includes from now on. */
+  QueueSettings getSettings() {
+    return settings;
+  }
+
+  void addDrawnFields(EnqueueRequest.Builder request) {
+    if (createdGroups.isEmpty()) {
+      return;
+    }
+    boolean hasGroups = random.drawBoolean(groupFraction);
+    for (NewMessage.Builder message : request.getMessagesBuilderList()) {
+      if (hasGroups && random.drawBoolean(0.9)) {
+        message.setGroup(random.drawBoolean(0.8) ? createdGroups.getLast() : drawRecentGroup());
+      }
+      if (random.drawBoolean(uniqueFraction)) {
+        message
+            .setUniqueId("u" + random.nextInt(8))
+            .setUniqueForMs(random.drawBoolean(0.1) ? 0 : random.drawLogUniform(100, 30_000));
+      }
+    }
+  }
+
+  /** Returns the group of a follow-up of {@code task}: mostly its own, else another or none. */
+  String drawFollowUpGroup(Delivery task) {
+    if (!createdGroups.isEmpty() && random.drawBoolean(groupFraction / 4)) {
+      return drawRecentGroup();
+    }
+    return task.getGroup().isEmpty() || random.drawBoolean(0.1) ? "" : task.getGroup();
+  }
+
+  /** Closes every group, and consumes until each has ended. */
+  void finishGroups(Audit audit) {
+    List<String> queues =
+        Stream.concat(workload.getQueues().stream(), Stream.of(Workload.SINK_QUEUE)).toList();
+    // A creation with an unknown outcome can hold an earlier group, so every name is tried.
+    for (int number = createdGroups.isEmpty() ? 0 : lastGroupNumber; number > 0; number--) {
+      var close = CloseGroupRequest.newBuilder().setGroup("g" + number);
+      for (int drainCount = 0;
+          !hasEnded(clients.createCall(close).awaitResponse(), close.getGroup());
+          drainCount++) {
+        verify(
+            drainCount < MAX_DRAIN_COUNT_PER_GROUP,
+            "No progress: the group %s does not end",
+            close.getGroup());
+        audit.drainQueues(queues);
+      }
+    }
+  }
+
+  private boolean hasEnded(Response response, String group) {
+    if (response.getFailure().getCode() == FailureCode.NOT_FOUND) {
+      verify(!createdGroups.contains(group), "The group %s was lost", group);
+      return true;
+    }
+    GroupStatus status = response.getCloseGroup();
+    return status.getState().equals("finished")
+        || (status.getState().equals("cancelled")
+            && status.getPendingCount() + status.getDeadCount() == 0);
+  }
+
+  private void createGroup(Runnable onDone) {
+    var request = CreateGroupRequest.newBuilder().setGroup("g" + ++lastGroupNumber);
+    request.addFollowUpsBuilder().setQueue(Workload.SINK_QUEUE).setBody(workload.drawMessageBody());
+    request
+        .addFollowUpsBuilder()
+        .setQueue(workload.drawQueue())
+        .setKey(workload.drawMessageKey())
+        .setBody(workload.drawMessageBody())
+        .setGroup(createdGroups.isEmpty() || random.drawBoolean(0.7) ? "" : drawRecentGroup());
+    workload
+        .createCall(request)
+        .start(
+            response -> {
+              if (response.hasCreateGroup()) {
+                createdGroups.add(request.getGroup());
+              }
+              onDone.run();
+            });
+  }
+
+  private String drawRecentGroup() {
+    return createdGroups
+        .reversed()
+        .get(random.nextInt(Math.min(RECENT_GROUP_COUNT, createdGroups.size())));
+  }
+}

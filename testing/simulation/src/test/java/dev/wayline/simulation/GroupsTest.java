@@ -1,0 +1,210 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import dev.wayline.api.v1.CancelGroupRequest;
+import dev.wayline.api.v1.CloseGroupRequest;
+import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
+import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.FollowUp;
+import dev.wayline.api.v1.GetGroupRequest;
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class GroupsTest {
+  private static final String GROUP = "night";
+  private static final String REPORTS = "reports";
+
+  private final ScriptedCluster script;
+  private final CreateGroupRequest.Builder creation;
+  private final List<Long> reportTimesMillis = new ArrayList<>();
+
+  GroupsTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+    creation =
+        CreateGroupRequest.newBuilder()
+            .setGroup(GROUP)
+            .addFollowUps(createFollowUp("").setQueue(REPORTS).clearKey());
+    sendCall(creation);
+    script.startConsumer(
+        newDequeue(REPORTS),
+        reports -> {
+          reportTimesMillis.add(script.scheduler.getMillis());
+          return script.createAck(REPORTS, reports);
+        });
+  }
+
+  @Test
+  void closedGroupGrowsOnlyByItsOwnTasksAndFinishesOnce() {
+    assertThat(enqueueTasks(GROUP, 1).hasEnqueue()).isTrue();
+    closeGroup(GROUP);
+    assertThat(enqueueTasks(GROUP, 1).getFailure().getCode()).isEqualTo(FailureCode.GROUP_CLOSED);
+    assertThat(enqueueTasks("absent", 1).getFailure().getCode()).isEqualTo(FailureCode.NOT_FOUND);
+
+    completeTask(dequeueTask(), GROUP, GROUP);
+    completeTask(dequeueTask());
+    assertStatus("closed", 1, 2, 0, 0);
+    Delivery lastTask = dequeueTask();
+    enqueueTasks("", 1);
+    assertThat(completeTask(dequeueTask(), GROUP).getFailure().getCode())
+        .isEqualTo(FailureCode.GROUP_CLOSED);
+    completeTask(lastTask);
+
+    assertStatus("finished", 0, 3, 0, 0);
+    assertThat(sendCall(creation).getCreateGroup().getState()).isEqualTo("finished");
+    assertThat(sendCall(creation.clearFollowUps()).getFailure().getMessage())
+        .contains("other follow_ups");
+    assertThat(cancelGroup().getFailure().getCode()).isEqualTo(FailureCode.GROUP_CLOSED);
+    assertStatus("finished", 0, 3, 0, 0);
+  }
+
+  @Test
+  void waitsForTheFollowUpsOfOtherTasksAndGroups() {
+    sendCall(CreateGroupRequest.newBuilder().setGroup("stage").addFollowUps(createFollowUp(GROUP)));
+    enqueueTasks("", 1);
+    completeTask(dequeueTask(), GROUP);
+    closeGroup(GROUP);
+    completeTask(dequeueTask());
+    assertStatus("closed", 0, 1, 0, 0);
+
+    closeGroup("stage");
+    completeTask(dequeueTask());
+    assertStatus("finished", 0, 2, 0, 0);
+  }
+
+  @Test
+  void deadLettersAreCountedUntilTheyAreRedrivenOrRemoved() {
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
+    List<String> ids = enqueueTasks(GROUP, 4).getEnqueue().getMessageIdsList();
+    closeGroup(GROUP);
+    ids.forEach(_ -> script.createNack(dequeueTask(), 0).awaitSuccess());
+    assertStatus("closed", 0, 0, 4, 0);
+
+    sendCall(DeleteMessagesRequest.newBuilder().setQueue(QUEUE).addMessageIds(ids.get(0)));
+    sendCall(RedriveQueueRequest.newBuilder().setQueue(QUEUE).addMessageIds(ids.get(1)));
+    assertStatus("closed", 1, 0, 2, 1);
+    sendCall(RedriveQueueRequest.newBuilder().setQueue(QUEUE));
+    assertStatus("closed", 3, 0, 0, 1);
+
+    Delivery running = dequeueTask();
+    sendCall(DeleteQueueRequest.newBuilder().setQueue(QUEUE));
+    assertStatus("closed", 1, 0, 0, 3);
+    completeTask(running);
+    assertStatus("finished", 0, 1, 0, 3);
+  }
+
+  @Test
+  void cancelRemovesItsMessagesWithoutAConsumerAndSparesOthers() {
+    enqueueTasks(GROUP, 500);
+    Delivery running = dequeueTask();
+    ByteString otherBody = script.enqueueMessage("other");
+
+    assertThat(cancelGroup().getCancelGroup().getState()).isEqualTo("cancelled");
+    assertThat(completeTask(running, GROUP).hasComplete()).isTrue();
+
+    assertStatus("cancelled", 0, 1, 0, 500);
+    assertThat(script.getStatistics().getReadyCount()).isOne();
+    assertThat(dequeueTask().getBody()).isEqualTo(otherBody);
+  }
+
+  /** Kills each server in turn, during each step from the last completion to the report. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 0", "2, 0", "0, 200", "1, 200", "2, 200", "0, 350", "1, 350", "2, 350"})
+  void followUpArrivesWithinTwoSecondsOfTheLastCompletionDespiteACrash(
+      int serverIndex, int delayMillis) {
+    enqueueTasks(GROUP, 1);
+    closeGroup(GROUP);
+    completeTask(dequeueTask());
+    long completionMillis = script.scheduler.getMillis();
+    script.scheduler.runForMillis(delayMillis);
+    script.cluster.getProcesses().get(serverIndex).kill();
+    script.scheduler.runForMillis(10_000);
+
+    assertThat(reportTimesMillis)
+        .singleElement(InstanceOfAssertFactories.LONG)
+        .isLessThan(completionMillis + 2_000);
+  }
+
+  private Response enqueueTasks(String group, int count) {
+    return script
+        .createEnqueue(
+            QUEUE,
+            IntStream.range(0, count)
+                .mapToObj(
+                    index ->
+                        script.createMessage("key" + index).toBuilder().setGroup(group).build())
+                .toList())
+        .awaitResponse();
+  }
+
+  private Delivery dequeueTask() {
+    return script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+  }
+
+  private Response completeTask(Delivery task, String... followUpGroups) {
+    var complete = CompleteRequest.newBuilder().setQueue(QUEUE).setReceipt(task.getReceipt());
+    Arrays.stream(followUpGroups).map(this::createFollowUp).forEach(complete::addFollowUps);
+    return script.clients.createCall(complete).withDeliveries(List.of(task)).awaitResponse();
+  }
+
+  private FollowUp.Builder createFollowUp(String group) {
+    ByteString body = script.clients.createPayload(10);
+    return FollowUp.newBuilder()
+        .setQueue(QUEUE)
+        .setKey(body.toStringUtf8())
+        .setBody(body)
+        .setGroup(group);
+  }
+
+  private void closeGroup(String group) {
+    assertThat(sendCall(CloseGroupRequest.newBuilder().setGroup(group)).hasCloseGroup()).isTrue();
+  }
+
+  private Response cancelGroup() {
+    return sendCall(CancelGroupRequest.newBuilder().setGroup(GROUP));
+  }
+
+  private Response sendCall(Message.Builder request) {
+    return script.clients.createCall(request).awaitResponse();
+  }
+
+  /** Counts the reports first, because a read of the status could itself finish the group. */
+  private void assertStatus(
+      String state, int pendingCount, int doneCount, int deadCount, int removedCount) {
+    script.scheduler.runForMillis(2_000);
+    assertThat(reportTimesMillis).hasSize(state.equals("finished") ? 1 : 0);
+    assertThat(sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup())
+        .isEqualTo(
+            GroupStatus.newBuilder()
+                .setGroup(GROUP)
+                .setState(state)
+                .setPendingCount(pendingCount)
+                .setDoneCount(doneCount)
+                .setDeadCount(deadCount)
+                .setRemovedCount(removedCount)
+                .build());
+  }
+}

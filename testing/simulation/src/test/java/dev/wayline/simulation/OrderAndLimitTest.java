@@ -1,0 +1,118 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.DeleteMessagesRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The queue settings {@code ordered_by_key} and {@code max_in_flight}. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class OrderAndLimitTest {
+  private final ScriptedCluster script;
+
+  OrderAndLimitTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+  }
+
+  @Test
+  void retryAndDeadLetterKeepOnlyTheirOwnKeyWaitingAcrossARestart() {
+    script.configureQueue(
+        QueueSettings.newBuilder().setOrderedByKey(true).setMaxAttempts(2).setPartitions(8));
+    List<ByteString> bodies = script.enqueueMessages(List.of("a", "a", "a", "b"));
+    script.createNack(dequeueExpected(bodies.get(0)), 15_000).awaitSuccess();
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+
+    consumeExpected(bodies.get(3));
+    script.createNack(dequeueExpected(bodies.get(0)), 0).awaitSuccess();
+    assertThat(script.dequeueMessages(newDequeue(QUEUE))).isEmpty();
+    GetQueueResponse status = script.getStatistics();
+    assertThat(List.of(status.getDeadCount(), status.getBlockedCount())).containsExactly(1L, 2L);
+
+    script.clients.createCall(RedriveQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
+    consumeExpected(bodies.get(0));
+    script.createNack(dequeueExpected(bodies.get(1)), 0).awaitSuccess();
+    Delivery last = dequeueExpected(bodies.get(1));
+    script.createNack(last, 0).awaitSuccess();
+    script.scheduler.runForMillis(1_000);
+    script
+        .clients
+        .createCall(
+            DeleteMessagesRequest.newBuilder().setQueue(QUEUE).addMessageIds(last.getMessageId()))
+        .awaitSuccess();
+    consumeExpected(bodies.get(2));
+  }
+
+  @Test
+  void neitherDelayNorPriorityChangesTheOrderOfAKey() {
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+    long startMillis = script.scheduler.getMillis();
+    List<NewMessage> tasks =
+        List.of(
+            script.createMessage("a").toBuilder().setDelayMs(5_000).setPriority("low").build(),
+            script.createMessage("a").toBuilder().setPriority("high").build(),
+            script.createMessage("b"));
+    script.createEnqueue(QUEUE, tasks).awaitSuccess();
+
+    consumeExpected(tasks.get(2).getBody());
+    consumeExpected(tasks.get(0).getBody());
+    assertThat(script.scheduler.getMillis() - startMillis).isBetween(5_000L, 7_000L);
+    consumeExpected(tasks.get(1).getBody());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, key", "6, key", "1, ''", "6, ''"})
+  void limitIsReachedAndNotExceededWhileRetiredPartitionsDrain(
+      int partitionCount, String keyPrefix) {
+    int messageCount = 60;
+    int limit = 4;
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
+    for (int index = 0; index < messageCount; index++) {
+      script.enqueueMessage(keyPrefix.isEmpty() ? "" : keyPrefix + index);
+    }
+    List<Delivery> inFlight =
+        new ArrayList<>(script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(2)));
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(limit));
+
+    int highestCount = 0;
+    for (int doneCount = 0; doneCount < messageCount; ) {
+      inFlight.addAll(
+          script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(10).setWaitMs(1_000)));
+      inFlight.addAll(script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(10).setWaitMs(0)));
+      highestCount = Math.max(highestCount, inFlight.size());
+      if (!inFlight.isEmpty()) {
+        script.createAck(QUEUE, List.of(inFlight.removeFirst())).awaitSuccess();
+        doneCount++;
+      }
+      assertThat(script.scheduler.getMillis()).isLessThan(200_000);
+    }
+    assertThat(highestCount).isEqualTo(limit);
+    assertThat(script.getStatistics().getPartitionCount()).isOne();
+  }
+
+  private Delivery dequeueExpected(ByteString expectedBody) {
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE));
+    assertThat(deliveries).extracting(Delivery::getBody).containsExactly(expectedBody);
+    return deliveries.getFirst();
+  }
+
+  private void consumeExpected(ByteString expectedBody) {
+    script.createAck(QUEUE, List.of(dequeueExpected(expectedBody))).awaitSuccess();
+  }
+}
