@@ -1,0 +1,151 @@
+"""A nightly sales report: schedule once, extract, transform with checkpoints, fan in, report.
+
+No handler deduplicates, so one lost or repeated step would change the report.
+"""
+
+import argparse
+import datetime
+import json
+import random
+import threading
+import time
+from collections import Counter
+
+import wayline
+
+REGIONS = ["north", "east", "south", "west", "online", "wholesale"]
+PRODUCTS = ["bolts", "nuts", "screws", "washers"]
+ORDERS_PER_REGION = 10_000
+ORDERS_PER_BATCH = 1_000
+ORDERS_PER_CHECKPOINT = 100
+BATCH_OFFSETS = range(0, ORDERS_PER_REGION, ORDERS_PER_BATCH)
+
+
+def query_orders(date, region):
+    """Stands for the source database. An order is a product, a quantity and a price in cents."""
+    generator = random.Random(f"{date}/{region}")
+    return [
+        (generator.choice(PRODUCTS), generator.randint(1, 50), generator.randint(5, 900))
+        for _ in range(ORDERS_PER_REGION)
+    ]
+
+
+def format_name(*parts):
+    return "/".join(map(str, ["sales", *parts]))
+
+
+def encode_json(value):
+    return json.dumps(value, sort_keys=True).encode()
+
+
+def schedule_run(client, date):
+    """Each call is idempotent, so any number of schedulers may run this, and may crash in it."""
+    # The source database takes two queries at a time, however many workers there are.
+    client.get_queue("sales/extract").configure(max_in_flight=2)
+    group = client.get_group(format_name(date))
+    group.create([wayline.FollowUp("sales/report", date.encode(), key=format_name(date, "report"))])
+    client.get_queue("sales/extract").enqueue_batch(
+        wayline.NewMessage(
+            encode_json([date, region]),
+            key=format_name(date, region),
+            group=group.name,
+            unique_id=format_name(date, region),
+            unique_for=14 * 24 * 3600,
+        )
+        for region in REGIONS
+    )
+    group.close()
+    return group
+
+
+def extract_region(task):
+    """Fans out. The batches join the task's group, so the report waits for them too."""
+    date, region = json.loads(task.body)
+    orders = query_orders(date, region)
+    return wayline.Completion(
+        follow_ups=[
+            wayline.FollowUp(
+                "sales/transform",
+                encode_json(orders[offset : offset + ORDERS_PER_BATCH]),
+                key=format_name(date, region, offset),
+                group=task.group,
+            )
+            for offset in BATCH_OFFSETS
+        ]
+    )
+
+
+def transform_batch(task):
+    """Sums the revenue of each product. After a crash, the next attempt resumes its checkpoint."""
+    orders = json.loads(task.body)
+    state = task.read_state()
+    checkpoint = json.loads(state.data) if state else {"order_count": 0, "revenue": {}}
+    if state:
+        print(f"{task.key} resumes at order {checkpoint['order_count']}", flush=True)
+    revenue = Counter(checkpoint["revenue"])
+    for offset in range(checkpoint["order_count"], len(orders), ORDERS_PER_CHECKPOINT):
+        chunk = orders[offset : offset + ORDERS_PER_CHECKPOINT]
+        for product, quantity, price in chunk:
+            revenue[product] += quantity * price
+        task.write_state(encode_json({"order_count": offset + len(chunk), "revenue": revenue}))
+
+
+def write_report(client, task):
+    """Fans in. The group enqueues this task once, after every batch's last checkpoint."""
+    order_count, revenue = 0, Counter()
+    for region in REGIONS:
+        for offset in BATCH_OFFSETS:
+            state = client.read_state(format_name(task.body.decode(), region, offset))
+            checkpoint = json.loads(state.data)
+            order_count += checkpoint["order_count"]
+            revenue.update(checkpoint["revenue"])
+    return wayline.Completion(encode_json({"order_count": order_count, "revenue": revenue}))
+
+
+def start_workers(client):
+    handlers = {
+        "sales/extract": extract_region,
+        "sales/transform": transform_batch,
+        "sales/report": lambda task: write_report(client, task),
+    }
+    for queue, handler in handlers.items():
+        threading.Thread(
+            target=client.get_queue(queue).run_worker,
+            args=[handler],
+            kwargs={"visibility": 5, "concurrency": 4},
+            daemon=True,
+        ).start()
+
+
+def wait_for_report(client, group, date):
+    while (report := client.read_state(format_name(date, "report"))) is None:
+        status = group.get_status()
+        print(status, flush=True)
+        if status.state == "cancelled":
+            raise SystemExit(f"the group {group.name} was cancelled")
+        time.sleep(1)
+    return report.data.decode()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "role",
+        nargs="?",
+        choices=["all", "schedule", "work"],
+        default="all",
+        help="`schedule` starts the run and waits for its report, and `work` runs only workers",
+    )
+    parser.add_argument("--date", default=str(datetime.date.today()), help="names the run")
+    arguments = parser.parse_args()
+    client = wayline.Client()
+    if arguments.role != "schedule":
+        start_workers(client)
+    if arguments.role == "work":
+        threading.Event().wait()
+    group = schedule_run(client, arguments.date)
+    print(wait_for_report(client, group, arguments.date))
+
+
+if __name__ == "__main__":
+    main()
