@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from fake_cluster import DISCONNECT, FREEZE, Reply, create_failure
+from support import wait_until
 
 import wayline
 from wayline import _caller
@@ -184,6 +185,14 @@ def test_retry_budget_limits_the_retries_of_concurrent_calls(fake):
     assert all(isinstance(call.exception(), wayline.WaylineError) for call in calls)
     retry_count = fake.get_values("enqueue", "first_attempt").count(False)
     assert 0 < retry_count <= 100 + call_count / 10 + 10 * (time.monotonic() - started_at)
+
+
+def test_renewals_are_retried_outside_the_budget(fake, fake_client, monkeypatch):
+    monkeypatch.setattr(fake_client._caller._budget, "take_token", lambda: False)
+    fake.set_replies("acquire", {"token": "7", "valid_for_ms": 20_000})
+    fake.set_replies("renew", create_failure("OVERLOADED"), {"valid_for_ms": 30_000})
+    with fake_client.lease("key"):
+        wait_until(lambda: False in fake.get_values("renew", "first_attempt"))
 
 
 def test_connection_is_reused_after_a_refusal(fake, queue):

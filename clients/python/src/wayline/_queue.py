@@ -31,6 +31,7 @@ from ._protocol import (
     MAX_MESSAGE_PAGE_SIZE,
     Json,
     compute_expiry,
+    encode_duration,
     encode_nack,
     encode_ttl,
 )
@@ -158,6 +159,7 @@ class Queue:
         stop: threading.Event | None = None,
         concurrency: int = 1,
         task_timeout: float | None = None,
+        grace_period: float | None = None,
     ) -> None:
         """Calls `handler` for each task until `stop` is set, also after outages.
 
@@ -168,9 +170,11 @@ class Queue:
 
         A `concurrency` above 1 runs that many handlers on threads. A handler that runs for
         `task_timeout` seconds, not counting suspensions, is interrupted and its attempt fails.
+        One that still runs `grace_period` seconds after `stop` is set is interrupted too, but its
+        attempt is refunded.
         """
         is_stopping = (stop or threading.Event()).is_set
-        self._run_worker(handler, visibility, is_stopping, concurrency, task_timeout)
+        self._run_worker(handler, visibility, is_stopping, concurrency, task_timeout, grace_period)
 
     def _run_worker(
         self,
@@ -179,12 +183,15 @@ class Queue:
         is_stopping: Callable[[], bool],
         concurrency: int,
         task_timeout: float | None,
+        grace_period: float | None,
     ) -> None:
         if concurrency < 1:
             raise ValueError(f"concurrency must be at least 1, not {concurrency}")
         if task_timeout is not None:
             encode_ttl("task_timeout", task_timeout)
-        group = WorkerGroup(is_stopping)
+        if grace_period is not None:
+            encode_duration("grace_period", grace_period)
+        group = WorkerGroup(is_stopping, grace_period)
 
         def run_loop() -> None:
             consumer = Consumer(self._caller, self._path, self._get_owner, group.is_active)

@@ -46,6 +46,7 @@ class Task(LeaseHandle):
         self._queue_path = queue_path
         self._needs_completion = True
         self._has_timed_out = False
+        self._was_stopped = False
         self._visibility = visibility
         name = f"key {message.key!r}" if message.key else f"message {message.message_id}"
         extension = self._create_request(
@@ -140,7 +141,8 @@ class Task(LeaseHandle):
         self._return_to_queue(error, refund_attempt=True)
 
     def _is_interrupted(self) -> bool:
-        return self._renewer.get_loss_reason() is not None and not self._has_timed_out
+        is_lost = self._renewer.get_loss_reason() is not None
+        return self._was_stopped or (is_lost and not self._has_timed_out)
 
     def _return_to_queue(self, cause: BaseException | None, *, refund_attempt: bool) -> None:
         """Like `nack`, but logs a failure, which would hide the exception that is in flight."""

@@ -1,6 +1,7 @@
-"""Ends a handler that exceeds its `task_timeout`. See journal/bad-workers.md."""
+"""Ends a handler that exceeds its `task_timeout` or `grace_period`. See journal/bad-workers.md."""
 
 import contextlib
+import math
 import signal
 import threading
 from collections.abc import Callable
@@ -10,6 +11,7 @@ from ._renewer import logger
 from ._task import Task
 
 _MIN_WAIT_DURATION = 0.01
+_MAX_WAIT_DURATION = 0.25
 # Handlers and their libraries often use SIGALRM themselves.
 _SIGNAL = signal.SIGVTALRM
 
@@ -25,8 +27,11 @@ class TaskTimer:
     next runs Python code.
     """
 
-    def __init__(self, task: Task, timeout: float) -> None:
+    def __init__(
+        self, task: Task, timeout: float, is_grace_period_over: Callable[[], bool]
+    ) -> None:
         self._task = task
+        self._is_grace_period_over = is_grace_period_over
         self._timeout_at = task._renewer.read_running_clock() + timeout
         self._error = TimeoutError(f"the handler exceeded its task_timeout of {timeout} s")
         self._thread_id = threading.get_ident()
@@ -61,16 +66,21 @@ class TaskTimer:
         return self._timeout_at - self._task._renewer.read_running_clock()
 
     def _watch_handler(self) -> None:
-        while (remaining := self._get_remaining()) > 0:
+        deadline = math.inf
+        while (remaining := min(self._get_remaining(), deadline - read_clock())) > 0:
+            if self._is_grace_period_over():
+                break
             if self._task._is_interrupted():
                 # The running clock of a lost lease stands still, but its handler can hang too.
-                self._returned.wait(remaining)
-                break
-            if self._returned.wait(max(remaining, _MIN_WAIT_DURATION)):
+                deadline = read_clock() + remaining
+            if self._returned.wait(min(max(remaining, _MIN_WAIT_DURATION), _MAX_WAIT_DURATION)):
                 return
         with self._lock:
             if self._returned.is_set():
                 return
+            if remaining > 0:
+                self._task._was_stopped = True
+                self._error = TimeoutError("the worker was stopped, and its grace_period has ended")
             self._task._has_timed_out = True
             self._task._renewer.stop(str(self._error))
             if self._uses_signal:

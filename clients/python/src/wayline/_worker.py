@@ -95,10 +95,12 @@ class Worker:
         with task:
             task._renewer.set_backup(self.backup_slot, self.task_timeout or math.inf)
             try:
-                if self.task_timeout is None:
+                if self.task_timeout is None and self.group.grace_period is None:
                     result = self.handler(task)
                 else:
-                    result = TaskTimer(task, self.task_timeout).call_handler(self.handler)
+                    timeout = self.task_timeout or math.inf
+                    timer = TaskTimer(task, timeout, self.group.is_grace_period_over)
+                    result = timer.call_handler(self.handler)
                 if _is_deferred_work(result):
                     if inspect.iscoroutine(result):
                         result.close()

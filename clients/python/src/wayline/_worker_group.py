@@ -1,5 +1,6 @@
 """What the loops of one `Queue.run_worker` call share: their threads, stop and backoff."""
 
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -13,8 +14,10 @@ _STOP_POLL_INTERVAL = 0.25
 
 
 class WorkerGroup:
-    def __init__(self, is_stopping: Callable[[], bool]) -> None:
+    def __init__(self, is_stopping: Callable[[], bool], grace_period: float | None) -> None:
         self._is_stopping = is_stopping
+        self.grace_period = grace_period
+        self._stopped_at = math.inf
         self._errors: list[BaseException] = []
         # The messages that failed since the last success. One that fails repeatedly counts once.
         self._failed_message_ids: set[str] = set()
@@ -51,6 +54,13 @@ class WorkerGroup:
 
     def is_active(self) -> bool:
         return not self._is_stopping() and not self._errors
+
+    def is_grace_period_over(self) -> bool:
+        """The period counts from the first call after the stop."""
+        if self.grace_period is None or self.is_active():
+            return False
+        self._stopped_at = min(self._stopped_at, read_clock())
+        return read_clock() >= self._stopped_at + self.grace_period
 
     def pause_loop(self, duration: float) -> None:
         """Sleeps for `duration` seconds, or until the group stops."""

@@ -59,11 +59,12 @@ class Queue(Wrapper[_queue.Queue]):
         stop: asyncio.Event | None = None,
         concurrency: int = 1,
         task_timeout: float | None = None,
+        grace_period: float | None = None,
     ) -> None:
         """Awaits `handler` for each task. It is cancelled at a loss and at `task_timeout`.
 
-        Setting `stop` lets the running handlers finish. Cancelling this coroutine cancels them,
-        and refunds their attempts.
+        Setting `stop` lets the running handlers finish, within any `grace_period`. Its end, or
+        cancelling this coroutine, cancels them and refunds their attempts.
         """
         loop = asyncio.get_running_loop()
         cancelled = threading.Event()
@@ -76,7 +77,7 @@ class Queue(Wrapper[_queue.Queue]):
 
         result = start_thread(
             lambda: self._blocking._run_worker(
-                call_handler, visibility, is_stopping, concurrency, task_timeout
+                call_handler, visibility, is_stopping, concurrency, task_timeout, grace_period
             )
         )
         try:

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Worker implements AutoCloseable {
   private static final Logger LOGGER = System.getLogger(Worker.class.getName());
+  private static final Duration REFUND_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_WAIT = Duration.ofMillis(Limits.MAX_WAIT_MILLIS);
 
   private final WorkQueue queue;
@@ -41,6 +43,7 @@ public final class Worker implements AutoCloseable {
   private final List<WorkerThread> threads;
   private final AtomicReference<@Nullable Throwable> fatalFailure = new AtomicReference<>();
   private volatile boolean stopping;
+  private volatile boolean isGracePeriodOver;
 
   private Worker(Builder builder) {
     queue = builder.queue;
@@ -61,6 +64,23 @@ public final class Worker implements AutoCloseable {
   public void stop() {
     stopping = true;
     threads.forEach(WorkerThread::interruptPoll);
+  }
+
+  /**
+   * Stops the worker, as a shutdown hook should. Handlers that finish within {@code gracePeriod}
+   * are completed. The others are interrupted, and their attempts are refunded once they return,
+   * for which this method waits up to 10 seconds more.
+   */
+  public void drain(Duration gracePeriod) {
+    stop();
+    try {
+      joinThreads(gracePeriod);
+      isGracePeriodOver = true;
+      threads.forEach(WorkerThread::interruptHandler);
+      joinThreads(REFUND_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /**
@@ -95,6 +115,14 @@ public final class Worker implements AutoCloseable {
   private void joinThreads() throws InterruptedException {
     for (Thread thread : threads) {
       thread.join();
+    }
+  }
+
+  private void joinThreads(Duration timeout) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (Thread thread : threads) {
+      TimeUnit.NANOSECONDS.timedJoin(
+          thread, TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - startNanos));
     }
   }
 
@@ -154,6 +182,7 @@ public final class Worker implements AutoCloseable {
     private final Object pollLock = new Object();
     private boolean polling;
     private boolean hasLastAttemptFailed;
+    private volatile @Nullable ReceivedMessage currentMessage;
 
     WorkerThread(int index) {
       super("wayline-worker-" + index);
@@ -179,20 +208,47 @@ public final class Worker implements AutoCloseable {
     }
 
     private Optional<ReceivedMessage> processMessage(ReceivedMessage message) {
+      currentMessage = message;
+      if (isGracePeriodOver) {
+        refundAttempt(message);
+        return Optional.empty();
+      }
       try {
         Optional<ReceivedMessage> next = handleAndComplete(threadQueue, message);
         failureBackoff.recordSuccess();
         return next;
       } catch (CancellationException e) {
-        // Closing a lost message refunds its attempt.
-        LOGGER.log(
-            Level.WARNING, describeAttempt(message) + " was cancelled because its lease was lost");
+        if (isGracePeriodOver) {
+          refundAttempt(message);
+        } else {
+          // Closing a lost message refunds its attempt.
+          LOGGER.log(
+              Level.WARNING,
+              describeAttempt(message) + " was cancelled because its lease was lost");
+        }
       } catch (Exception | Error e) {
         failAttempt(
             message, e instanceof ExecutionException ? Objects.requireNonNull(e.getCause()) : e);
         hasLastAttemptFailed = true;
       }
       return Optional.empty();
+    }
+
+    /** Waits for the reply, because the process is about to exit. */
+    private void refundAttempt(ReceivedMessage message) {
+      try {
+        message.refundAttempt(Duration.ZERO, "the worker was stopped");
+      } catch (InterruptedException e) {
+        // Closing the message repeats the request.
+      }
+    }
+
+    /** A completion that has been sent goes on. */
+    void interruptHandler() {
+      ReceivedMessage message = currentMessage;
+      if (message != null) {
+        message.renewer.reportLoss();
+      }
     }
 
     void interruptPoll() {

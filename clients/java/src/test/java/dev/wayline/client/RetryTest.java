@@ -14,6 +14,8 @@ import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.RenewResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.client.FakeServer.OpenCall;
@@ -25,6 +27,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -238,6 +241,30 @@ final class RetryTest extends ClientTestBase {
 
     // Without the budget, each call would make about five retries.
     assertThat(server.requests.size() - 2_000).isBetween(100, 800);
+  }
+
+  @Test
+  void renewalsAreRetriedOutsideTheBudget() throws Exception {
+    AtomicInteger attemptCount = new AtomicInteger();
+    server.setHandler(
+        Request.OperationCase.RENEW,
+        request ->
+            attemptCount.incrementAndGet() % 2 == 1
+                ? Response.newBuilder()
+                    .setFailure(Failure.newBuilder().setCode(FailureCode.OVERLOADED))
+                : Response.newBuilder().setRenew(RenewResponse.getDefaultInstance()));
+    WaylineClient client = createClient();
+    Request renewal =
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey("key")).build();
+
+    // The budget would end after about 25 retries, and the next call would time out in its window.
+    for (int index = 0; index < 35; index++) {
+      CompletableFuture<Reply> reply = new CompletableFuture<>();
+      client
+          .getExchangeClient()
+          .send(renewal, index == 0 ? MINUTE : Duration.ofSeconds(5), reply::complete);
+      assertThat(reply.get().response().hasRenew()).isTrue();
+    }
   }
 
   @Test

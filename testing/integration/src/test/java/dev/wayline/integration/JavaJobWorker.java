@@ -33,13 +33,16 @@ public final class JavaJobWorker {
    */
   public static void main(String[] arguments) throws InterruptedException {
     WaylineClient client = new WaylineClient(System.getenv("WAYLINE_ENDPOINTS"));
-    Worker.newBuilder(client.getQueue(arguments[0]), message -> runJob(arguments[0], message))
-        .setVisibility(Duration.ofSeconds(Long.parseLong(arguments[1])))
-        .setConcurrency(Integer.parseInt(arguments[2]))
-        .setTaskTimeout(Duration.ofSeconds(Long.parseLong(arguments[3])))
-        .allowSuspension()
-        .start()
-        .awaitTermination();
+    Worker worker =
+        Worker.newBuilder(client.getQueue(arguments[0]), message -> runJob(arguments[0], message))
+            .setVisibility(Duration.ofSeconds(Long.parseLong(arguments[1])))
+            .setConcurrency(Integer.parseInt(arguments[2]))
+            .setTaskTimeout(Duration.ofSeconds(Long.parseLong(arguments[3])))
+            .allowSuspension()
+            .start();
+    Duration gracePeriod = Duration.ofSeconds(Long.parseLong(System.getenv("GRACE_SECONDS")));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> worker.drain(gracePeriod)));
+    worker.awaitTermination();
   }
 
   private static Completion runJob(String queue, ReceivedMessage message)

@@ -82,10 +82,43 @@ class WorkerConformanceTest extends CliFixture {
     assertSecondAttemptCompletes();
   }
 
-  /** A Java worker has no interruption: it lets its handlers finish. */
   @ParameterizedTest
-  @EnumSource(names = {"CLI", "PYTHON", "ASYNCIO"})
+  @EnumSource
+  void gracefulRestartsDuringAHealthyTaskUseNoAttempt(WorkerProgram program) throws Exception {
+    shell.setVariable("GRACE_SECONDS", 1);
+    Shell.Script worker = startLongJob(program);
+
+    for (int startCount : List.of(2, 3)) {
+      shell.sendSignal(worker, "TERM");
+      worker.awaitResult();
+      worker = program.startWorker(shell, queue.name(), VISIBILITY, 1, HOUR);
+      waitUntil("start " + startCount, () -> queue.readStartedSteps("long").size() == startCount);
+    }
+
+    assertThat(queue.finishJobs()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void taskThatEndsInTheGracePeriodIsCommitted(WorkerProgram program) throws Exception {
+    shell.setVariable("GRACE_SECONDS", HOUR.toSeconds());
+    Shell.Script worker = startLongJob(program);
+
+    shell.sendSignal(worker, "TERM");
+    assertThat(worker.process().waitFor(Duration.ofSeconds(1)))
+        .as("the worker has exited")
+        .isFalse();
+
+    assertThat(queue.finishJobs()).isZero();
+    worker.awaitResult();
+    assertThat(queue.readStartedSteps("long")).containsExactly(0);
+    assertThat(queue.readLastCompletedStep("long")).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void interruptionUsesNoAttempt(WorkerProgram program) throws Exception {
+    shell.setVariable("GRACE_SECONDS", 1);
     queue.setMaxAttempts(1);
     Shell.Script worker = startLongJob(program);
 

@@ -7,7 +7,7 @@ import java.time.Duration;
 /** The job of {@link JavaJobWorker} in a worker process of each client. */
 enum WorkerProgram {
   CLI(
-      "wayline work $1 --visibility $2s --concurrency $3 --task-timeout $4s -- sh \"$JOBS/job.sh\""),
+      "wayline work $1 --visibility $2s --concurrency $3 --task-timeout $4s --grace-period ${GRACE_SECONDS}s -- sh \"$JOBS/job.sh\""),
   JAVA("\"$JAVA\" -XX:TieredStopAtLevel=1 -Xmx128m " + JavaJobWorker.class.getName() + " \"$@\""),
   PYTHON("\"$PYTHON\" \"$JOBS/worker.py\" blocking \"$@\""),
   ASYNCIO("\"$PYTHON\" \"$JOBS/worker.py\" asyncio \"$@\"");
@@ -28,7 +28,7 @@ enum WorkerProgram {
     shell.setVariable("PYTHON", Shell.REPOSITORY.resolve(".tools/python-runtime/bin/python"));
     shell.setVariable("PYTHONPATH", Shell.REPOSITORY.resolve("clients/python/src"));
     return shell.startScript(
-        "set -- %s %d %d %d; exec %s"
+        "export GRACE_SECONDS=${GRACE_SECONDS:-10}; set -- %s %d %d %d; exec %s"
             .formatted(
                 queue, visibility.toSeconds(), concurrency, taskTimeout.toSeconds(), command));
   }
