@@ -9,6 +9,7 @@ import dev.wayline.bench.group.SharedHistory;
 import dev.wayline.bench.group.Supervisor;
 import dev.wayline.bench.load.BulkPhases;
 import dev.wayline.bench.load.ConnectionPool;
+import dev.wayline.bench.load.FanIn;
 import dev.wayline.bench.load.Generator;
 import dev.wayline.bench.load.InitialTasks;
 import dev.wayline.bench.load.Topology;
@@ -111,10 +112,15 @@ final class BenchRun {
       try (BulkPhases preload = new BulkPhases(generator, endpoints, counters)) {
         preload.runPreload();
       }
-      if (workload.initialTasks() > 0) {
-        enqueueInitialTasks();
+      try (FanIn fanIn = options.usesGroup ? generator.startFanIn(endpoints, counters) : null) {
+        if (workload.initialTasks() > 0) {
+          enqueueInitialTasks();
+        }
+        trial = runTrials();
+        if (fanIn != null) {
+          fanIn.addFigures(report);
+        }
       }
-      trial = runTrials();
       audit = runAudit();
     }
     if (timeline != null) {

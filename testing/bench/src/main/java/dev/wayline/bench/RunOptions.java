@@ -59,6 +59,9 @@ final class RunOptions {
           "Tasks that a worker takes in one dequeue, and runs at the same time. Default: ${DEFAULT-VALUE}.")
   int taskBatchSize = 1;
 
+  @Option(names = "--group", description = "Puts all tasks in one group, and times its follow-up.")
+  boolean usesGroup;
+
   @Option(names = "--seed", paramLabel = "N", description = "Overrides the file's seed.")
   @Nullable Long seed;
 
@@ -141,6 +144,9 @@ final class RunOptions {
         "--task-batch is %s; it must be from 1 to %s",
         taskBatchSize,
         Limits.MAX_BATCH_COUNT);
+    checkArgument(
+        !usesGroup || (api == Api.TASKS && !findsMaximum),
+        "--group needs --api tasks, and excludes --find-max");
     Workload file = WorkloadReader.readWorkload(workloadFile);
     checkArgument(
         !findsMaximum || file.getPeakCyclesPerSecond() + file.queues().enqueuesPerSecond() > 0,

@@ -70,6 +70,7 @@ public final class JobCycleModel {
     producer = new ModelProducer(client, TASK_QUEUE);
     client.scheduler.runForMillis(15_000);
     simulation.cluster.getStore().setFaults(Faults.TYPICAL.withHistory(5000));
+    options.pipeline.prepareQueue(simulation.clients, TASK_QUEUE);
     if (options.initialTaskCount > 0) {
       storeInitialTasks();
     }
@@ -93,6 +94,12 @@ public final class JobCycleModel {
     JobCycleModel model = new JobCycleModel(options);
     for (int second = 0; second < options.durationSeconds; second += 5) {
       System.out.println(Maps.transformValues(model.measureFigures(5), "%.5g"::formatted));
+    }
+    if (options.pipeline.usesGroup) {
+      model.setRateFactor(0);
+      // The last enqueues end meanwhile.
+      model.client.scheduler.runForMillis(5_000);
+      System.out.println(options.pipeline.finishGroup(model.simulation.clients, model.client));
     }
   }
 
@@ -141,6 +148,9 @@ public final class JobCycleModel {
   }
 
   private void enqueueBatch() {
+    if (options.rateFactor == 0) {
+      return;
+    }
     int taskCount = options.enqueueBatchSize;
     double meanIntervalMicros = 1e6 * taskCount / (options.cyclesPerSecond * options.rateFactor);
     client.scheduler.schedule(
@@ -156,7 +166,7 @@ public final class JobCycleModel {
 
   private List<NewMessage> drawTasks(int taskCount) {
     return Stream.generate(
-            () -> NewMessage.newBuilder().setKey(drawKey()).setBody(client.createBody()).build())
+            () -> options.pipeline.newTask().setKey(drawKey()).setBody(client.createBody()).build())
         .limit(taskCount)
         .toList();
   }

@@ -22,6 +22,7 @@ final class ModelClient {
   final RandomSource random;
   final ModelFigures figures;
   private final Cluster cluster;
+  long lastCompletionMillis;
 
   ModelClient(Simulation simulation) {
     scheduler = simulation.scheduler;

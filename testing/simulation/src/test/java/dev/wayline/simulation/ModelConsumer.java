@@ -153,6 +153,7 @@ final class ModelConsumer {
     }
 
     private void recordCycle() {
+      client.lastCompletionMillis = client.scheduler.getMillis();
       long creationMillis = ModelClient.readCreationMillis(task);
       long dequeueMillis =
           deliveryMillis - Math.max(idleStartMillis, creationMillis + ENQUEUE_ALLOWANCE_MILLIS);

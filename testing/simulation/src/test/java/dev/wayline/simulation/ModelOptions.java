@@ -42,6 +42,8 @@ final class ModelOptions {
   @Option(names = "--initial-tasks", description = "Stored before a restart and the first worker.")
   int initialTaskCount;
 
+  @CommandLine.Mixin ModelPipeline pipeline = new ModelPipeline();
+
   @Option(names = "--seconds")
   int durationSeconds = 30;
 

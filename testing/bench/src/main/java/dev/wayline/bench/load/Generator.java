@@ -22,8 +22,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What all logical clients of one process share, from the preload to the audit. */
 public final class Generator implements AutoCloseable {
@@ -57,6 +59,11 @@ public final class Generator implements AutoCloseable {
   final EventLoops eventLoops;
   final Credentials credentials;
   final PrintWriter log;
+
+  /** When the last successful completion was sent. */
+  final LongAccumulator lastCompletionMicros = new LongAccumulator(Math::max, 0);
+
+  @Nullable FanIn fanIn;
   private final Set<String> loggedFailures = ConcurrentHashMap.newKeySet();
 
   /** The services of the process that a generator runs in. */
@@ -94,6 +101,12 @@ public final class Generator implements AutoCloseable {
     queueDistribution = workload.queues().createDistribution();
   }
 
+  /** Makes all later tasks join one group. */
+  public FanIn startFanIn(List<String> endpoints, IntervalCounters counters) {
+    fanIn = new FanIn(this, endpoints, counters);
+    return fanIn;
+  }
+
   /** Returns this generator's share of {@code queues}. */
   List<Topology.QueueSpec> selectOwned(List<Topology.QueueSpec> queues) {
     return IntStream.range(0, queues.size())
@@ -120,6 +133,7 @@ public final class Generator implements AutoCloseable {
   NewMessage createTask(Payloads.Header header, RandomGenerator random) {
     return NewMessage.newBuilder()
         .setBody(payloads.createMessage(header, workload.queues().messageBytes().drawValue(random)))
+        .setGroup(fanIn == null ? "" : fanIn.getName())
         .setKey(api == Api.TASKS ? topology.formatJobKey(header.keyIndex()) : "")
         .build();
   }

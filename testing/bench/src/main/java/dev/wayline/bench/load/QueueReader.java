@@ -109,6 +109,9 @@ final class QueueReader {
     long startMicros = generator.clock.getMicros();
     Reply reply =
         session.runComplete(Request.newBuilder().setComplete(complete).build(), task, stagedSha256);
+    if (reply.response().hasComplete()) {
+      generator.lastCompletionMicros.accumulate(startMicros);
+    }
     retainBatch(readBatch(reply.response().getComplete().getNext(), reply, startMicros));
     return reply;
   }

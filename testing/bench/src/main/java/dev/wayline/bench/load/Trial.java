@@ -84,6 +84,9 @@ public final class Trial {
     releaseCrashedAttempts();
     generator.group.awaitBarrier();
 
+    if (generator.fanIn != null) {
+      generator.fanIn.closeGroup();
+    }
     // The audit reports a queue that is left with messages.
     QueueDrain drain = new QueueDrain(generator, sessions);
     drain.awaitDrain(generator.topology.taskQueues(), 0);
