@@ -217,7 +217,7 @@ final class MessageChecks {
   /** Returns {@code purges} without the deletions of other messages. */
   private static List<Event> selectPurges(History history, Collection<Event> purges) {
     Set<Integer> idHashes = new HashSet<>(List.of(0));
-    Set<Integer> queueHashes = new HashSet<>();
+    Set<Integer> queueHashes = new HashSet<>(List.of(0));
     for (Event event : history.getEvents()) {
       idHashes.add(event.getMessageIdHash());
       queueHashes.add(event.getQueueHash());
