@@ -240,9 +240,11 @@ final class Claimer {
   /** Returns the decision on {@code candidate}, and performs it unless it is a {@link Claim}. */
   private Decision resolveCandidate(Candidate candidate) {
     TakenMessage message = candidate.message;
-    if (partition.groups.isCancelled(message.entry())
-        && partition.findDelivery(message.getSequence()) instanceof Entry cancelled
-        && backlog.tryRemoveDelivery(cancelled)) {
+    Entry cancelled =
+        partition.groups.isCancelled(message.entry())
+            ? partition.findDelivery(message.getSequence())
+            : null;
+    if (cancelled != null && backlog.tryRemoveDelivery(cancelled)) {
       root.requestCommit();
     }
     Decision decision =

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
@@ -20,6 +23,7 @@ import dev.wayline.store.backup.Progress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
@@ -88,7 +92,7 @@ final class BackupTest {
 
   @Test
   void damagedObjectFailsEitherCommand() {
-    Run run = new Run(3);
+    Run run = new Run(3, BackupTest::storeChunkedValue);
     run.backUp();
     for (MemoryStore store : List.of(run.bucket, run.backup)) {
       store.objects.replaceAll(
@@ -119,6 +123,20 @@ final class BackupTest {
     assertThatThrownBy(run::backUp).hasMessageContaining("during the backup");
   }
 
+  /** A random workload need not leave any data object. */
+  private static void storeChunkedValue(Clients clients) {
+    long token =
+        clients
+            .createCall(AcquireRequest.newBuilder().setKey("large"))
+            .awaitSuccess()
+            .getAcquire()
+            .getToken();
+    ByteString value = clients.createPayload(2 * Limits.MAX_INLINE_STATE_BYTES);
+    clients
+        .createCall(PutStateRequest.newBuilder().setKey("large").setToken(token).setData(value))
+        .awaitSuccess();
+  }
+
   private static final class Run {
     final MemoryStore bucket = new MemoryStore();
     final MemoryStore backup = new MemoryStore();
@@ -128,10 +146,15 @@ final class BackupTest {
     private final Workload workload;
 
     Run(int seed) {
+      this(seed, _ -> {});
+    }
+
+    Run(int seed, Consumer<Clients> prepareBucket) {
       RandomSource random = new RandomSource(seed);
       simulation = new Simulation(random, Scenario.draw(random).withStateBytes(64 << 20), null);
       VirtualScheduler scheduler = simulation.scheduler;
       workload = new Workload(scheduler, simulation.clients);
+      prepareBucket.accept(simulation.clients);
       workload.start();
       scheduler.runForMillis(random.nextInt(5_000, 30_000));
       copyObjects(bucket.staleObjects);
