@@ -3,27 +3,34 @@
 import os
 import socket
 import ssl
-from collections.abc import Iterable
+import warnings
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from . import _state
 from ._backup import Backup
 from ._caller import Caller, Request
 from ._clock import read_clock
-from ._errors import LeaseHeldError, LeaseLostError
+from ._errors import LeaseHeldError, LeaseLostError, NotModifiedError
 from ._group import Group
 from ._lease import Lease
 from ._models import (
+    KeyInfo,
+    KeyPolicy,
     LeaseInfo,
     QueueSettings,
     State,
     StateInfo,
+    parse_key_info,
+    parse_key_policy,
     parse_lease_info,
     parse_queue_settings,
+    parse_state_info,
 )
 from ._protocol import (
     DEFAULT_RESUME_TIMEOUT,
     DEFAULT_TTL,
+    MAX_KEY_PAGE_SIZE,
     Json,
     compute_expiry,
     compute_wait_deadline,
@@ -117,16 +124,64 @@ class Client:
         """Fences the holder of `token` at once. `key` is free when its lease would have ended."""
         self._caller.call_json(Request("POST", "/v1/leases/revoke", {"key": key, "token": token}))
 
-    def read_state(self, key: str) -> State | None:
-        """Returns the newest state of `key`, or None if it has none. It needs no lease."""
-        return _state.read_state(self._caller, key)
+    def read_state(self, key: str, *, version: int | None = None) -> State | None:
+        """Returns the newest state of `key`, or its `version`, or None. It needs no lease."""
+        return _state.read_state(self._caller, key, selection={"version": version})
 
-    def download_state(self, key: str, path: str | os.PathLike[str]) -> StateInfo | None:
-        """Streams the newest state of `key` to a file that replaces `path` once it is verified.
+    def download_state(
+        self, key: str, path: str | os.PathLike[str], *, version: int | None = None
+    ) -> StateInfo | None:
+        """Streams what `read_state` reads to a file that replaces `path` once it is verified.
 
         `path` stays as it is after a failure, and if `key` has no state, which returns None.
         """
-        return _state.download_state(self._caller, key, path)
+        return _state.download_state(self._caller, key, path, selection={"version": version})
+
+    def wait_for_state(
+        self, key: str, *, after_version: int = 0, wait: float | None = None
+    ) -> State | None:
+        """Returns a state of `key` newer than `after_version`, or None if it was deleted since.
+
+        Waits without limit, or for `wait` seconds before it raises `NotModifiedError`.
+        """
+        deadline = compute_wait_deadline(wait)
+        while True:
+            selection = {"after_version": after_version, "wait_ms": compute_wait_ms(deadline)}
+            try:
+                return _state.read_state(self._caller, key, selection=selection)
+            except NotModifiedError:
+                if read_clock() >= deadline:
+                    raise
+
+    def list_state_versions(self, key: str) -> list[StateInfo]:
+        """Returns the present state and the earlier ones that its policy keeps, newest first."""
+        response = self._caller.call_json(Request("GET", "/v1/state/versions", {"key": key}))
+        return [parse_state_info(fields) for fields in response.get("versions", ())]
+
+    def list_keys(self, prefix: str = "", *, held: bool | None = None) -> Iterator[KeyInfo]:
+        """Yields the keys that start with `prefix`, in order. It reads one page at a time."""
+        for page in self._list_key_pages(prefix, held):
+            yield from page
+
+    def put_key_policy(
+        self, prefix: str, *, history_count: int = 0, retention: float | None = None
+    ) -> None:
+        """Replaces the policy of `prefix`: the earlier versions to keep, and the seconds of
+        idleness after which a key is removed with its state.
+        """
+        fields: Json = {"prefix": prefix, "history_count": history_count}
+        if retention is not None:
+            fields["retention_ms"] = encode_ttl("retention", retention)
+        self._caller.call_json(Request("PUT", "/v1/key-policies", fields))
+
+    def list_key_policies(self) -> dict[str, KeyPolicy]:
+        """Returns each policy by its prefix."""
+        policies = self._caller.call_json(Request("GET", "/v1/key-policies")).get("policies", ())
+        return {fields.get("prefix", ""): parse_key_policy(fields) for fields in policies}
+
+    def delete_key_policy(self, prefix: str) -> None:
+        """Raises `NotFoundError` unless a policy has exactly this `prefix`."""
+        self._caller.call_json(Request("DELETE", "/v1/key-policies", {"prefix": prefix}))
 
     def get_queue(self, name: str) -> Queue:
         """Returns a handle for the queue `name`, without a request."""
@@ -161,6 +216,18 @@ class Client:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _list_key_pages(self, prefix: str, held: bool | None) -> Iterator[list[KeyInfo]]:
+        fields: Json = {"prefix": prefix, "held": held, "page_size": MAX_KEY_PAGE_SIZE}
+        while True:
+            page = self._caller.call_json(Request("GET", "/v1/keys", fields))
+            if page.get("incomplete"):
+                message = "the scan after the upgrade has not ended, so older keys may be missing"
+                warnings.warn(message, RuntimeWarning, stacklevel=3)
+            yield [parse_key_info(key) for key in page.get("keys", ())]
+            if not page.get("next_page_token"):
+                return
+            fields["page_token"] = page["next_page_token"]
 
     def _get_owner(self) -> str:
         return self._owner or f"{socket.gethostname()}:{os.getpid()}"

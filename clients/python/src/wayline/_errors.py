@@ -42,6 +42,10 @@ class GroupClosedError(WaylineError):
     """The group accepts no such message any more, or has finished and cannot be cancelled."""
 
 
+class NotModifiedError(WaylineError):
+    """No newer state was written before the wait ended."""
+
+
 class InvalidRequestError(WaylineError):
     """An argument is invalid or past a limit, or `request_id` was used for another request."""
 
@@ -64,6 +68,7 @@ _ERROR_TYPES = {
     "SUPERSEDED": VersionMismatchError,
     "NOT_FOUND": NotFoundError,
     "GROUP_CLOSED": GroupClosedError,
+    "NOT_MODIFIED": NotModifiedError,
     "INVALID_ARGUMENT": InvalidRequestError,
     "TOO_LARGE": InvalidRequestError,
     "REQUEST_ID_CONFLICT": InvalidRequestError,

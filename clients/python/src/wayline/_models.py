@@ -44,6 +44,28 @@ class LeaseInfo:
 
 
 @dataclass(frozen=True)
+class KeyInfo:
+    """A listed key. The other fields may be stale; `version` is 0 if the key has no state."""
+
+    key: str
+    held: bool
+    owner: str
+    token: int
+    version: int
+    size: int
+    # Set, in place of the other fields, if the key's stored object is damaged.
+    error: str = ""
+
+
+@dataclass(frozen=True)
+class KeyPolicy:
+    """The history and the expiry of the keys with a prefix. A `retention` of None never ends."""
+
+    history_count: int
+    retention: float | None
+
+
+@dataclass(frozen=True)
 class NewMessage:
     """A message to enqueue. With a `key` it is a task.
 
@@ -233,6 +255,29 @@ def parse_lease_info(fields: Json) -> LeaseInfo:
         remaining=fields.get("remaining_ms", 0) / 1000,
         waiter_count=fields.get("waiter_count", 0),
         revoked=fields.get("revoked", False),
+    )
+
+
+def parse_state_info(fields: Json) -> StateInfo:
+    return StateInfo(int(fields["version"]), int(fields.get("size", 0)), fields["sha256"])
+
+
+def parse_key_info(fields: Json) -> KeyInfo:
+    return KeyInfo(
+        key=fields["key"],
+        held=fields.get("held", False),
+        owner=fields.get("owner", ""),
+        token=int(fields.get("token", 0)),
+        version=int(fields.get("version", 0)),
+        size=int(fields.get("size", 0)),
+        error=fields.get("error", {}).get("message", ""),
+    )
+
+
+def parse_key_policy(fields: Json) -> KeyPolicy:
+    return KeyPolicy(
+        history_count=fields.get("history_count", 0),
+        retention=int(fields.get("retention_ms", 0)) / 1000 or None,
     )
 
 

@@ -13,7 +13,7 @@ from typing import BinaryIO, TypeVar
 
 from ._caller import FIRST_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT, Caller, Request
 from ._errors import DataCorruptedError, InvalidRequestError, NotFoundError
-from ._models import State, StateInfo
+from ._models import State, StateInfo, parse_state_info
 from ._protocol import MAX_INLINE_STATE_BYTES, MAX_STATE_BYTES, Json
 from ._transport import CHUNK_BYTES, Response
 
@@ -71,29 +71,44 @@ def put_state(caller: Caller, upload: Upload, fields: Json) -> Json:
     )
 
 
-def read_state(caller: Caller, key: str, *, is_resumable: bool = False) -> State | None:
+def read_state(
+    caller: Caller, key: str, *, is_resumable: bool = False, selection: Json | None = None
+) -> State | None:
+    """`selection` has the request's further fields, which choose a version."""
+
     def read_response(response: Response) -> State:
         buffer = io.BytesIO()
         info = _copy_verified(key, response, buffer)
         return State(info.version, info.size, info.sha256, buffer.getvalue())
 
-    return _get_state(caller, key, is_resumable, read_response)
+    return _get_state(caller, key, selection, is_resumable, read_response)
 
 
 def download_state(
-    caller: Caller, key: str, path: str | os.PathLike[str], *, is_resumable: bool = False
+    caller: Caller,
+    key: str,
+    path: str | os.PathLike[str],
+    *,
+    is_resumable: bool = False,
+    selection: Json | None = None,
 ) -> StateInfo | None:
     def read_response(response: Response) -> StateInfo:
         with replace_file(path) as file:
             return _copy_verified(key, response, file)
 
-    return _get_state(caller, key, is_resumable, read_response)
+    return _get_state(caller, key, selection, is_resumable, read_response)
 
 
 def _get_state(
-    caller: Caller, key: str, is_resumable: bool, read_response: Callable[[Response], _T]
+    caller: Caller,
+    key: str,
+    selection: Json | None,
+    is_resumable: bool,
+    read_response: Callable[[Response], _T],
 ) -> _T | None:
-    request = Request("GET", "/v1/state", {"key": key}, is_resumable=is_resumable)
+    request = Request(
+        "GET", "/v1/state", {"key": key, **(selection or {})}, is_resumable=is_resumable
+    )
     try:
         return caller.send_request(request, read_response)[0]
     except NotFoundError:
@@ -123,12 +138,12 @@ def parse_granted_state(key: str, grant: Json) -> StateInfo | None:
     """Returns the state that came with `grant`: a `State` if its bytes came too."""
     if not (fields := grant.get("state")):
         return None
-    version, size, sha256 = int(fields["version"]), int(fields.get("size", 0)), fields["sha256"]
+    info = parse_state_info(fields)
     if fields.get("data") is None:
-        return StateInfo(version, size, sha256)
+        return info
     data = binascii.a2b_base64(fields["data"])
-    _verify_sha256(key, hashlib.sha256(data).hexdigest(), sha256)
-    return State(version, size, sha256, data)
+    _verify_sha256(key, hashlib.sha256(data).hexdigest(), info.sha256)
+    return State(info.version, info.size, info.sha256, data)
 
 
 def _copy_verified(key: str, response: Response, destination: BinaryIO) -> StateInfo:

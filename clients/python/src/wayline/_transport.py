@@ -96,6 +96,8 @@ class Response:
 
     def read_failure(self) -> AttemptError:
         body = self._parse_body() or {}
+        if self._response.status == http.client.NOT_MODIFIED:  # It cannot have a body.
+            return AttemptError(create_error("the key has no newer state", "NOT_MODIFIED"))
         if "code" in body and "outcome" in body:
             code = "OUTCOME_UNKNOWN" if body["outcome"] == "unknown" else body["code"]
             return AttemptError(create_error(body.get("message", ""), code), body)

@@ -2,11 +2,11 @@
 
 import asyncio
 import threading
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import Any
 
 from .. import _client, _group, _lease, _queue, _task
-from .._models import Message
+from .._models import KeyInfo, Message
 from .._protocol import DEFAULT_TTL
 from ._lease import Lease, Task
 from ._threads import Wrapper, run_call, start_thread, wrap_method
@@ -111,6 +111,11 @@ class Client(Wrapper[_client.Client]):
     revoke_lease = wrap_method(_client.Client.revoke_lease)
     read_state = wrap_method(_client.Client.read_state)
     download_state = wrap_method(_client.Client.download_state)
+    wait_for_state = wrap_method(_client.Client.wait_for_state)
+    list_state_versions = wrap_method(_client.Client.list_state_versions)
+    put_key_policy = wrap_method(_client.Client.put_key_policy)
+    list_key_policies = wrap_method(_client.Client.list_key_policies)
+    delete_key_policy = wrap_method(_client.Client.delete_key_policy)
     list_queues = wrap_method(_client.Client.list_queues)
     get_cluster_status = wrap_method(_client.Client.get_cluster_status)
 
@@ -122,6 +127,14 @@ class Client(Wrapper[_client.Client]):
                 lambda: self._blocking.lease(key, ttl=ttl, wait=wait), release=_lease.Lease.release
             )
         )
+
+    async def list_keys(
+        self, prefix: str = "", *, held: bool | None = None
+    ) -> AsyncIterator[KeyInfo]:
+        pages = self._blocking._list_key_pages(prefix, held)
+        while (page := await run_call(lambda: next(pages, None))) is not None:
+            for key in page:
+                yield key
 
     def get_queue(self, name: str) -> Queue:
         return Queue(self._blocking.get_queue(name))

@@ -61,6 +61,13 @@ public final class Limits {
   /** A group's status is kept this long after its end. An empty open group may be idle as long. */
   public static final int GROUP_RETENTION_MILLIS = 14 * 24 * 3_600_000;
 
+  public static final int DEFAULT_KEY_PAGE_SIZE = 100;
+  public static final int MAX_KEY_PAGE_SIZE = 1000;
+  public static final int MAX_KEY_POLICY_COUNT = 256;
+  public static final int MAX_HISTORY_COUNT = 100;
+  public static final long MIN_RETENTION_MILLIS = 1000;
+  public static final long MAX_RETENTION_MILLIS = 3650L * 24 * 3_600_000;
+
   /** A server answers an attempt within its {@code wait_ms} plus this time. */
   public static final int ATTEMPT_TIMEOUT_MILLIS = 10_000;
 

@@ -17,8 +17,20 @@ final class DurationConverter implements ITypeConverter<Duration> {
 
   private static final Pattern DURATION = Pattern.compile("(\\d+(?:\\.\\d+)?)(ms|s|m|h|d)");
 
+  /** Parses a retention, which alone has a 64-bit field. */
+  static final class RetentionConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      return parseDuration(text, Limits.MAX_RETENTION_MILLIS);
+    }
+  }
+
   @Override
   public Duration convert(String text) {
+    return parseDuration(text, Integer.MAX_VALUE);
+  }
+
+  private static Duration parseDuration(String text, long maxMillis) {
     if (text.equals("0")) {
       return Duration.ZERO;
     }
@@ -35,15 +47,13 @@ final class DurationConverter implements ITypeConverter<Duration> {
           case "h" -> 3_600_000;
           default -> 86_400_000;
         };
-    try {
-      return Duration.ofMillis(
-          new BigDecimal(matcher.group(1))
-              .multiply(BigDecimal.valueOf(unitMillis))
-              .intValueExact());
-    } catch (ArithmeticException _) {
+    BigDecimal millis = new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(unitMillis));
+    if (millis.stripTrailingZeros().scale() > 0
+        || millis.compareTo(BigDecimal.valueOf(maxMillis)) > 0) {
       throw new TypeConversionException(
-          "'" + text + "' is not a whole number of milliseconds up to " + Integer.MAX_VALUE);
+          "'" + text + "' is not a whole number of milliseconds up to " + maxMillis);
     }
+    return Duration.ofMillis(millis.longValue());
   }
 
   static int toMillis(Duration duration) {

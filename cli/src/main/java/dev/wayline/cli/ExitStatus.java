@@ -30,6 +30,7 @@ final class ExitStatus {
       case OVERLOADED, UNAVAILABLE -> 85;
       case OUTCOME_UNKNOWN -> 86;
       case DATA_CORRUPTED -> 87;
+      case NOT_MODIFIED -> 88;
       case FAILURE_CODE_UNSPECIFIED, UNRECOGNIZED -> ExitCode.SOFTWARE;
     };
   }

@@ -38,6 +38,8 @@ public final class Main {
       List.of(
           "lease",
           "state",
+          "key",
+          "key-policy",
           "queue",
           "group",
           "work",
@@ -148,6 +150,8 @@ public final class Main {
     return switch (name) {
       case "lease" -> LeaseCommand.class;
       case "state" -> StateCommand.class;
+      case "key" -> KeyCommand.class;
+      case "key-policy" -> KeyPolicyCommand.class;
       case "queue" -> QueueCommand.class;
       case "group" -> GroupCommand.class;
       case "work" -> WorkCommand.class;

@@ -6,17 +6,24 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.wayline.api.v1.DeleteStateRequest;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.ListStateVersionsResponse;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.PutStateResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.State;
+import dev.wayline.api.v1.StateVersion;
+import dev.wayline.client.Lease;
 import dev.wayline.client.Reply;
+import dev.wayline.client.StateSource;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,6 +49,27 @@ final class StateCommand extends ClientCommand {
     Optional<Long> value = Optional.empty();
   }
 
+  /** The options that select the version to read. */
+  static final class VersionSelection {
+    @Option(
+        names = "--version",
+        paramLabel = "N",
+        description = "Read this version from the key's history.")
+    Optional<Long> version = Optional.empty();
+
+    @Option(
+        names = "--after-version",
+        paramLabel = "N",
+        description = "Exit with 88 unless the state is newer; 0 accepts any state.")
+    Optional<Long> afterVersion = Optional.empty();
+
+    @Option(
+        names = "--wait",
+        paramLabel = "DURATION",
+        description = "How long to wait for a newer state. Default: 0.")
+    Duration wait = Duration.ZERO;
+  }
+
   @Command(
       name = "get",
       description = "Writes a key's verified state to standard output or a file.")
@@ -51,16 +79,15 @@ final class StateCommand extends ClientCommand {
               names = {"-o", "--output"},
               paramLabel = "FILE",
               description = "Write the value here, and print its version, size and digest.")
-          @Nullable Path outputFile)
+          @Nullable Path outputFile,
+      @Mixin VersionSelection selection)
       throws IOException, InterruptedException {
+    GetStateRequest.Builder request = GetStateRequest.newBuilder().setKey(key);
+    selection.version.ifPresent(request::setVersion);
+    selection.afterVersion.ifPresent(request::setAfterVersion);
     // A retry starts again and the digest is checked at the end, so no byte is output before then.
     Path download = Input.createTemporaryFile();
-    State state;
-    try (Progress progress = new Progress(getErrors())) {
-      Reply reply =
-          getClient().getExchangeClient().getState(key, () -> progress.openDownload(download));
-      state = reply.toOutcome().getOrThrow().getGetState();
-    }
+    State state = downloadState(request, selection.wait, download);
     if (outputFile != null) {
       try (OutputStream output = Files.newOutputStream(outputFile)) {
         Files.copy(download, output);
@@ -76,6 +103,50 @@ final class StateCommand extends ClientCommand {
           state.toBuilder().setData(Input.readBytes(download, MAX_JSON_STATE_BYTES)).build());
     } else {
       Files.copy(download, new FileOutputStream(FileDescriptor.out));
+    }
+  }
+
+  @Command(
+      name = "versions",
+      description = "Lists the stored versions of a key's state, newest first.")
+  void listVersions(@Parameters(paramLabel = "KEY") String key)
+      throws IOException, InterruptedException {
+    List<StateVersion> versions = getClient().listStateVersions(key).getOrThrow();
+    printResult(
+        ListStateVersionsResponse.newBuilder().addAllVersions(versions).build(),
+        () ->
+            Output.formatTable(
+                List.of("VERSION", "SIZE", "SHA256"),
+                versions,
+                version -> List.of(version.getVersion(), version.getSize(), version.getSha256())));
+  }
+
+  @Command(
+      name = "restore",
+      description = "Acquires a key, and writes an earlier state as a new version.")
+  void restoreState(
+      @Parameters(paramLabel = "KEY") String key,
+      @Option(
+              names = "--version",
+              required = true,
+              paramLabel = "N",
+              description = "A version that `state versions` lists.")
+          long version,
+      @Option(
+              names = "--wait",
+              paramLabel = "DURATION",
+              defaultValue = "0",
+              description = "How long to wait for the key. Default: 0.")
+          Duration wait)
+      throws IOException, InterruptedException {
+    // The download comes first, because the writes of the present holder can drop the version.
+    Path value = Input.createTemporaryFile();
+    downloadState(
+        GetStateRequest.newBuilder().setKey(key).setVersion(version), Duration.ZERO, value);
+
+    try (Lease lease =
+        getClient().acquireLease(key, DurationConverter.DEFAULT_TTL, wait).getOrThrow()) {
+      printResult(lease.releaseWithState(StateSource.of(value)).getOrThrow());
     }
   }
 
@@ -170,6 +241,17 @@ final class StateCommand extends ClientCommand {
     return option.value.equals(Optional.of(0L))
         ? Optional.of(getClient().getLease(key).getOrThrow().getStateVersion())
         : Optional.empty();
+  }
+
+  private State downloadState(GetStateRequest.Builder request, Duration wait, Path file)
+      throws IOException, InterruptedException {
+    try (Progress progress = new Progress(getErrors())) {
+      Reply reply =
+          getClient()
+              .getExchangeClient()
+              .getState(request.build(), wait, () -> progress.openDownload(file));
+      return reply.toOutcome().getOrThrow().getGetState();
+    }
   }
 
   private PutStateResponse uploadState(PutStateRequest.Builder request, Path source)

@@ -54,10 +54,17 @@ class AuthorizationTest {
   private static final String TOKEN_SUFFIX = "-0123456789abcdef";
   private static final ImmutableList<String> RIGHTS = ImmutableList.of("read", "write", "admin");
   private static final ImmutableSet<String> FILTERED_OPERATIONS =
-      ImmutableSet.of("list_queues", "get_cluster_status", "get_cluster_time", "get_routing_table");
+      ImmutableSet.of(
+          "list_queues",
+          "list_key_policies",
+          "get_cluster_status",
+          "get_cluster_time",
+          "get_routing_table");
   private static final ImmutableSet<String> ADMIN_OPERATIONS =
       ImmutableSet.of(
           "revoke",
+          "put_key_policy",
+          "delete_key_policy",
           "configure_queue",
           "purge_queue",
           "redrive_queue",
@@ -245,6 +252,26 @@ class AuthorizationTest {
   }
 
   @Test
+  void keyListingAndPoliciesOmitNamesOutOfScope() throws Exception {
+    assertThat(server.callHttp("GET /v1/keys", "", formatHeader("read")).status()).isEqualTo(200);
+    assertThat(server.node.requests.remove().getListKeys().getPrefix()).isEqualTo("key/");
+
+    Response policies =
+        TextFormat.parse(
+            "list_key_policies {policies {prefix: 'hidden'} policies {prefix: 'ke'} policies {prefix: 'key/a'}}",
+            Response.class);
+    server.node.responder = _ -> policies;
+    assertThat(server.callHttp("GET /v1/key-policies", "", formatHeader("read")).getText())
+        .contains("\"ke\"", "key/a")
+        .doesNotContain("hidden");
+    assertThat(
+            server
+                .callHttp("DELETE /v1/key-policies?prefix=ke", "", formatHeader("admin"))
+                .status())
+        .isEqualTo(403);
+  }
+
+  @Test
   void peerCallNeedsThePeerSecret() throws Exception {
     for (String secret : List.of("", "wrong", "admin" + TOKEN_SUFFIX, "secret")) {
       assertThat(server.node.peerCallThreads).isEmpty();
@@ -372,7 +399,8 @@ class AuthorizationTest {
 
   private static Request createRequest(FieldDescriptor operation, String key, String queue) {
     Message.Builder message = Request.newBuilder().newBuilderForField(operation);
-    Map<String, Object> values = Map.of("key", key, "queue", queue, "group", queue, "token", 1L);
+    Map<String, Object> values =
+        Map.of("key", key, "prefix", key, "queue", queue, "group", queue, "token", 1L);
     for (FieldDescriptor field : operation.getMessageType().getFields()) {
       if (values.containsKey(field.getName())) {
         message.setField(field, values.get(field.getName()));

@@ -137,6 +137,20 @@ class DrainTest {
     }
   }
 
+  @Test
+  void shutdownEndsAWaitForANewerState() throws Exception {
+    try (TestServer server = new TestServer();
+        RawHttp waiter = server.openHttp()) {
+      waiter.sendHeaders("GET /v1/state?key=k&after_version=1&wait_ms=60000");
+      waitUntil(() -> server.node.waitCount.get() == 1);
+
+      server.server.stop();
+
+      assertThat(waiter.readReply().status()).isEqualTo(503);
+      assertThat(server.node.waitCount).hasValue(0);
+    }
+  }
+
   private static Reply getLease(RawHttp http) {
     try {
       http.sendHeaders("GET /v1/leases?key=k");

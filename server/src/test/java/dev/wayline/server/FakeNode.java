@@ -193,6 +193,9 @@ final class FakeNode implements Node, Service {
   @Override
   public Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
     requests.add(Request.newBuilder().setGetState(request).build());
+    if (request.getWaitMs() > 0) {
+      return startWait(() -> {});
+    }
     ByteString value = states.get(request.getKey());
     if (value == null) {
       sink.onFailure(createFailure(FailureCode.NOT_FOUND).getFailure());

@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
@@ -98,9 +99,34 @@ public final class ExchangeClient implements AutoCloseable {
   /** With {@code isResumable}, it is retried for as long as {@link #sendResumable}. */
   public Reply getState(String key, StateSink sink, boolean isResumable)
       throws IOException, InterruptedException {
+    return getState(GetStateRequest.newBuilder().setKey(key).build(), sink, isResumable);
+  }
+
+  /**
+   * As {@link #getState(String, StateSink)}, for any {@code request}. With {@code after_version},
+   * it waits for up to {@code wait}, of any length, and then fails with {@code NOT_MODIFIED}.
+   */
+  public Reply getState(GetStateRequest request, Duration wait, StateSink sink)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      int waitMillis =
+          Math.min(Durations.computeWaitMillis(wait, startNanos), StateTransfers.MAX_WAIT_MILLIS);
+      Reply reply =
+          getState(
+              request.toBuilder().setWaitMs(waitMillis).build(), sink, /* isResumable= */ false);
+      if (reply.response().getFailure().getCode() != FailureCode.NOT_MODIFIED
+          || Durations.computeWaitMillis(wait, startNanos) == 0) {
+        return reply;
+      }
+    }
+  }
+
+  private Reply getState(GetStateRequest read, StateSink sink, boolean isResumable)
+      throws IOException, InterruptedException {
     return BlockingTransfer.runCall(
         dispatcher,
-        Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey(key)).build(),
+        Request.newBuilder().setGetState(read).build(),
         isResumable,
         (channel, request) -> StateTransfers.downloadState(channel, request.getGetState(), sink));
   }

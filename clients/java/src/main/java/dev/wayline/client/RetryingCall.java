@@ -84,7 +84,7 @@ final class RetryingCall implements Call {
     fields = RetryFields.readFrom(request);
     if (fields == null) {
       requestId = "";
-      waitMillis = 0;
+      waitMillis = Math.max(0, Math.min(request.getGetState().getWaitMs(), Limits.MAX_WAIT_MILLIS));
     } else {
       requestId = fields.requestId();
       isFirstTransmission = fields.firstAttempt();
@@ -191,6 +191,8 @@ final class RetryingCall implements Call {
       int sentWaitMillis = attemptCount == 0 ? fields.waitMillis() : remainingWaitMillis;
       new RetryFields(requestId, isFirstTransmission, sentWaitMillis).writeTo(builder);
       isFirstTransmission = false;
+    } else if (remainingWaitMillis < waitMillis) {
+      builder.getGetStateBuilder().setWaitMs(remainingWaitMillis);
     }
     long timeoutMillis = remainingWaitMillis + (long) Limits.ATTEMPT_TIMEOUT_MILLIS;
     if (request.getTimeoutMs() > 0) {

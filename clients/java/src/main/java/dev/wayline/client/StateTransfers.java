@@ -29,6 +29,9 @@ import java.util.concurrent.TimeoutException;
 final class StateTransfers {
   static final int MESSAGE_TIMEOUT_MILLIS = 2 * Limits.ATTEMPT_TIMEOUT_MILLIS;
 
+  /** A server answers such a wait within the timeout of the first message. */
+  static final int MAX_WAIT_MILLIS = MESSAGE_TIMEOUT_MILLIS - Limits.ATTEMPT_TIMEOUT_MILLIS;
+
   private static final int CHUNK_BYTES = 256 << 10;
 
   private StateTransfers() {}

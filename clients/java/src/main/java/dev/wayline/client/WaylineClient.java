@@ -4,18 +4,28 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.DeleteKeyPolicyRequest;
+import dev.wayline.api.v1.DeleteKeyPolicyResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetLeaseResponse;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.KeyPolicy;
+import dev.wayline.api.v1.ListKeyPoliciesRequest;
+import dev.wayline.api.v1.ListKeysRequest;
+import dev.wayline.api.v1.ListKeysResponse;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.ListQueuesResponse;
+import dev.wayline.api.v1.ListStateVersionsRequest;
+import dev.wayline.api.v1.PutKeyPolicyRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.RevokeRequest;
 import dev.wayline.api.v1.RevokeResponse;
 import dev.wayline.api.v1.State;
+import dev.wayline.api.v1.StateVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -41,6 +51,10 @@ import org.jspecify.annotations.Nullable;
 public final class WaylineClient implements AutoCloseable {
   /** A reply and those of its grants that are not lost. */
   record Granted<G>(Reply reply, List<G> grants) {}
+
+  private interface Download {
+    Reply readInto(StateSink sink) throws IOException, InterruptedException;
+  }
 
   final String owner;
   private final ExchangeClient exchange;
@@ -122,6 +136,27 @@ public final class WaylineClient implements AutoCloseable {
   }
 
   Outcome<State> getState(String key, boolean isResumable) throws InterruptedException {
+    return readIntoMemory(sink -> exchange.getState(key, sink, isResumable));
+  }
+
+  /** Reads one of the versions that {@link #listStateVersions} lists. */
+  public Outcome<State> getStateVersion(String key, long version) throws InterruptedException {
+    GetStateRequest request = GetStateRequest.newBuilder().setKey(key).setVersion(version).build();
+    return readIntoMemory(sink -> exchange.getState(request, Duration.ZERO, sink));
+  }
+
+  /**
+   * Waits for a state newer than {@code afterVersion}, or for any state if that is 0. Refused with
+   * {@code NOT_MODIFIED} after {@code wait}, and with {@code NOT_FOUND} after a deletion.
+   */
+  public Outcome<State> awaitState(String key, long afterVersion, Duration wait)
+      throws InterruptedException {
+    GetStateRequest request =
+        GetStateRequest.newBuilder().setKey(key).setAfterVersion(afterVersion).build();
+    return readIntoMemory(sink -> exchange.getState(request, wait, sink));
+  }
+
+  private static Outcome<State> readIntoMemory(Download download) throws InterruptedException {
     ByteString.Output buffer = ByteString.newOutput();
     StateSink sink =
         () -> {
@@ -129,8 +164,8 @@ public final class WaylineClient implements AutoCloseable {
           return buffer;
         };
     try {
-      return exchange
-          .getState(key, sink, isResumable)
+      return download
+          .readInto(sink)
           .toOutcome()
           .map(
               response ->
@@ -168,6 +203,43 @@ public final class WaylineClient implements AutoCloseable {
     } finally {
       Files.deleteIfExists(temporary);
     }
+  }
+
+  /** Lists the present state and the earlier ones that the key's policy keeps, newest first. */
+  public Outcome<List<StateVersion>> listStateVersions(String key) throws InterruptedException {
+    ListStateVersionsRequest.Builder request = ListStateVersionsRequest.newBuilder().setKey(key);
+    return call(Request.newBuilder().setListStateVersions(request).build())
+        .map(response -> response.getListStateVersions().getVersionsList());
+  }
+
+  /** Returns one page of keys. Repeat the request with its {@code next_page_token}, if any. */
+  public Outcome<ListKeysResponse> listKeys(ListKeysRequest request) throws InterruptedException {
+    return call(Request.newBuilder().setListKeys(request).build()).map(Response::getListKeys);
+  }
+
+  /** Creates or replaces the policy of a prefix. */
+  public Outcome<KeyPolicy> putKeyPolicy(KeyPolicy policy) throws InterruptedException {
+    PutKeyPolicyRequest.Builder request =
+        PutKeyPolicyRequest.newBuilder()
+            .setPrefix(policy.getPrefix())
+            .setHistoryCount(policy.getHistoryCount())
+            .setRetentionMs(policy.getRetentionMs());
+    return call(Request.newBuilder().setPutKeyPolicy(request).build())
+        .map(Response::getPutKeyPolicy);
+  }
+
+  public Outcome<List<KeyPolicy>> listKeyPolicies() throws InterruptedException {
+    ListKeyPoliciesRequest request = ListKeyPoliciesRequest.getDefaultInstance();
+    return call(Request.newBuilder().setListKeyPolicies(request).build())
+        .map(response -> response.getListKeyPolicies().getPoliciesList());
+  }
+
+  /** Refused with {@code NOT_FOUND} unless a policy has exactly this {@code prefix}. */
+  public Outcome<DeleteKeyPolicyResponse> deleteKeyPolicy(String prefix)
+      throws InterruptedException {
+    DeleteKeyPolicyRequest.Builder request = DeleteKeyPolicyRequest.newBuilder().setPrefix(prefix);
+    return call(Request.newBuilder().setDeleteKeyPolicy(request).build())
+        .map(Response::getDeleteKeyPolicy);
   }
 
   /** Returns a handle, without a call. A consumer should keep it: it remembers its partition. */

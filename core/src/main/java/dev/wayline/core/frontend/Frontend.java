@@ -12,6 +12,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.port.TransferMemory;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.runtime.CommandSender;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -36,6 +37,7 @@ public final class Frontend {
   private final Storage storage;
   private final CommandSender sender;
   private final StateOperations state;
+  private final KeyListing keyListing;
   private final EnqueueOperation enqueue;
   private final DequeueOperation dequeue;
   private final CompleteOperation complete;
@@ -45,6 +47,7 @@ public final class Frontend {
 
   public Frontend(
       Storage storage,
+      Format format,
       CommandSender sender,
       QueueDirectory directory,
       TransferMemory memory,
@@ -52,6 +55,7 @@ public final class Frontend {
     this.storage = storage;
     this.sender = sender;
     this.state = new StateOperations(storage, sender, memory, chunks);
+    this.keyListing = new KeyListing(format);
     // The limit of open calls on one partition, for one loop of each server together. A partition
     // answers the calls of all loops in about a second.
     int totalCount = Math.ceilDiv(2 * storage.config().limits().partitionWorkPerSecond(), 3);
@@ -80,6 +84,13 @@ public final class Frontend {
         case PUT_STATE -> state.putState(attempt, request.getPutState());
         case GET_STATE -> state.getState(attempt, request.getGetState());
         case DELETE_STATE -> state.deleteState(attempt, request.getDeleteState());
+        case LIST_STATE_VERSIONS ->
+            StateOperations.listVersions(attempt, request.getListStateVersions());
+        case LIST_KEYS -> keyListing.listKeys(attempt, request.getListKeys());
+        case PUT_KEY_POLICY -> PolicyOperations.putPolicy(attempt, request.getPutKeyPolicy());
+        case LIST_KEY_POLICIES -> PolicyOperations.listPolicies(attempt);
+        case DELETE_KEY_POLICY ->
+            PolicyOperations.deletePolicy(attempt, request.getDeleteKeyPolicy());
         case ENQUEUE -> enqueue.enqueueMessages(attempt, request.getEnqueue());
         case DEQUEUE -> dequeue.dequeueMessages(attempt, request.getDequeue());
         case COMPLETE -> complete.completeTask(attempt, request.getComplete());

@@ -8,8 +8,10 @@ import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.DeleteStateResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.ListStateVersionsRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.PutStateResponse;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
@@ -110,7 +112,7 @@ final class StateOperations {
     String key = Validation.checkKey(request.getKey());
     attempt.sendToKey(
         key,
-        createRead(),
+        prepareRead(attempt, request),
         attempt.onSuccess(
             reply -> {
               if (!reply.hasBlob()
@@ -129,8 +131,24 @@ final class StateOperations {
   Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
     RootId root = sender.getKeyRoot(Validation.checkKey(request.getKey()));
     ValueReader reader = new ValueReader(chunkLoader, root, request.getKey(), sink);
-    sender.sendCommand(root, createRead().setKey(request.getKey()), reader::start);
-    return reader;
+    Attempt attempt =
+        new Attempt(storage, sender, Request.newBuilder().setGetState(request).build(), _ -> {});
+    attempt.sendCommand(
+        root, prepareRead(attempt, request).setKey(request.getKey()), reader::start);
+    return () -> {
+      reader.cancel();
+      attempt.cancel();
+    };
+  }
+
+  static void listVersions(Attempt attempt, ListStateVersionsRequest request) {
+    Validation.checkKey(request.getKey());
+    attempt.requireLatestLevel("state history");
+    attempt.sendToKey(
+        request.getKey(),
+        Command.newBuilder().setListStateVersions(Empty.getDefaultInstance()),
+        attempt.respondWith(
+            (response, reply) -> response.setListStateVersions(reply.getStateVersions())));
   }
 
   /** Validates the request, and returns what to do with its value once that is staged. */
@@ -215,7 +233,23 @@ final class StateOperations {
         .setSequence(sequence);
   }
 
-  private static Command.Builder createRead() {
-    return Command.newBuilder().setGetState(Empty.getDefaultInstance());
+  /** Validates the request, sets the attempt's wait, and returns the command. */
+  private static Command.Builder prepareRead(Attempt attempt, GetStateRequest request) {
+    if (request.hasVersion() && request.hasAfterVersion()) {
+      throw Validation.createInvalid("version excludes after_version");
+    }
+    if (request.getWaitMs() != 0 && !request.hasAfterVersion()) {
+      throw Validation.createInvalid("wait_ms needs after_version; 0 waits for any state");
+    }
+    attempt.setWait(request.getWaitMs());
+    Command.ReadState.Builder read = Command.ReadState.newBuilder();
+    if (request.hasVersion()) {
+      attempt.requireLatestLevel("version");
+      read.setVersion(request.getVersion());
+    } else if (request.hasAfterVersion()) {
+      attempt.requireLatestLevel("after_version");
+      read.setAfterVersion(request.getAfterVersion());
+    }
+    return Command.newBuilder().setGetState(read);
   }
 }

@@ -26,6 +26,11 @@ final class Validation {
     return checkText("key", checkPresent("key", key), Limits.MAX_KEY_BYTES);
   }
 
+  /** Checks a key or the start of one, which may be empty. */
+  static String checkKeyPrefix(String field, String prefix) {
+    return checkText(field, prefix, Limits.MAX_KEY_BYTES);
+  }
+
   static String checkQueue(String queue) {
     return checkName("queue", checkPresent("queue", queue));
   }

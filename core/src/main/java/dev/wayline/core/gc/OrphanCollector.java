@@ -47,14 +47,20 @@ public final class OrphanCollector {
     if (key == null) {
       callback.accept(root.getStager().tryFenceOrphan(name.fence(), name.nonce()));
     } else {
-      KeyRow.loadRow(
+      KeyRow.loadWithHistory(
           root,
           KeyRow.toRowKey(key),
           "",
-          row ->
-              callback.accept(KeyRules.isBlobGarbage(row.getState(), name.fence(), name.nonce())),
+          row -> callback.accept(isBlobGarbage(row, name)),
           _ -> callback.accept(false));
     }
+  }
+
+  private static boolean isBlobGarbage(KeyRow key, DataName name) {
+    boolean isInHistory =
+        key.getHistory().stream()
+            .anyMatch(version -> version.getKey().getValue().getBlob().getNonce() == name.nonce());
+    return !isInHistory && KeyRules.isBlobGarbage(key.getState(), name.fence(), name.nonce());
   }
 
   private static void deleteAfterCommit(Root root, Call call, List<String> orphans) {

@@ -4,7 +4,6 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.ServerStatus;
-import dev.wayline.core.proto.Blob;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
@@ -19,14 +18,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link KeyRules} for the keys of one root, and gives each free key to its next waiter. */
 public final class KeyMachine {
   private final Root root;
+  private final KeyWriter writer;
   private final TaskLeaseListener taskLeases;
   private final Map<RowKey, WaiterQueue> waiterQueues = new HashMap<>(0);
   private final List<EndedWait> endedWaits = new ArrayList<>(0);
+
+  /** Created by the first read, which most keys' own roots never get. */
+  private @Nullable StateReader reader;
 
   /** Is told about the leases of tasks. */
   public interface TaskLeaseListener {
@@ -35,12 +39,16 @@ public final class KeyMachine {
 
     /** Someone other than its holder is interested in a key. */
     void onKeyRequested(KeyRow key);
+
+    /** Returns whether the key has a result that its task's partition has not confirmed. */
+    boolean hasTaskResult(RowKey rowKey);
   }
 
   private record EndedWait(RowKey rowKey, Call call) {}
 
-  public KeyMachine(Root root, TaskLeaseListener taskLeases) {
+  public KeyMachine(Root root, KeyWriter writer, TaskLeaseListener taskLeases) {
     this.root = root;
+    this.writer = writer;
     this.taskLeases = taskLeases;
   }
 
@@ -51,11 +59,21 @@ public final class KeyMachine {
         taskLeases.onKeyRequested(key);
         root.confirmReply(call, Reply.newBuilder().setLease(describeLease(key)).build());
       }
-      case GET_STATE -> KeyReplies.confirmRead(root, key, call);
-      default -> {
-        runRules(key, call);
-        serveWaiters(key);
+      case GET_STATE -> {
+        if (call.getCommand().getGetState().hasVersion()) {
+          loadHistory(key, call, getReader()::readState);
+        } else {
+          getReader().readState(key, call);
+        }
       }
+      case LIST_STATE_VERSIONS -> loadHistory(key, call, getReader()::listVersions);
+      case DESCRIBE_KEY -> root.sendStaleReply(call, KeyReplies.describeKey(key.getState()));
+      case GET_KEY_NAME -> KeyReplies.sendName(root, key, call);
+      case EXPIRE_KEY ->
+          new KeyRemover(root, writer, taskLeases::hasTaskResult, this::onVersionChanged)
+              .expireKey(key.getRowKey(), call);
+      case WRITE_STATE, COMPLETE -> loadHistory(key, call, this::applyAsHolder);
+      default -> applyAsHolder(key, call);
     }
   }
 
@@ -67,7 +85,7 @@ public final class KeyMachine {
 
   /** Ends a task's lease that no consumer was given, and so leaves no result. */
   public void cancelLease(KeyRow key) {
-    key.putEntry(KeyRules.endLease(key.getEntry()));
+    writer.putEntry(key, KeyRules.endLease(key.getEntry()), false);
     serveWaiters(key);
     root.requestCommit();
   }
@@ -121,6 +139,37 @@ public final class KeyMachine {
     return true;
   }
 
+  private void loadHistory(KeyRow key, Call call, BiConsumer<KeyRow, Call> next) {
+    if (key.getState().hasHistoryLimit()) {
+      KeyRow.loadWithHistory(
+          root,
+          key.getRowKey(),
+          key.getState().getName(),
+          row -> next.accept(row, call),
+          call::sendFailure);
+    } else {
+      next.accept(key, call);
+    }
+  }
+
+  private void applyAsHolder(KeyRow key, Call call) {
+    runRules(key, call);
+    serveWaiters(key);
+  }
+
+  private StateReader getReader() {
+    if (reader == null) {
+      reader = new StateReader(root, writer);
+    }
+    return reader;
+  }
+
+  private void onVersionChanged(KeyRow key) {
+    if (reader != null) {
+      reader.onVersionChanged(key);
+    }
+  }
+
   private void acquireLease(KeyRow key, Call call) {
     taskLeases.onKeyRequested(key);
     RowKey rowKey = key.getRowKey();
@@ -162,6 +211,9 @@ public final class KeyMachine {
     if (outcome == null) {
       return;
     }
+    if (!Outcomes.isRefusal(outcome) && (command.hasAcquire() || command.hasWriteState())) {
+      writer.indexName(key, call);
+    }
     if (Outcomes.isRefusal(outcome)) {
       confirmRefusal(
           key, call, KeyReplies.describeRefusal(outcome.getRefusal(), call, key.getState()));
@@ -179,7 +231,7 @@ public final class KeyMachine {
 
   private void replaceEntry(KeyRow key, Entry next, @Nullable Command command) {
     KeyState previous = key.getState();
-    key.putEntry(next);
+    writer.putEntry(key, next, command != null && command.hasComplete());
     WaiterQueue waiters = findWaiters(key.getRowKey());
     if (waiters != null && previous.hasLease()) {
       waiters.onLeaseChanged(previous.getLease());
@@ -187,11 +239,8 @@ public final class KeyMachine {
     if (previous.getLease().hasTask() && !next.getKey().hasLease()) {
       taskLeases.onLeaseEnded(key.getRowKey(), previous, command);
     }
-    Blob blob = previous.getValue().getBlob();
-    if (previous.getValue().hasBlob()
-        && blob.getNonce() != next.getKey().getValue().getBlob().getNonce()) {
-      root.afterCommit(
-          () -> root.getStorage().deleter().deleteBlob(root.getId(), previous.getName(), blob));
+    if (next.getKey().getVersion() != previous.getVersion()) {
+      onVersionChanged(key);
     }
   }
 

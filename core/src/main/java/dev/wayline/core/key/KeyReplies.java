@@ -4,6 +4,7 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
+import dev.wayline.api.v1.KeyDescription;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.memory.StateMemory;
@@ -13,6 +14,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.NamePage;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Outcomes;
@@ -82,6 +84,28 @@ public final class KeyReplies {
         .build();
   }
 
+  static Reply describeKey(KeyState key) {
+    KeyDescription.Builder description =
+        KeyDescription.newBuilder()
+            .setKey(key.getName())
+            .setHeld(key.hasLease())
+            .setOwner(key.getLease().getOwner())
+            .setToken(key.getToken())
+            .setVersion(key.hasValue() ? key.getVersion() : 0)
+            .setSize(key.getValue().getSize());
+    return Reply.newBuilder().setKeyDescription(description).build();
+  }
+
+  /** Tells the one-time scan the name in a key's own root. Only its absence needs a commit. */
+  static void sendName(Root root, KeyRow key, Call call) {
+    if (key.exists()) {
+      NamePage.Builder page = NamePage.newBuilder().addNames(key.getState().getNameBytes());
+      call.sendReply(Reply.newBuilder().setNamePage(page).build());
+    } else {
+      root.confirmReply(call, Reply.getDefaultInstance());
+    }
+  }
+
   public static Reply.Builder reportValidity(KeyRow key, Call call, long token) {
     boolean isValid =
         KeyRules.isHolder(key.getState(), Holder.newBuilder().setToken(token).build(), false)
@@ -104,8 +128,13 @@ public final class KeyReplies {
 
   /** Adds the key's state to {@code reply}. The value is read while the commit is in flight. */
   public static void confirmWithState(Root root, KeyRow key, Call call, Reply.Builder reply) {
-    if (key.getState().getValue().hasBlob()) {
-      reply.setBlob(key.getState().getValue().getBlob());
+    confirmWithValue(root, key.getEntry(), call, reply);
+  }
+
+  /** As {@link #confirmWithState}, for the {@code entry} of any version. */
+  static void confirmWithValue(Root root, Entry entry, Call call, Reply.Builder reply) {
+    if (entry.getKey().getValue().hasBlob()) {
+      reply.setBlob(entry.getKey().getValue().getBlob());
     }
     Runnable finish =
         Join.afterTwoCalls(
@@ -120,7 +149,7 @@ public final class KeyReplies {
             });
     root.confirmReply(call, finish);
     StateMemory memory = root.getStorage().stateMemory();
-    int stateBytes = Payloads.getSize(key.getEntry().getPayload());
+    int stateBytes = Payloads.getSize(entry.getPayload());
     if (stateBytes > 0 && !memory.hasReplySpace()) {
       reply.setFailure(
           Failures.create(
@@ -131,7 +160,7 @@ public final class KeyReplies {
     call.addReplyBytes(memory.getReplyPool(), stateBytes);
     readGrantedState(
         root,
-        key.getEntry(),
+        entry,
         state -> {
           if (state != null) {
             reply.setState(state);

@@ -8,6 +8,7 @@ import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.KeyFloor;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.NewState;
@@ -52,8 +53,11 @@ public final class KeyRules {
 
   public static Entry grantLease(Entry entry, Lease lease, long clockMillis, long floor) {
     KeyState key = entry.getKey();
+    // The rollback before a recovery may have removed the name from the index.
+    KeyState.Builder granted =
+        key.toBuilder().setIsIndexed(key.getIsIndexed() && key.getToken() > floor);
     return entry.toBuilder()
-        .setKey(key.toBuilder().setToken(Math.max(key.getToken(), floor) + 1).setLease(lease))
+        .setKey(granted.setToken(Math.max(key.getToken(), floor) + 1).setLease(lease))
         .setDeadlineMs(clockMillis + lease.getTtlMs())
         .build();
   }
@@ -64,6 +68,21 @@ public final class KeyRules {
         .clearDeadlineMs()
         .clearRevision()
         .build();
+  }
+
+  /** Returns the floor of a root after the removal of {@code key}. */
+  static KeyFloor raiseFloor(KeyFloor floor, KeyState key) {
+    return KeyFloor.newBuilder()
+        .setToken(Math.max(floor.getToken(), key.getToken()))
+        .setVersion(Math.max(floor.getVersion(), key.getVersion() + 1))
+        .build();
+  }
+
+  /** Returns whether the state has changed since {@code afterVersion}, where 0 means no state. */
+  static boolean isModifiedAfter(KeyState key, long afterVersion) {
+    return afterVersion == 0
+        ? key.hasValue()
+        : Long.compareUnsigned(key.getVersion(), afterVersion) > 0;
   }
 
   /** Throws unless each new lease has a higher token, and each new value a higher version. */

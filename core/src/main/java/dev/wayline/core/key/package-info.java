@@ -1,4 +1,4 @@
-/** Leases and state, and the key's half of the task protocol. */
+/** The leases, state, history and removal of keys. */
 @NullMarked
 package dev.wayline.core.key;
 

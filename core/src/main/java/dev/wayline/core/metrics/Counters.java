@@ -31,7 +31,7 @@ public final class Counters {
     STORE_TIMED_WRITES,
     STORE_TIMED_WRITE_MILLIS,
     STORE_HEDGES,
-    /** Successful calls that can start or extend a lease or a delivery. */
+    /** Acquisitions, and other successful calls that can start or extend a lease or a delivery. */
     LEASE_CALLS,
     COMMITS,
     FLUSHES,

@@ -65,6 +65,7 @@ public final class BucketFormat {
         .setShardCount(layout == Layout.PACKED ? shardCount : 0)
         .setStorageVersion(STORAGE_VERSION)
         .setFeatureLevel(FeatureLevel.LATEST)
+        .setHasCompleteKeyIndex(true)
         .build();
   }
 

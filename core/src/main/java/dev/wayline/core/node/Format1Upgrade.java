@@ -96,7 +96,8 @@ final class Format1Upgrade {
     Entry.Builder entry = stored.toBuilder().clearV1Kind().clearV1High().clearV1Low();
     switch (stored.getValueCase()) {
       case KEY ->
-          KeyRow.createRow(root, KeyRow.toRowKey(new Digest(id.high, id.low)), "")
+          KeyRow.createRow(
+                  root, KeyRow.toRowKey(new Digest(id.high, id.low)), stored.getKey().getName())
               .putEntry(entry.build());
       case TASK_RESULT -> {
         TaskResult result = stored.getTaskResult();

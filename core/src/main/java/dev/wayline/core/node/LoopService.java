@@ -41,6 +41,10 @@ final class LoopService implements Service {
   /** What serves the calls. */
   record Handlers(Storage storage, Frontend frontend, Router router, StatusReporter status) {
     Cancellable startRequest(Request request, long arrivalMillis, Consumer<Response> callback) {
+      // This starts the recording of the clocks, which a crash just after the grant needs.
+      if (request.hasAcquire()) {
+        storage.counters().incrementCounter(Counter.LEASE_CALLS);
+      }
       return frontend.handleRequest(
           request,
           arrivalMillis,
@@ -130,7 +134,7 @@ final class LoopService implements Service {
 
   private static boolean mayStartExpiry(Response response) {
     return switch (response.getResultCase()) {
-      case ACQUIRE, RENEW, EXTEND, COMPLETE, ACK -> true;
+      case RENEW, EXTEND, COMPLETE, ACK -> true;
       default -> response.getDequeue().getMessagesCount() > 0;
     };
   }

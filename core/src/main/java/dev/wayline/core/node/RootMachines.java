@@ -5,7 +5,13 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.gc.OrphanCollector;
+import dev.wayline.core.index.IndexWriter;
+import dev.wayline.core.index.KeyIndex;
+import dev.wayline.core.index.NameLog;
+import dev.wayline.core.key.KeyWriter;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.policy.PolicyCache;
+import dev.wayline.core.policy.PolicyMachine;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Reply;
@@ -27,10 +33,15 @@ final class RootMachines implements StateMachine.Factory {
 
   private final CommandSender sender;
   private final QueueDirectory directory;
+  private final PolicyCache policies;
+  private final KeyWriter keyWriter;
 
-  RootMachines(CommandSender sender, QueueDirectory directory) {
+  RootMachines(
+      CommandSender sender, QueueDirectory directory, PolicyCache policies, IndexWriter index) {
     this.sender = sender;
     this.directory = directory;
+    this.policies = policies;
+    this.keyWriter = new KeyWriter(policies, index);
   }
 
   @Override
@@ -52,16 +63,26 @@ final class RootMachines implements StateMachine.Factory {
     private final Root root;
     private final TaskKeys keys;
 
+    /** The names of keys, a partition's log of them, or the catalog's key policies. */
+    private final StateMachine keyMetadata;
+
     /** The partitions or the catalog, and the groups. */
     private final StateMachine queues;
 
     CombinedMachine(Root root) {
       this.root = root;
-      keys = new TaskKeys(root, sender, this::applyLocalResult);
+      keys = new TaskKeys(root, sender, keyWriter, this::applyLocalResult);
+      keyMetadata =
+          switch (root.getId().kind()) {
+            case CATALOG -> new PolicyMachine(root);
+            case SHARD, INDEX -> new KeyIndex(root, sender, policies);
+            case QUEUE -> new NameLog(root, sender);
+            default -> UNSUPPORTED;
+          };
       queues =
           switch (root.getId().kind()) {
             case CATALOG, SHARD, QUEUE ->
-                new SharedRootMachine(root, sender, directory, new KeyClient(root, sender, keys));
+                new SharedRootMachine(root, sender, directory, createKeyClient());
             default -> UNSUPPORTED;
           };
     }
@@ -72,6 +93,10 @@ final class RootMachines implements StateMachine.Factory {
       switch (command.getOperationCase()) {
         case COLLECT -> OrphanCollector.collectOrphans(root, call);
         case CONFIRM -> root.confirmReply(call, Reply.getDefaultInstance());
+        case GET_KEY_NAME -> keys.applyCall(call);
+        case LIST_KEYS, INDEX_KEYS, START_KEY_EXPIRY, START_KEY_SCAN -> keyMetadata.applyCall(call);
+        case PUT_KEY_POLICY, DELETE_KEY_POLICY, LIST_KEY_POLICIES, AWAIT_KEY_POLICIES ->
+            keyMetadata.applyCall(call);
         case OPERATION_NOT_SET -> UNSUPPORTED.applyCall(call);
         default -> (command.getKey().isEmpty() ? queues : keys).applyCall(call);
       }
@@ -86,6 +111,7 @@ final class RootMachines implements StateMachine.Factory {
     public void prepareCommit() {
       queues.prepareCommit();
       keys.prepareCommit();
+      keyMetadata.prepareCommit();
     }
 
     @Override
@@ -96,7 +122,9 @@ final class RootMachines implements StateMachine.Factory {
 
     @Override
     public boolean hasBackgroundWork() {
-      return keys.hasBackgroundWork() || queues.hasBackgroundWork();
+      return keys.hasBackgroundWork()
+          || keyMetadata.hasBackgroundWork()
+          || queues.hasBackgroundWork();
     }
 
     @Override
@@ -108,6 +136,12 @@ final class RootMachines implements StateMachine.Factory {
     public void addStatus(ServerStatus.Builder status) {
       keys.addStatus(status);
       queues.addStatus(status);
+    }
+
+    /** No key of {@code packed} is ever unindexed, so a shard's name log stays empty. */
+    private KeyClient createKeyClient() {
+      NameLog nameLog = keyMetadata instanceof NameLog log ? log : new NameLog(root, sender);
+      return new KeyClient(root, sender, keys, nameLog);
     }
 
     private void applyLocalResult(Command.HandOver handOver) {

@@ -9,6 +9,8 @@ import dev.wayline.core.clock.ServerStalls;
 import dev.wayline.core.frontend.ChunkCache;
 import dev.wayline.core.frontend.Frontend;
 import dev.wayline.core.gc.Sweeper;
+import dev.wayline.core.index.IndexMaintenance;
+import dev.wayline.core.index.IndexWriter;
 import dev.wayline.core.membership.Membership;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.memory.StateMemory;
@@ -16,6 +18,8 @@ import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.policy.PolicyCache;
+import dev.wayline.core.policy.PolicyWatcher;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node;
@@ -51,6 +55,7 @@ public final class WaylineNode implements Node {
   private final int controlIndex;
   private final Loop controlLoop;
   private final RollbackDetector rollbackDetector = new RollbackDetector();
+  private final PolicyCache policies = new PolicyCache();
   private final List<Storage> storages = new ArrayList<>();
   private final List<LoopService> services = new ArrayList<>();
   private final List<Router> routers = new ArrayList<>();
@@ -204,20 +209,29 @@ public final class WaylineNode implements Node {
       return;
     }
     for (int index = 0; index < controlIndex; index++) {
+      Loop loop = resources.get(index).loop();
       routers.add(
           new Router(
               storages.get(index),
               format,
               resources.get(index).peers(),
               routers,
-              RootMachines::new,
+              (sender, directory) ->
+                  new RootMachines(
+                      sender, directory, policies, new IndexWriter(loop, sender, this::isOwner)),
               this::markUnreachable));
     }
     for (int index = 0; index < controlIndex; index++) {
       int loopIndex = index;
-      resources.get(index).loop().execute(() -> openService(loopIndex));
+      resources.get(index).loop().execute(() -> openService(loopIndex, format));
     }
     RootScanner scanner = new RootScanner(storages.getFirst(), format, routers.getFirst());
+    PolicyWatcher policyWatcher =
+        new PolicyWatcher(storages.getFirst(), routers.getFirst(), policies);
+    IndexMaintenance maintenance =
+        new IndexMaintenance(
+            storages.getFirst(), format, routers.getFirst(), policies, this::isOwner);
+    routers.getFirst().getLoop().execute(maintenance::runTick);
     membership =
         new Membership(
             storages.getLast(),
@@ -228,6 +242,7 @@ public final class WaylineNode implements Node {
               @Override
               public void onViewChange(View newView) {
                 publishView(newView);
+                routers.getFirst().getLoop().execute(policyWatcher::onViewChange);
                 onPeerViewChange();
               }
 
@@ -283,7 +298,7 @@ public final class WaylineNode implements Node {
                         router -> router.getLoop().execute(router.getHost()::confirmAwaitedKeys)));
   }
 
-  private void openService(int loopIndex) {
+  private void openService(int loopIndex, Format format) {
     Storage storage = storages.get(loopIndex);
     Router router = routers.get(loopIndex);
     services
@@ -291,10 +306,14 @@ public final class WaylineNode implements Node {
         .setHandlers(
             new LoopService.Handlers(
                 storage,
-                new Frontend(storage, router, router.getDirectory(), memory, chunks),
+                new Frontend(storage, format, router, router.getDirectory(), memory, chunks),
                 router,
                 new StatusReporter(
                     storage, router, routers, resources.get(loopIndex).peers(), () -> health)));
+  }
+
+  private boolean isOwner(RootId root) {
+    return view.isOwner(config.address(), root);
   }
 
   private void markUnreachable(String address) {

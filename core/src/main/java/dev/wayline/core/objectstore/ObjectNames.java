@@ -23,7 +23,7 @@ public final class ObjectNames {
   public static final int PREFIX_COUNT = 16;
 
   private static final String ROOT_REGEX =
-      "(?<kind>catalog|key|shard|queue)[-/](?<digest>[0-9a-f]{32})?\\.?(?<index>\\d{1,9})?";
+      "(?<kind>catalog|index|key|shard|queue)[-/](?<digest>[0-9a-f]{32})?\\.?(?<index>\\d{1,9})?";
   private static final Pattern ROOT_NAME = Pattern.compile("[0-9a-f]/" + ROOT_REGEX);
   private static final Pattern DATA_NAME =
       Pattern.compile(
@@ -47,6 +47,11 @@ public final class ObjectNames {
 
   public static String getRootName(RootId root) {
     return getPrefix(root.getStableHash()) + root.formatName('/');
+  }
+
+  /** Returns one of the {@link #PREFIX_COUNT} prefixes of the keys' own roots. */
+  public static String getKeyRootPrefix(int prefixIndex) {
+    return getPrefix(prefixIndex) + "key/";
   }
 
   public static String getDataName(RootId root, DataObject object) {

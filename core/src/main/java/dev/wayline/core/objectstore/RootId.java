@@ -40,6 +40,10 @@ public record RootId(RootRef.Kind kind, long high, long low, int index) {
     return new RootId(RootRef.Kind.SHARD, 0, 0, index);
   }
 
+  public static RootId forIndex(int index) {
+    return new RootId(RootRef.Kind.INDEX, 0, 0, index);
+  }
+
   public static RootId fromRef(RootRef ref) {
     return new RootId(ref.getKind(), ref.getHigh(), ref.getLow(), ref.getIndex());
   }
@@ -92,6 +96,7 @@ public record RootId(RootRef.Kind kind, long high, long low, int index) {
     return switch (kind) {
       case KEY -> "key" + separator + digest.toHex();
       case SHARD -> "shard" + separator + index;
+      case INDEX -> "index" + separator + index;
       case QUEUE -> "queue" + separator + digest.toHex() + '.' + index;
       case CATALOG -> "catalog" + separator + index;
       case UNRECOGNIZED -> throw new IllegalArgumentException("unrecognized root kind");

@@ -39,6 +39,8 @@ public final class Call {
   private boolean isWaitCancelled;
   private boolean isAbandoned;
   private boolean isFinished;
+  private int holdCount;
+  private @Nullable Reply heldReply;
 
   /** Set once {@link Deduplicator} has found the request ID's time ahead of the cluster time. */
   boolean hasFutureId;
@@ -226,8 +228,22 @@ public final class Call {
     onFinish = Runnables.doNothing();
   }
 
+  /** Delays a successful reply, at most until the deadline, until the returned function has run. */
+  public Runnable holdReply() {
+    holdCount++;
+    return () -> {
+      if (--holdCount == 0 && heldReply != null) {
+        sendReply(heldReply);
+      }
+    };
+  }
+
   public void sendReply(Reply reply) {
     if (isFinished) {
+      return;
+    }
+    if (holdCount > 0 && !reply.hasFailure()) {
+      heldReply = reply;
       return;
     }
     isFinished = true;

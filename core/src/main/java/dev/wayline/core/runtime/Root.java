@@ -53,6 +53,7 @@ public final class Root {
   private StateMachine machine = _ -> {};
   private Batch batch = new Batch();
   private long committedChangeCount;
+  private long confirmedChangeCount;
   private boolean isStarted;
   private boolean isConfirmed;
 
@@ -178,6 +179,15 @@ public final class Root {
     requestCommit();
   }
 
+  /** Sends a {@code reply} that may be stale, once the content of its root is durable. */
+  public void sendStaleReply(Call call, Reply reply) {
+    if (getTable().getChangeCount() == confirmedChangeCount) {
+      call.sendReply(reply);
+    } else {
+      confirmReply(call, reply);
+    }
+  }
+
   /** Commits the present content, and then runs {@code action}. */
   public void afterCommit(Runnable action) {
     batch.actions.add(action);
@@ -247,6 +257,7 @@ public final class Root {
     }
     expiryTimer.start();
     committedChangeCount = getTable().getChangeCount();
+    confirmedChangeCount = committedChangeCount;
     machine = context.machines().createMachine(this);
   }
 
@@ -258,7 +269,7 @@ public final class Root {
     return machine;
   }
 
-  Compactor getCompactor() {
+  public Compactor getCompactor() {
     return compactor;
   }
 
@@ -287,6 +298,7 @@ public final class Root {
 
   void markConfirmed() {
     isConfirmed = true;
+    confirmedChangeCount = committedChangeCount;
   }
 
   /** Frees the space that a busy root would free with its next writes. */

@@ -222,7 +222,8 @@ public final class RootHost {
       case ENQUEUE ->
           command.getSerializedSize()
               + ROW_OVERHEAD_BYTES * (command.getEnqueue().getRunsCount() - 1);
-      case WRITE_STATE, COMPLETE, RELAY, HAND_OVER, CREATE_GROUP -> command.getSerializedSize();
+      case WRITE_STATE, COMPLETE, RELAY, HAND_OVER, CREATE_GROUP, INDEX_KEYS ->
+          command.getSerializedSize();
       default -> 0;
     };
   }

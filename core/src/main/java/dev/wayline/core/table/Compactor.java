@@ -113,6 +113,19 @@ public final class Compactor {
     return table.paged.layers.size() > MAX_LAYER_COUNT;
   }
 
+  /**
+   * Shrinks the root of an expired key to its resident rows, and drops the request records from
+   * before {@code recordCutoffMillis}. Returns false if a segment or a record remains.
+   */
+  public boolean tryShrinkRoot(long recordCutoffMillis) {
+    if (isFlushing || isEvacuating || mergeCount > 0) {
+      return false;
+    }
+    table.inlineResidentRows();
+    content.getRecords().removeExpired(recordCutoffMillis + RequestRecords.RETENTION_MILLIS);
+    return content.getRecords().getMemoryBytes() == 0;
+  }
+
   public void onIdle() {
     flushIfMemoryIsShort();
     if (!isFlushing && mergeCount == 0) {

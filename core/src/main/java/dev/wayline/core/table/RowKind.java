@@ -4,6 +4,13 @@ package dev.wayline.core.table;
 public enum RowKind {
   USAGE(1),
   KEY(2),
+  KEY_FLOOR(32),
+  KEY_NAME(33),
+  KEY_SCAN(34),
+  NAME_LOG(35),
+  NAME_SOURCES(36),
+  KEY_POLICIES(37),
+  RETENTION_CLOCK(38),
   TASK_RESULT(3),
   PARTITION(4),
   DELIVERY(5),

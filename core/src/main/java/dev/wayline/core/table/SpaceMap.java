@@ -111,6 +111,14 @@ final class SpaceMap {
     addBytes(object, 0, -1);
   }
 
+  /** Notes that the stored counts, which must all be 0 now, have been dropped with their tree. */
+  void forgetSavedCounts() {
+    for (Usage usage : usageByNonce.values()) {
+      checkState(usage.payloadBytes == 0, "object %s has a payload", usage.object.getNonce());
+      usage.savedPayloadBytes = 0;
+    }
+  }
+
   boolean containsObject(long nonce) {
     return usageByNonce.containsKey(nonce);
   }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableList;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
@@ -137,6 +138,12 @@ public final class Table {
     storeRow(paged, key, previous, entry);
   }
 
+  /** Replaces a paged row without reading it. No row of its kind may ever have a payload. */
+  public void overwritePaged(RowKey key, @Nullable Entry entry) {
+    changeCount++;
+    storeRow(paged, key, NO_ENTRY, entry);
+  }
+
   /** Keeps a paged row's present entry available to {@link #getPinned}, until it is removed. */
   public void pinRow(RowKey key, Entry entry) {
     putPinned(key, entry);
@@ -206,6 +213,17 @@ public final class Table {
   void replaceLayers(Tree tree, List<Layer> replaced, StoredLayer merged) {
     tree.replaceLayers(replaced, merged);
     replaced.forEach(layer -> layer.getSegments().forEach(this::releaseSegment));
+  }
+
+  /** Drops every layer and tombstone of a table that has no paged row and no stored payload. */
+  void inlineResidentRows() {
+    saveResident();
+    for (Tree tree : List.of(resident, paged)) {
+      replaceLayers(tree, List.copyOf(tree.layers), StoredLayer.getDefaultInstance());
+      ImmutableList.copyOf(tree.iterateInline(RowKey.MIN)).forEach(tree::removeInline);
+    }
+    space.forgetSavedCounts();
+    forEachResident((key, entry) -> storeRow(resident, key, null, entry));
   }
 
   void close() {

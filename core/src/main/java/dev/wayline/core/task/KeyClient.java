@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.State;
+import dev.wayline.core.index.NameLog;
 import dev.wayline.core.key.KeyReplies;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.objectstore.Digests;
@@ -32,6 +33,7 @@ public final class KeyClient {
   private final Root root;
   private final CommandSender sender;
   private final TaskKeys localKeys;
+  private final NameLog nameLog;
 
   /**
    * A key's reply.
@@ -44,20 +46,18 @@ public final class KeyClient {
     public static final KeyReply NO_KEY = new KeyReply(Reply.getDefaultInstance(), 0, null);
   }
 
-  public KeyClient(Root root, CommandSender sender, TaskKeys localKeys) {
+  public KeyClient(Root root, CommandSender sender, TaskKeys localKeys, NameLog nameLog) {
     this.root = root;
     this.sender = sender;
     this.localKeys = localKeys;
+    this.nameLog = nameLog;
   }
 
   /** Acquires a key. The callback runs at once for a key of this root that is in memory. */
   public void acquireKey(String name, Command.AcquireTask request, Consumer<KeyReply> callback) {
     RowKey rowKey = findLocalKey(name);
     if (rowKey == null) {
-      queryKey(
-          name,
-          Command.newBuilder().setAcquireTask(request).setTimeoutMs(ACQUIRE_TIMEOUT_MILLIS),
-          callback);
+      acquireRemoteKey(name, request, callback);
       return;
     }
     KeyRow.loadRow(
@@ -154,6 +154,20 @@ public final class KeyClient {
     return root.getScope()
         .startPoll(
             onReply -> sender.sendCommand(sender.getKeyRoot(name), command, onReply), callback);
+  }
+
+  private void acquireRemoteKey(
+      String name, Command.AcquireTask request, Consumer<KeyReply> callback) {
+    boolean isLogged = nameLog.startAcquisition();
+    queryKey(
+        name,
+        Command.newBuilder()
+            .setAcquireTask(isLogged ? request.toBuilder().setHasNameLog(true).build() : request)
+            .setTimeoutMs(ACQUIRE_TIMEOUT_MILLIS),
+        grant -> {
+          nameLog.finishAcquisition(name, isLogged, grant.reply());
+          callback.accept(grant);
+        });
   }
 
   private @Nullable KeyRow findHeldKey(KeyReply grant) {

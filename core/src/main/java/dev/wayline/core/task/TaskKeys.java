@@ -7,6 +7,7 @@ import dev.wayline.core.key.KeyMachine;
 import dev.wayline.core.key.KeyReplies;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.key.KeyRules;
+import dev.wayline.core.key.KeyWriter;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
@@ -33,13 +34,19 @@ import org.jspecify.annotations.Nullable;
 public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListener {
   private final Root root;
   private final KeyMachine keys;
+  private final KeyWriter writer;
   private final TaskResults results;
   private final ClaimVerifier verifier;
 
   /** Creates keys that give the results of this root's own tasks to {@code localPartitions}. */
-  public TaskKeys(Root root, CommandSender sender, Consumer<Command.HandOver> localPartitions) {
+  public TaskKeys(
+      Root root,
+      CommandSender sender,
+      KeyWriter writer,
+      Consumer<Command.HandOver> localPartitions) {
     this.root = root;
-    keys = new KeyMachine(root, this);
+    this.writer = writer;
+    keys = new KeyMachine(root, writer, this);
     results = new TaskResults(root, sender, localPartitions);
     verifier = new ClaimVerifier(root, sender, this::cancelLease);
     results.resendAll();
@@ -139,6 +146,12 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
     verifier.verifyLease(key.getRowKey(), key.getState());
   }
 
+  @Override
+  public boolean hasTaskResult(RowKey rowKey) {
+    RowKey prefix = RowKind.TASK_RESULT.toKey().withDigest(rowKey.getDigest());
+    return !results.isEmpty() && !root.getTable().listResident(prefix).isEmpty();
+  }
+
   KeyAnswer acquireKey(KeyRow key, TaskResult result, Command.AcquireTask request) {
     KeyAnswer answer = TaskRules.answerAcquire(key.getState(), result, request);
     if (answer == KeyAnswer.GRANT) {
@@ -200,11 +213,18 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
 
   private void confirmAnswer(KeyRow key, Call call, KeyAnswer answer, Entry result) {
     switch (answer) {
-      case GRANT, LEASE ->
-          KeyReplies.confirmWithState(
-              root, key, call, KeyReplies.reportValidity(key, call, key.getState().getToken()));
+      case GRANT, LEASE -> confirmLease(key, call);
       case RESULT -> results.confirmWithResult(result, call);
       case NONE -> root.confirmReply(call, Reply.getDefaultInstance());
     }
+  }
+
+  private void confirmLease(KeyRow key, Call call) {
+    Command command = call.getCommand();
+    if (command.hasAcquireTask() && !command.getAcquireTask().getHasNameLog()) {
+      writer.indexName(key, call);
+    }
+    Reply.Builder reply = KeyReplies.reportValidity(key, call, key.getState().getToken());
+    KeyReplies.confirmWithState(root, key, call, reply.setIsUnindexed(KeyWriter.isUnindexed(key)));
   }
 }

@@ -24,6 +24,7 @@ import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.server.connection.ClientConnection;
 import dev.wayline.server.metrics.Metrics;
 import dev.wayline.server.security.Authorization;
+import dev.wayline.server.security.KeyListingScope;
 import dev.wayline.server.security.RefusedException;
 import java.util.HashSet;
 import java.util.List;
@@ -77,7 +78,11 @@ public final class Gateway {
   /** Returns the {@code wait_ms} of {@code request}, or 0 for an operation that never waits. */
   public static long getWaitMillis(RequestOrBuilder request) {
     return Integer.toUnsignedLong(
-        request.hasAcquire() ? request.getAcquire().getWaitMs() : request.getDequeue().getWaitMs());
+        switch (request.getOperationCase()) {
+          case ACQUIRE -> request.getAcquire().getWaitMs();
+          case GET_STATE -> request.getGetState().getWaitMs();
+          default -> request.getDequeue().getWaitMs();
+        });
   }
 
   public static long getMaxTimeoutMillis(RequestOrBuilder request) {
@@ -125,7 +130,9 @@ public final class Gateway {
       long nowMillis = loop.getMonotonicMillis();
       call.handle =
           service.call(
-              deductHeldTime(request, caller.connection().getHeldMillis(nowMillis)),
+              deductHeldTime(
+                  KeyListingScope.narrowRequest(caller.principal(), request),
+                  caller.connection().getHeldMillis(nowMillis)),
               nowMillis,
               ResultFilter.wrapCallback(service, caller.principal(), request, call));
     } catch (RefusedException exception) {
@@ -170,19 +177,19 @@ public final class Gateway {
 
   /** See {@link Service#openDownload}. {@code sink} must copy its data before it returns. */
   public Cancellable openDownload(Caller caller, GetStateRequest request, DownloadSink sink) {
-    OpenCall call = new OpenCall(caller, Operation.GET_STATE, false, _ -> {});
+    OpenCall call = new OpenCall(caller, Operation.GET_STATE, request.getWaitMs() != 0, _ -> {});
     OpenDownload download = new OpenDownload(loop, sink, memory.downloads(), call);
     try {
       admitCall(caller, Operation.GET_STATE, request);
-      download.reserveMemory();
-      call.handle = service.openDownload(request, download);
+      download.start(service, draining ? request.toBuilder().clearWaitMs().build() : request);
     } catch (RefusedException exception) {
       download.onFailure(exception.getFailure());
     }
-    return () -> {
-      download.cancel();
-      call.handle.cancel();
-    };
+    if (call.waiting && !call.finished) {
+      call.handle = download::endWait;
+      waitingCalls.add(call);
+    }
+    return download;
   }
 
   /** See {@link Service#callFromPeer}. The transport has authenticated the peer. */

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.MemoryPool;
+import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.server.security.RefusedException;
 import java.util.function.Consumer;
@@ -27,6 +29,8 @@ final class OpenDownload implements DownloadSink, Cancellable {
   private final MemoryPool.Reservation reservation;
   private final Consumer<Response> onFinished;
   private long expectedBytes;
+  private Cancellable read = Cancellable.NONE;
+  private boolean hasHeader;
   private boolean finished;
 
   OpenDownload(Loop loop, DownloadSink sink, MemoryPool pool, Consumer<Response> onFinished) {
@@ -36,7 +40,27 @@ final class OpenDownload implements DownloadSink, Cancellable {
     this.onFinished = onFinished;
   }
 
-  void reserveMemory() throws RefusedException {
+  /** A download that waits for a newer version reserves its memory only once it has one. */
+  void start(Service service, GetStateRequest request) throws RefusedException {
+    if (request.getWaitMs() == 0) {
+      reserveMemory();
+    }
+    read = service.openDownload(request, this);
+  }
+
+  /** Fails a download that still waits, so that its client waits on another server. */
+  void endWait() {
+    if (!hasHeader) {
+      failDownload(Failures.create(FailureCode.UNAVAILABLE, "The server is shutting down. Retry."));
+    }
+  }
+
+  private void failDownload(Failure failure) {
+    onFailure(failure);
+    read.cancel();
+  }
+
+  private void reserveMemory() throws RefusedException {
     if (!reservation.tryGrowTo(MIN_SLICE_BYTES, 1)) {
       throw new RefusedException(
           FailureCode.OVERLOADED,
@@ -54,9 +78,16 @@ final class OpenDownload implements DownloadSink, Cancellable {
 
   @Override
   public void onHeader(State header) {
-    if (!finished) {
+    if (finished) {
+      return;
+    }
+    try {
+      reserveMemory();
+      hasHeader = true;
       expectedBytes = header.getSize();
       sink.onHeader(header);
+    } catch (RefusedException exception) {
+      failDownload(exception.getFailure());
     }
   }
 
@@ -91,6 +122,7 @@ final class OpenDownload implements DownloadSink, Cancellable {
   public void cancel() {
     Failure failure = Failures.create(FailureCode.UNAVAILABLE, "The download was cancelled.");
     finishDownload(Response.newBuilder().setFailure(failure).build());
+    read.cancel();
   }
 
   private boolean finishDownload(Response response) {

@@ -1,6 +1,7 @@
 package dev.wayline.server.gateway;
 
 import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.ListKeysResponse;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.QueueDescription;
@@ -8,6 +9,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Service;
 import dev.wayline.server.security.Authorization;
+import dev.wayline.server.security.KeyListingScope;
 import dev.wayline.server.security.Principal;
 import java.util.function.Consumer;
 
@@ -29,7 +31,11 @@ final class ResultFilter implements Consumer<Response> {
 
   static Consumer<Response> wrapCallback(
       Service service, Principal caller, Request request, Consumer<Response> callback) {
-    return request.hasListQueues() || request.hasListMessages() || request.hasGetClusterStatus()
+    return request.hasListQueues()
+            || request.hasListMessages()
+            || request.hasListKeys()
+            || request.hasListKeyPolicies()
+            || request.hasGetClusterStatus()
         ? new ResultFilter(service, caller, request, callback)
         : callback;
   }
@@ -41,6 +47,13 @@ final class ResultFilter implements Consumer<Response> {
     } else if (response.hasListMessages()) {
       ListMessagesResponse page = Authorization.filterMessages(caller, response.getListMessages());
       callback.accept(Response.newBuilder().setListMessages(page).build());
+    } else if (response.hasListKeys()) {
+      ListKeysResponse page =
+          KeyListingScope.continueListing(caller, request.getListKeys(), response.getListKeys());
+      callback.accept(Response.newBuilder().setListKeys(page).build());
+    } else if (response.hasListKeyPolicies()) {
+      var policies = Authorization.filterPolicies(caller, response.getListKeyPolicies());
+      callback.accept(Response.newBuilder().setListKeyPolicies(policies).build());
     } else if (response.hasGetClusterStatus()) {
       ClusterStatus status = Authorization.filterStatus(caller, response.getGetClusterStatus());
       callback.accept(Response.newBuilder().setGetClusterStatus(status).build());

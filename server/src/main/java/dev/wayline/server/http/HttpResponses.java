@@ -84,6 +84,8 @@ final class HttpResponses {
     return switch (code) {
       case LEASE_HELD, FENCED, VERSION_MISMATCH, REQUEST_ID_CONFLICT, SUPERSEDED, GROUP_CLOSED ->
           HttpResponseStatus.CONFLICT;
+      // The HTTP codec omits the body of this status.
+      case NOT_MODIFIED -> HttpResponseStatus.NOT_MODIFIED;
       case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
       case INVALID_ARGUMENT -> HttpResponseStatus.BAD_REQUEST;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;

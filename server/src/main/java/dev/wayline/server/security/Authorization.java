@@ -6,12 +6,17 @@ import com.google.protobuf.MapEntry;
 import com.google.protobuf.Message;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.DeleteKeyPolicyRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.KeyPolicy;
+import dev.wayline.api.v1.ListKeyPoliciesResponse;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.api.v1.PutKeyPolicyRequest;
 import dev.wayline.api.v1.ServerStatus;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The keys and queues that a caller may name, and the parts of a result that a caller may see. */
 public final class Authorization {
@@ -78,6 +83,19 @@ public final class Authorization {
     return filtered.build();
   }
 
+  /** Returns the policies that can apply to one of the caller's keys. */
+  public static ListKeyPoliciesResponse filterPolicies(
+      Principal caller, ListKeyPoliciesResponse response) {
+    Predicate<KeyPolicy> isVisible =
+        policy ->
+            caller.coversKey(policy.getPrefix())
+                || caller.keyPrefixes().stream()
+                    .anyMatch(own -> own.startsWith(policy.getPrefix()));
+    return ListKeyPoliciesResponse.newBuilder()
+        .addAllPolicies(response.getPoliciesList().stream().filter(isVisible).toList())
+        .build();
+  }
+
   private static void checkNames(
       Principal caller, Rights required, Message message, boolean isNested)
       throws RefusedException {
@@ -101,7 +119,7 @@ public final class Authorization {
         if (!(isNested && group.isEmpty()) && !(hasRights && caller.coversQueue(group))) {
           throw createDenial(caller, required, "group", group);
         }
-      } else if (field.getName().equals("key") && !(message instanceof MapEntry)) {
+      } else if (isKeyField(message, field)) {
         String key = (String) message.getField(field);
         if (!(isNested && key.isEmpty()) && !(hasRights && caller.coversKey(key))) {
           throw createDenial(caller, required, "key", key);
@@ -110,7 +128,14 @@ public final class Authorization {
     }
   }
 
-  private static RefusedException createDenial(
+  /** A policy's prefix stands for every key that starts with it. */
+  private static boolean isKeyField(Message message, FieldDescriptor field) {
+    return (message instanceof PutKeyPolicyRequest || message instanceof DeleteKeyPolicyRequest)
+        ? field.getName().equals("prefix")
+        : field.getName().equals("key") && !(message instanceof MapEntry);
+  }
+
+  static RefusedException createDenial(
       Principal caller, Rights required, String kind, String name) {
     return new RefusedException(
         FailureCode.PERMISSION_DENIED,

@@ -9,6 +9,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.index.NameRows;
 import dev.wayline.core.node.BucketFormat;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
@@ -121,6 +122,9 @@ public final class BucketBackup {
     Set<String> names = new TreeSet<>();
     IntStream.range(0, format.getShardCount())
         .forEach(index -> names.add(ObjectNames.getRootName(RootId.forShard(index))));
+    if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_3) {
+      NameRows.listRoots(format).forEach(root -> names.add(ObjectNames.getRootName(root)));
+    }
     StoredRoot catalog = StoredRoot.decodeRoot(confirmRoot(catalogName), source);
     catalog
         .scanRows(catalog.version().getPaged())

@@ -51,10 +51,14 @@ public final class BucketRestore {
    */
   public Format runRestore(int shardCount, int minGeneration) {
     Format original = backup.getFormat();
+    boolean rebuildsIndex =
+        shardCount != original.getShardCount()
+            && original.getFeatureLevel() >= FeatureLevel.RELEASE_0_3;
     Format format =
         BucketFormat.buildFormat(0, shardCount == 0 ? Layout.OBJECTS : Layout.PACKED, shardCount)
             .toBuilder()
             .setFeatureLevel(original.getFeatureLevel())
+            .setHasCompleteKeyIndex(original.getHasCompleteKeyIndex() || rebuildsIndex)
             .setGeneration(Math.max(minGeneration, original.getGeneration() + 1))
             .build();
     if (format.getGeneration() > BucketRecovery.MAX_GENERATION) {

@@ -2,13 +2,17 @@ package dev.wayline.store.backup;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.CatalogMachine;
 import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.index.NameRows;
+import dev.wayline.core.key.HistoryRules;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -75,6 +79,11 @@ final class LayoutConversion {
   /** Runs before any other method. */
   void convertCatalog(StoredRoot catalog) {
     checkUpgraded(catalog);
+
+    Iterators.filter(
+            catalog.scanRows(catalog.version().getResident()),
+            row -> row.getEntry().hasKeyPolicies() || row.getEntry().hasRetentionClockMs())
+        .forEachRemaining(row -> addRow(RootId.CATALOG, row, true, catalog));
     catalog
         .scanRows(catalog.version().getPaged())
         .forEachRemaining(
@@ -114,12 +123,13 @@ final class LayoutConversion {
       Iterator<Row> rows,
       boolean isResident,
       ListMultimap<Digest, Row> resultsByKey) {
+    HistoryCursor history = new HistoryCursor(root);
     while (rows.hasNext()) {
-      List<Row> batch = takeMovedRows(root, rows);
-      List<Row> keys = new ArrayList<>();
+      List<Row> batch = takeMovedRows(root, rows, history);
+      ListMultimap<Digest, Row> rowsByKey = ArrayListMultimap.create();
       for (Row row : inlinePayloads(root, batch)) {
         if (row.getEntry().hasKey()) {
-          keys.add(row);
+          rowsByKey.put(row.getKey().getDigest(), row);
         } else if (row.getEntry().hasGroup() || row.getEntry().hasGroupTally()) {
           convertGroupRow(root, row, isResident);
         } else if (row.getEntry().hasOriginalSequence()) {
@@ -130,14 +140,14 @@ final class LayoutConversion {
         }
       }
       Parallel.runAll(
-          keys,
+          rowsByKey.keySet(),
           KEY_CONCURRENCY,
-          key -> convertKey(root, key, resultsByKey.get(key.getKey().getDigest())));
+          key -> convertKey(root, rowsByKey.get(key), resultsByKey.get(key)));
     }
   }
 
   /** Returns the next rows of keys and partitions, and records those of follow-ups in transit. */
-  private List<Row> takeMovedRows(StoredRoot root, Iterator<Row> rows) {
+  private List<Row> takeMovedRows(StoredRoot root, Iterator<Row> rows, HistoryCursor history) {
     List<Row> batch = new ArrayList<>();
     long byteCount = 0;
     while (rows.hasNext()
@@ -146,7 +156,11 @@ final class LayoutConversion {
       Row row = rows.next();
       boolean isMoved =
           switch (RowKind.fromKey(row.getKey())) {
-            case KEY, PARTITION, DELIVERY, BLOCKED_KEY, LANE -> true;
+            case KEY -> !HistoryRules.isVersionRow(row.getKey());
+            // The names are rebuilt, and the new generation's numbers are above every floor.
+            case KEY_NAME, KEY_SCAN, NAME_LOG, NAME_SOURCES, KEY_FLOOR -> false;
+            case KEY_POLICIES, RETENTION_CLOCK -> false;
+            case PARTITION, DELIVERY, BLOCKED_KEY, LANE -> true;
             case KEY_LOCK, UNIQUE_ID, GROUP, ENDED_GROUP, GROUP_MEMBER, GROUP_TALLY -> true;
             case OUTGOING -> {
               outboxes
@@ -171,8 +185,10 @@ final class LayoutConversion {
                 false;
           };
       if (isMoved) {
-        batch.add(row);
-        byteCount += Payloads.getSize(row.getEntry().getPayload());
+        for (Row moved : history.listWithVersions(row)) {
+          batch.add(moved);
+          byteCount += Payloads.getSize(moved.getEntry().getPayload());
+        }
       }
     }
     return batch;
@@ -194,7 +210,9 @@ final class LayoutConversion {
         .toList();
   }
 
-  private void convertKey(StoredRoot root, Row row, List<Row> results) {
+  /** {@code rows} are the key's own, and then those of its earlier versions. */
+  private void convertKey(StoredRoot root, List<Row> rows, List<Row> results) {
+    Row row = rows.getFirst();
     RootId id = RootId.forKey(format, row.getKey().getDigest());
     Entry.Builder entry = row.getEntry().toBuilder();
     KeyState key = entry.getKey();
@@ -205,12 +223,10 @@ final class LayoutConversion {
           .getKeyBuilder()
           .setLease(task == null ? lease.clearTask().clearClaim() : lease.setTask(task));
     }
-    Blob blob = key.getValue().getBlob();
-    for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
-      transfer.copyObject(
-          ObjectNames.getChunkName(root.id(), key.getName(), blob, index),
-          ObjectNames.getChunkName(id, key.getName(), blob, index),
-          key.getValue().getSize() / blob.getChunkCrc32CCount());
+    rows.forEach(version -> copyBlob(root.id(), id, version.getEntry().getKey()));
+    if (format.getHasCompleteKeyIndex()) {
+      Row name = new Row(NameRows.toRowKey(key.getNameBytes()), Entry.getDefaultInstance());
+      addRow(id.isSingleKey() ? NameRows.selectIndexRoot(id.low()) : id, name, false, root);
     }
     NewRoot target = id.isSingleKey() ? new NewRoot(id, format, transfer) : getSharedRoot(id);
     int bufferBytes = id.isSingleKey() ? Transfer.BATCH_BYTES : getBufferBytes();
@@ -219,12 +235,25 @@ final class LayoutConversion {
         key.hasLease() || id.isSingleKey(),
         root.version(),
         bufferBytes);
+    for (Row version : rows.subList(1, rows.size())) {
+      target.addRow(version, false, root.version(), bufferBytes);
+    }
     for (Row result : inlinePayloads(root, results)) {
       convertResult(result)
           .ifPresent(converted -> target.addRow(converted, true, root.version(), bufferBytes));
     }
     if (id.isSingleKey()) {
       target.writeRoot();
+    }
+  }
+
+  private void copyBlob(RootId source, RootId target, KeyState version) {
+    Blob blob = version.getValue().getBlob();
+    for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
+      transfer.copyObject(
+          ObjectNames.getChunkName(source, version.getName(), blob, index),
+          ObjectNames.getChunkName(target, version.getName(), blob, index),
+          version.getValue().getSize() / blob.getChunkCrc32CCount());
     }
   }
 

@@ -76,7 +76,9 @@ final class CallEvents {
                   response.getGetLease().getToken()));
       case PUT_STATE -> addPutState(request.getPutState());
       case GET_STATE -> {
-        if (response.hasGetState() || response.getFailure().getCode() == FailureCode.NOT_FOUND) {
+        if (!request.getGetState().hasVersion()
+            && (response.hasGetState()
+                || response.getFailure().getCode() == FailureCode.NOT_FOUND)) {
           addRead(request.getGetState().getKey(), 0, response.getGetState());
         }
       }
@@ -127,9 +129,7 @@ final class CallEvents {
   }
 
   private void addRead(String key, long token, State state) {
-    if (state.hasData()
-        && (state.getSize() != state.getData().size()
-            || !state.getSha256().equals(Digests.computeSha256(state.getData())))) {
+    if (Digests.hasWrongData(state)) {
       addViolation(
           Check.WRONG_CONTENT,
           "key %s: the data of version %d does not match its size %d and sha256 %s"

@@ -2,6 +2,7 @@ package dev.wayline.checker;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.State;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.zip.CRC32C;
@@ -13,6 +14,12 @@ public final class Digests {
   /** Returns the digest in lowercase hexadecimal. */
   public static String computeSha256(ByteString data) {
     return Hashing.sha256().hashBytes(data.asReadOnlyByteBuffer()).toString();
+  }
+
+  static boolean hasWrongData(State state) {
+    return state.hasData()
+        && (state.getSize() != state.getData().size()
+            || !state.getSha256().equals(computeSha256(state.getData())));
   }
 
   static long hashText(String text) {

@@ -34,6 +34,14 @@ final class Events {
     return event.getSendMicros() + event.getValidityMicros();
   }
 
+  /** Returns whether the event observes a key without saying anything about its lease. */
+  static boolean isStateRead(Event event) {
+    return switch (event.getKind()) {
+      case READ, READ_VERSION, LIST_VERSIONS, NOT_MODIFIED, NOT_LISTED -> true;
+      default -> false;
+    };
+  }
+
   static boolean isApplied(Event event) {
     return event.getOutcome() == Outcome.APPLIED;
   }

@@ -1,5 +1,6 @@
 package dev.wayline.checker;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
@@ -37,6 +38,7 @@ public final class HistoryRecorder {
   private final long maxClockOffsetMicros;
   private final List<Consumer<Event>> shards;
   private final Set<Attempt> openAttempts = ConcurrentHashMap.newKeySet();
+  private volatile KeyExpectations keyExpectations = KeyExpectations.NONE;
   // A random start keeps the numbers of different processes apart.
   private final AtomicLong requestNumbers = new AtomicLong(ThreadLocalRandom.current().nextLong());
 
@@ -70,6 +72,11 @@ public final class HistoryRecorder {
   /** Begins a complete whose {@code staged_state} has the digest {@code sha256}. */
   public Attempt beginStagedComplete(Request request, Delivery delivery, String sha256) {
     return new Attempt(request, List.of(delivery), sha256, null).open();
+  }
+
+  /** Call this before the workload sets a key policy or lists keys. */
+  public void setKeyExpectations(KeyExpectations expectations) {
+    keyExpectations = expectations;
   }
 
   /** Returns a time such that the shards have received every attempt that was sent before it. */
@@ -144,7 +151,12 @@ public final class HistoryRecorder {
               .build();
       CallEvents events = new CallEvents(template, request, response, deliveries, stagedSha256);
       first.recordEffects(events.getEffects());
-      events.getObservations().forEach(HistoryRecorder.this::routeEvent);
+      for (Event observation :
+          Iterables.concat(
+              events.getObservations(),
+              keyExpectations.listObservations(template, request, response))) {
+        routeEvent(keyExpectations.addPolicy(observation));
+      }
       replays.recordResponse(template, request, response);
       replays.checkAttempt(events.getObservations()).ifPresent(HistoryRecorder.this::routeEvent);
       openAttempts.remove(this);

@@ -99,7 +99,8 @@ final class HistoryShard {
     Set<Event> kept = Sets.newIdentityHashSet();
     if (log.subject instanceof String) {
       leaseChecks.checkDueEvents(Long.MAX_VALUE);
-      StateChecks stateChecks = new StateChecks(history);
+      new ListingChecks(history, leaseChecks).checkDueEvents();
+      StateChecks stateChecks = new StateChecks(history, leaseChecks);
       stateChecks.checkDueEvents();
       stateChecks.retainEvents(cutoffMicros, kept);
     } else {

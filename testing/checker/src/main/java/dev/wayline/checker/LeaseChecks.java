@@ -86,13 +86,20 @@ final class LeaseChecks {
       if (event.getIsFenced()) {
         checkFencing(event, purgeMicros);
       } else if (Events.isApplied(event)
-          && event.getKind() != Kind.READ
+          && !Events.isStateRead(event)
           && event.getKind() != Kind.LIST_MESSAGE
           && event.getKind() != Kind.ENQUEUE) {
         checkToken(event);
         checkResumption(event);
       }
     }
+  }
+
+  /** Returns whether the key can have expired between {@code use} and {@code absence}. */
+  boolean mayHaveExpired(Event use, Event absence) {
+    long idleSinceMicros = Math.max(getFirstSendMicros(use), getLease(use).getEndMicros());
+    return absence.getRetentionMicros() > 0
+        && getReceiveMicros(absence) - idleSinceMicros >= absence.getRetentionMicros();
   }
 
   private void checkOverlaps() {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 /** Checks the versions of one key's state, and what reads return. */
 final class StateChecks {
   private final History history;
+  private final LeaseChecks leases;
   private final RunningMaximum confirmedVersions;
   private final NavigableMap<Long, Origin> originsByVersion = new TreeMap<>();
   private final Map<Long, Event> firstReadsByVersion = new HashMap<>();
@@ -25,7 +26,8 @@ final class StateChecks {
   /** {@code proof} shows which version {@code write} created: its own response, or a read. */
   private record Origin(Event write, Event proof) {}
 
-  StateChecks(History history) {
+  StateChecks(History history, LeaseChecks leases) {
+    this.leases = leases;
     this.history = history;
     this.confirmedVersions = new RunningMaximum(history, Event::getVersion);
   }
@@ -72,7 +74,9 @@ final class StateChecks {
     }
     Event confirmed = confirmedVersions.getEventBefore(read.getSendMicros());
     if (read.getVersion() < confirmed.getVersion()
-        && (read.getVersion() > 0 || !mayBeDeleted(confirmed.getVersion(), read))) {
+        && (read.getVersion() > 0
+            || !(mayBeDeleted(confirmed.getVersion(), read)
+                || mayHaveExpired(confirmed.getVersion(), read)))) {
       history.reportViolation(Check.STALE_READ, "a read missed a version", confirmed, read);
     } else if (read.getVersion() > 0) {
       Origin origin = originsByVersion.get(read.getVersion());
@@ -110,6 +114,20 @@ final class StateChecks {
     originsByVersion.tailMap(minimumVersion).values().forEach(origin -> writes.add(origin.write()));
     return writes.stream()
         .anyMatch(write -> write.getKind() == Kind.DELETE && mayPrecede(write, read));
+  }
+
+  /**
+   * Returns whether the key can have expired after each lease that wrote or saw {@code version}.
+   */
+  private boolean mayHaveExpired(long version, Event read) {
+    return read.getRetentionMicros() > 0
+        && history.getEvents().stream()
+            .filter(
+                event ->
+                    Events.isApplied(event)
+                        && event.getToken() > 0
+                        && event.getVersion() == version)
+            .allMatch(use -> leases.mayHaveExpired(use, read));
   }
 
   private void attributeToUnknownWrite(Event read) {

@@ -52,6 +52,7 @@ final class ClientConnection {
     }
     return (long) Limits.ATTEMPT_TIMEOUT_MILLIS
         + request.getAcquire().getWaitMs()
+        + request.getGetState().getWaitMs()
         + request.getDequeue().getWaitMs();
   }
 

@@ -80,7 +80,7 @@ final class Cluster {
 
   /** Gives the bucket and the servers, which must not have started, the previous feature level. */
   void usePreviousRelease() {
-    initializeBucket(format.toBuilder().clearFeatureLevel().build());
+    initializeBucket(format.toBuilder().clearFeatureLevel().clearHasCompleteKeyIndex().build());
     addresses.forEach(address -> setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_2));
   }
 

@@ -52,6 +52,12 @@ record Format1Downgrade(VirtualScheduler scheduler, Cluster cluster) {
     RootVersion current =
         Envelope.decodeObject(readObject(name), Envelope.Kind.ROOT, RootVersion.parser());
     List<Row> rows = ObjectInspector.listRows(root, current, this::readObject, new HashMap<>());
+    // Format 1 has no rows for history or for an expired key.
+    if (rows.stream()
+        .map(Row::getEntry)
+        .anyMatch(entry -> entry.hasKeyFloor() || entry.getKey().hasHistoryLimit())) {
+      return;
+    }
     RootVersion.Builder version = current.toBuilder().clearResident().clearPaged();
     List<Entry> replacedEntries = new ArrayList<>();
     List<Entry> flushedEntries = new ArrayList<>();

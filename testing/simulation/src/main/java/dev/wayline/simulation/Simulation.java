@@ -91,6 +91,8 @@ final class Simulation {
     RandomSource random = scheduler.getRandom();
     Workload workload = new Workload(scheduler, clients);
     FaultInjector faults = new FaultInjector(scheduler, cluster, workload);
+    KeyOperator keyOperator = new KeyOperator(this, workload);
+    keyOperator.start(isUpgrade);
     workload.start();
     long upgradeMillis = isUpgrade ? RollingUpgrade.startUpgrades(scheduler, cluster) : 0;
     // A few runs outlast the deduplication window, so that request records expire under load.
@@ -121,6 +123,7 @@ final class Simulation {
     }
     audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
     audit.awaitLongLeases(workload.getLongLeaseKeys());
+    keyOperator.auditKeys();
     new MoveAudit(scheduler, clients).verifyCountsAndPurge();
     if (random.drawBoolean(0.25)) {
       // Servers that have just been started must find each other first.

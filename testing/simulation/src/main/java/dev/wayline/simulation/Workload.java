@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.simulation.ClientCall.IdKind;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class Workload {
   private final RandomSource random;
   private final Clients clients;
   private final List<String> keys;
+  private final List<String> allKeys;
   private final List<String> queues;
   private final int maxIdleMillis;
   private final int maxTtlMillis;
@@ -44,12 +46,14 @@ final class Workload {
   private long idleStartMillis;
   private long idleEndMillis;
   private boolean isStopped;
+  private double newKeyFraction;
 
   Workload(VirtualScheduler scheduler, Clients clients) {
     this.scheduler = scheduler;
     this.random = scheduler.getRandom();
     this.clients = clients;
     this.keys = createNames("k", random.drawLogUniform(1, 12));
+    this.allKeys = new ArrayList<>(keys);
     this.queues = createNames("q", random.drawLogUniform(1, 3));
     this.maxIdleMillis = random.drawLogUniform(100, 3_000);
     this.maxTtlMillis = random.drawLogUniform(1_000, 15_000);
@@ -135,7 +139,21 @@ final class Workload {
   }
 
   String drawKey() {
+    if (newKeyFraction > 0 && random.drawBoolean(newKeyFraction)) {
+      allKeys.add("k" + allKeys.size());
+      return allKeys.getLast();
+    }
     return random.drawElement(keys);
+  }
+
+  /** Sets how often {@link #drawKey} returns a key that it has never returned before. */
+  void setNewKeyFraction(double fraction) {
+    newKeyFraction = fraction;
+  }
+
+  /** Returns a live view of the contended keys and the new ones. */
+  List<String> getAllKeys() {
+    return allKeys;
   }
 
   String drawQueue() {

@@ -144,6 +144,7 @@ final class BackupTest {
     final Format format;
     private final Simulation simulation;
     private final Workload workload;
+    private final KeyOperator keyOperator;
 
     Run(int seed) {
       this(seed, _ -> {});
@@ -155,6 +156,8 @@ final class BackupTest {
       VirtualScheduler scheduler = simulation.scheduler;
       workload = new Workload(scheduler, simulation.clients);
       prepareBucket.accept(simulation.clients);
+      keyOperator = new KeyOperator(simulation, workload);
+      keyOperator.start(false);
       workload.start();
       scheduler.runForMillis(random.nextInt(5_000, 30_000));
       copyObjects(bucket.staleObjects);
@@ -203,6 +206,7 @@ final class BackupTest {
       simulation.audit.awaitFollowUps(Workload.SINK_QUEUE, workload.getConfirmedSinkBodies());
       simulation.audit.awaitLongLeases(workload.getLongLeaseKeys());
       workload.getPipelines().finishGroups(simulation.audit);
+      keyOperator.auditKeys();
       simulation.finishAudit(workload.getKeys(), workload.getQueues());
     }
 

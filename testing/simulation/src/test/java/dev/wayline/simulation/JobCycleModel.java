@@ -48,24 +48,8 @@ public final class JobCycleModel {
   /** Starts the servers and the load. */
   JobCycleModel(ModelOptions options) {
     this.options = options;
-    Scenario scenario =
-        new Scenario(
-            options.layout,
-            options.serverCount,
-            options.shardCount,
-            Profile.S3_STANDARD,
-            TagKind.MD5,
-            true,
-            true,
-            1L << 30,
-            600_000,
-            NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
-            NodeConfig.DEFAULT_CHUNK_BYTES,
-            CoreLimits.forHeap(5L << 30));
     random = new RandomSource(options.seed);
-    CpuModel cpuModel = new CpuModel(options.coreCount, options.slowdown);
-    simulation = new Simulation(new VirtualScheduler(random, null, cpuModel), scenario);
-    simulation.cluster.getBucket().disableChecks();
+    simulation = createSimulation(options, random);
     client = new ModelClient(simulation);
     producer = new ModelProducer(client, TASK_QUEUE);
     client.scheduler.runForMillis(15_000);
@@ -86,6 +70,28 @@ public final class JobCycleModel {
     if (options.rateFactor > 0) {
       client.scheduler.scheduleMillis(1000, this::enqueueBatch);
     }
+  }
+
+  /** Starts servers with the limits of a real one. */
+  static Simulation createSimulation(ModelOptions options, RandomSource random) {
+    Scenario scenario =
+        new Scenario(
+            options.layout,
+            options.serverCount,
+            options.shardCount,
+            Profile.S3_STANDARD,
+            TagKind.MD5,
+            true,
+            true,
+            1L << 30,
+            600_000,
+            NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
+            NodeConfig.DEFAULT_CHUNK_BYTES,
+            CoreLimits.forHeap(5L << 30));
+    CpuModel cpuModel = new CpuModel(options.coreCount, options.slowdown);
+    Simulation simulation = new Simulation(new VirtualScheduler(random, null, cpuModel), scenario);
+    simulation.cluster.getBucket().disableChecks();
+    return simulation;
   }
 
   /** Prints the figures of every 5 s. {@link ModelOptions} has the arguments. */

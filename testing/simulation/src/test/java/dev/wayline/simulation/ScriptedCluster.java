@@ -42,7 +42,11 @@ final class ScriptedCluster {
   final Clients clients;
 
   ScriptedCluster(Layout layout) {
-    simulation = Simulations.createSimulation(layout, 3);
+    this(layout, _ -> {});
+  }
+
+  ScriptedCluster(Layout layout, Consumer<Cluster> prepareCluster) {
+    simulation = Simulations.createSimulation(layout, 3, prepareCluster);
     scheduler = simulation.scheduler;
     cluster = simulation.cluster;
     clients = simulation.clients;

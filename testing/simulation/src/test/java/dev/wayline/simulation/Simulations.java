@@ -5,6 +5,7 @@ import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.simulator.model.Profile;
 import dev.wayline.simulator.model.TagKind;
+import java.util.function.Consumer;
 
 /** Creates simulations for scripted tests. */
 final class Simulations {
@@ -15,8 +16,14 @@ final class Simulations {
   }
 
   static Simulation createSimulation(Layout layout, int serverCount) {
+    return createSimulation(layout, serverCount, _ -> {});
+  }
+
+  /** {@code prepareCluster} runs before the servers start. */
+  static Simulation createSimulation(
+      Layout layout, int serverCount, Consumer<Cluster> prepareCluster) {
     return new Simulation(
-        new RandomSource(1),
+        new VirtualScheduler(new RandomSource(1), null, null),
         new Scenario(
             layout,
             serverCount,
@@ -30,6 +37,6 @@ final class Simulations {
             NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
             NodeConfig.DEFAULT_CHUNK_BYTES,
             CoreLimits.forHeap(1 << 30)),
-        null);
+        prepareCluster);
   }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.ListKeysRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.State;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 record IdleKeys(BlockingClient client, int count, Layout layout) implements StoredData {
   private static final int FIRST_READ_COUNT = 16;
   private static final int MAX_READ_COUNT = 20_000;
+  private static final int LISTED_PAGE_COUNT = 20;
 
   @Override
   public void writeRange(int start, int end) {
@@ -40,7 +42,18 @@ record IdleKeys(BlockingClient client, int count, Layout layout) implements Stor
   @Override
   public void consumeItems(BiConsumer<String, Runnable> stepRunner) {
     int sampleSize = Math.min(count, MAX_READ_COUNT);
+    stepRunner.accept("list " + LISTED_PAGE_COUNT + " pages", this::listPages);
     stepRunner.accept("read", () -> visitSample(sampleSize, this::verifyState));
+  }
+
+  private void listPages() {
+    for (int page = 0; page < LISTED_PAGE_COUNT; page++) {
+      String start = getKey(page * (count / LISTED_PAGE_COUNT));
+      var listing =
+          Request.newBuilder().setListKeys(ListKeysRequest.newBuilder().setPageToken(start));
+      String first = client.runRequest(listing).getListKeys().getKeys(0).getKey();
+      checkState(first.equals(start), "the page of key %s starts with %s", start, first);
+    }
   }
 
   private void visitSample(int sampleSize, Consumer<String> visitKey) {

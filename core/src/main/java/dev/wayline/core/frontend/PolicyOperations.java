@@ -1,0 +1,82 @@
+package dev.wayline.core.frontend;
+
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.DeleteKeyPolicyRequest;
+import dev.wayline.api.v1.DeleteKeyPolicyResponse;
+import dev.wayline.api.v1.KeyPolicy;
+import dev.wayline.api.v1.PutKeyPolicyRequest;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+
+/** The public operations on key policies. */
+final class PolicyOperations {
+  private static final String FEATURE = "key policies";
+
+  private PolicyOperations() {}
+
+  static void putPolicy(Attempt attempt, PutKeyPolicyRequest request) {
+    KeyPolicy policy =
+        KeyPolicy.newBuilder()
+            .setPrefix(checkPrefix(request.hasPrefix(), request.getPrefix()))
+            .setHistoryCount(
+                Validation.checkRange(
+                    "history_count", request.getHistoryCount(), 0, Limits.MAX_HISTORY_COUNT))
+            .setRetentionMs(checkRetention(request.getRetentionMs()))
+            .build();
+    identifyRequest(attempt, policy.getPrefix(), request.getRequestId(), request.getFirstAttempt());
+    attempt.sendCommand(
+        RootId.CATALOG,
+        Command.newBuilder().setPutKeyPolicy(policy),
+        attempt.respondWith((response, _) -> response.setPutKeyPolicy(policy)));
+  }
+
+  static void deletePolicy(Attempt attempt, DeleteKeyPolicyRequest request) {
+    String prefix = checkPrefix(request.hasPrefix(), request.getPrefix());
+    identifyRequest(attempt, prefix, request.getRequestId(), request.getFirstAttempt());
+    attempt.sendCommand(
+        RootId.CATALOG,
+        Command.newBuilder().setDeleteKeyPolicy(prefix),
+        attempt.respondWith(
+            (response, _) ->
+                response.setDeleteKeyPolicy(DeleteKeyPolicyResponse.getDefaultInstance())));
+  }
+
+  static void listPolicies(Attempt attempt) {
+    attempt.requireLatestLevel(FEATURE);
+    attempt.sendCommand(
+        RootId.CATALOG,
+        Command.newBuilder().setListKeyPolicies(Command.Empty.getDefaultInstance()),
+        attempt.respondWith(
+            (response, reply) ->
+                response
+                    .getListKeyPoliciesBuilder()
+                    .addAllPolicies(reply.getKeyPolicies().getPoliciesList())));
+  }
+
+  private static void identifyRequest(
+      Attempt attempt, String prefix, String requestId, boolean isFirstAttempt) {
+    attempt.identifyRequest("policy/" + prefix, requestId, isFirstAttempt);
+    attempt.requireLatestLevel(FEATURE);
+  }
+
+  /** A forgotten prefix must not expire every key. */
+  private static String checkPrefix(boolean isPresent, String prefix) {
+    if (!isPresent) {
+      throw Validation.createInvalid("prefix is required; the empty prefix covers every key");
+    }
+    return Validation.checkKeyPrefix("prefix", prefix);
+  }
+
+  private static long checkRetention(long millis) {
+    if (millis != 0
+        && (millis < Limits.MIN_RETENTION_MILLIS || millis > Limits.MAX_RETENTION_MILLIS)) {
+      throw Validation.createInvalid(
+          "retention_ms is %s; it must be 0, or from %d to %d"
+              .formatted(
+                  Long.toUnsignedString(millis),
+                  Limits.MIN_RETENTION_MILLIS,
+                  Limits.MAX_RETENTION_MILLIS));
+    }
+    return millis;
+  }
+}

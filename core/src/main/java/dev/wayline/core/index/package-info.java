@@ -1,0 +1,11 @@
+/**
+ * The sorted names of keys, for listings and for expiry. See journal/key-index.md.
+ *
+ * <p>In {@code packed}, a shard stores a name in the commit that creates its key. In {@code
+ * objects}, any of the index roots may have a name. It gets there from the key's owner, during the
+ * key's own write, or from the name log of the partition that claimed the key's task.
+ */
+@NullMarked
+package dev.wayline.core.index;
+
+import org.jspecify.annotations.NullMarked;

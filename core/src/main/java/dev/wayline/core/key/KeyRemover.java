@@ -1,0 +1,71 @@
+package dev.wayline.core.key;
+
+import dev.wayline.core.policy.RetentionRules;
+import dev.wayline.core.proto.ExpiryHint;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.RequestRecords;
+import dev.wayline.core.table.RowKey;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Performs what {@link RetentionRules} decides on an {@code expire_key}. */
+record KeyRemover(
+    Root root, KeyWriter writer, Predicate<RowKey> hasTaskResult, Consumer<KeyRow> onRemoved) {
+  /** A root sends its stored results again when it is loaded, so they are settled soon. */
+  private static final long SETTLEMENT_CHECK_MILLIS = 100;
+
+  void expireKey(RowKey rowKey, Call call) {
+    String name = call.getCommand().getKey();
+    KeyRow.loadWithHistory(root, rowKey, name, key -> runRules(key, call), call::sendFailure);
+  }
+
+  private void runRules(KeyRow key, Call call) {
+    if (!call.isLive()) {
+      return;
+    }
+    RowKey rowKey = key.getRowKey();
+    RetentionRules.Decision decision =
+        key.exists()
+            ? RetentionRules.decideExpiry(
+                key.getState(), hasTaskResult.test(rowKey), call.getCommand().getExpireKey())
+            : RetentionRules.Decision.REMOVE;
+    switch (decision) {
+      // A wrong hint only moves the next visit, so it needs no commit.
+      case KEEP -> call.sendReply(createHint(key.getState()));
+      case START_IDLE_TIME -> {
+        writer.putEntry(key, key.getEntry(), false);
+        root.confirmReply(call, createHint(key.getState()));
+      }
+      case AWAIT_SETTLEMENT ->
+          root.getScope().scheduleTask(SETTLEMENT_CHECK_MILLIS, () -> expireKey(rowKey, call));
+      case REMOVE -> removeKey(key, call);
+    }
+  }
+
+  private void removeKey(KeyRow key, Call call) {
+    writer.removeKey(key);
+    onRemoved.accept(key);
+    long clockMillis = root.getClockMillis();
+    // A root's clock can stand still while it is not loaded, so the sender measures time too.
+    long recordCutoffMillis =
+        Math.max(
+            clockMillis - RequestRecords.RETENTION_MILLIS,
+            call.getCommand().getExpireKey().getRecordCutoffMs());
+    Reply.Builder reply = Reply.newBuilder();
+    if (root.getId().isSingleKey() && !root.getCompactor().tryShrinkRoot(recordCutoffMillis)) {
+      reply.getExpiryHintBuilder().setExpiredRootClockMs(clockMillis);
+    }
+    root.confirmReply(call, reply.build());
+  }
+
+  /** The sender replaces the 0 of a held key with the present time. */
+  private static Reply createHint(KeyState key) {
+    return Reply.newBuilder()
+        .setExpiryHint(
+            ExpiryHint.newBuilder().setIdleSinceMs(key.hasLease() ? 0 : key.getIdleSinceMs()))
+        .build();
+  }
+}

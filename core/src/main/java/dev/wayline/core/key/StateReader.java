@@ -1,0 +1,107 @@
+package dev.wayline.core.key;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ListStateVersionsResponse;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.StateValue;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.RowKey;
+import java.util.List;
+
+/** Answers the reads of one root's states, and holds those that wait for a newer version. */
+final class StateReader {
+  private final Root root;
+  private final KeyWriter writer;
+  private final SetMultimap<RowKey, Call> waitersByKey = LinkedHashMultimap.create();
+
+  StateReader(Root root, KeyWriter writer) {
+    this.root = root;
+    this.writer = writer;
+  }
+
+  /** For a read of a {@code version}, the key's history must be loaded. */
+  void readState(KeyRow key, Call call) {
+    Command.ReadState read = call.getCommand().getGetState();
+    if (read.hasVersion()) {
+      readVersion(key, call, read.getVersion());
+    } else if (!read.hasAfterVersion() || isModified(key, call)) {
+      KeyReplies.confirmRead(root, key, call);
+    } else if (call.getRemainingWaitMillis() > 0) {
+      awaitChange(key.getRowKey(), call);
+    } else {
+      confirmFailure(
+          call, FailureCode.NOT_MODIFIED, "has no state after version", read.getAfterVersion());
+    }
+  }
+
+  void listVersions(KeyRow key, Call call) {
+    ListStateVersionsResponse.Builder versions = ListStateVersionsResponse.newBuilder();
+    for (Entry entry : writer.listVersions(key).reversed()) {
+      StateValue value = entry.getKey().getValue();
+      versions
+          .addVersionsBuilder()
+          .setVersion(entry.getKey().getVersion())
+          .setSize(value.getSize())
+          .setSha256(Digests.formatHex(value.getSha256()));
+    }
+    root.confirmReply(call, Reply.newBuilder().setStateVersions(versions).build());
+  }
+
+  /** Answers the key's waiters in the commit of its new version. */
+  void onVersionChanged(KeyRow key) {
+    for (Call call : List.copyOf(waitersByKey.get(key.getRowKey()))) {
+      if (isModified(key, call)) {
+        waitersByKey.remove(key.getRowKey(), call);
+        KeyReplies.confirmRead(root, key, call);
+      }
+    }
+  }
+
+  private void readVersion(KeyRow key, Call call, long version) {
+    for (Entry entry : writer.listVersions(key)) {
+      if (entry.getKey().getVersion() == version) {
+        KeyReplies.confirmWithValue(root, entry, call, Reply.newBuilder());
+        return;
+      }
+    }
+    confirmFailure(call, FailureCode.NOT_FOUND, "has no stored version", version);
+  }
+
+  private void awaitChange(RowKey rowKey, Call call) {
+    if (waitersByKey.get(rowKey).size() >= Limits.MAX_WAITER_COUNT) {
+      call.sendFailure(
+          FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
+      return;
+    }
+    root.checkFreshness(call);
+    waitersByKey.put(rowKey, call);
+    call.awaitWaitEnd(() -> root.getScope().runTask(() -> endWait(rowKey, call)));
+  }
+
+  private void endWait(RowKey rowKey, Call call) {
+    waitersByKey.remove(rowKey, call);
+    if (call.isLive()) {
+      String name = call.getCommand().getKey();
+      KeyRow.loadRow(root, rowKey, name, key -> readState(key, call), call::sendFailure);
+    }
+  }
+
+  private void confirmFailure(Call call, FailureCode code, String predicate, long version) {
+    String message =
+        "The %s %s %s".formatted(call.describeSubject(), predicate, Long.toUnsignedString(version));
+    root.confirmReply(call, Outcomes.createFailureReply(code, message));
+  }
+
+  private static boolean isModified(KeyRow key, Call call) {
+    return KeyRules.isModifiedAfter(
+        key.getState(), call.getCommand().getGetState().getAfterVersion());
+  }
+}

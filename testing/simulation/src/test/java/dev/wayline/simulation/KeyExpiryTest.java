@@ -1,0 +1,135 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.RequestRecords;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What an expired key leaves, and which keys never expire. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class KeyExpiryTest {
+  private static final String KEY = "k".repeat(Limits.MAX_KEY_BYTES);
+
+  private final ScriptedCluster scripted;
+  private final ScriptedKeys keys;
+  private final Cluster cluster;
+
+  KeyExpiryTest(Layout layout) {
+    scripted = new ScriptedCluster(layout);
+    keys = new ScriptedKeys(scripted);
+    cluster = scripted.cluster;
+  }
+
+  @Test
+  void expiredKeyLeavesOnlyItsRootsFloor() throws CorruptObjectException {
+    keys.putPolicy("k", 5, 30_000);
+    List.of(100_000, 60_000, 60_000, 60_000, 60_000, 100)
+        .forEach(size -> keys.writeState(KEY, size));
+
+    scripted.scheduler.runForMillis(40_000);
+    assertThat(keys.listKeys()).isEmpty();
+    assertThat(keys.hasState(KEY)).isFalse();
+    scripted.scheduler.runForMillis(RequestRecords.RETENTION_MILLIS + 20_000);
+
+    RootId root = RootId.forKey(cluster.getFormat(), KEY);
+    ByteString body = readObject(ObjectNames.getRootName(root));
+    RootVersion version = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());
+    assertThat(ObjectInspector.listRows(root, version, this::readObject, new HashMap<>()))
+        .singleElement()
+        .matches(row -> row.getEntry().hasKeyFloor());
+    if (root.isSingleKey()) {
+      assertThat(body.size()).isLessThanOrEqualTo(200);
+    }
+    assertThat(cluster.getStore().listObjects(""))
+        .noneMatch(object -> object.size() >= 60_000 || object.name().contains("/data/key-"));
+    assertThat(keys.writeState(KEY, 100)).isGreaterThan(6);
+    assertThat(keys.acquireKey(KEY)).isEqualTo(8);
+  }
+
+  @Test
+  void heldAndExemptKeysStay() {
+    keys.putPolicy("k/exempt", 0, 0);
+    keys.putPolicy("k", 0, 5_000);
+    List.of("k/exempt", "k/idle", "other", "k/held").forEach(key -> keys.writeState(key, 100));
+    keys.acquireKey("k/held");
+
+    scripted.scheduler.runForMillis(30_000);
+
+    assertThat(keys.listKeys())
+        .containsExactly("k/exempt", "k/held", "other")
+        .allMatch(keys::hasState);
+  }
+
+  @Test
+  void keyStaysUntilItsTaskIsSettled() {
+    keys.putPolicy("k", 0, 5_000);
+    keys.writeState(KEY, 100);
+    scripted.enqueueMessage(KEY);
+    List<Delivery> tasks =
+        scripted.dequeueMessages(ScriptedCluster.newDequeue(ScriptedCluster.QUEUE));
+    QueueEntry queue = QueueEntry.newBuilder().setName(ScriptedCluster.QUEUE).build();
+    String partitionName =
+        ObjectNames.getRootName(QueueRoutes.of(cluster.getFormat(), queue).getRoot(0));
+    cluster.setStoreRequestFilter((_, request) -> !request.names().contains(partitionName));
+    scripted.createAck(ScriptedCluster.QUEUE, tasks).awaitSuccess();
+
+    scripted.scheduler.runForMillis(60_000);
+    assertThat(keys.hasState(KEY)).isTrue();
+
+    cluster.setStoreRequestFilter((_, _) -> true);
+    scripted.scheduler.runForMillis(30_000);
+    assertThat(keys.hasState(KEY)).isFalse();
+  }
+
+  @Test
+  void neitherAWallClockJumpNorAPauseExpiresAKey() {
+    keys.putPolicy("k", 0, 120_000);
+    keys.writeState(KEY, 100);
+
+    for (ServerProcess process : cluster.getProcesses()) {
+      cluster.setWallOffsetMillis(process.getAddress(), 1L << 36);
+      // To its server, a pause is a jump of the monotonic clock.
+      process.pauseForMillis(3_600_000);
+    }
+    scripted.scheduler.runForMillis(3_630_000);
+    keys.restartServers();
+    scripted.scheduler.runForMillis(30_000);
+    assertThat(keys.hasState(KEY)).isTrue();
+
+    scripted.scheduler.runForMillis(120_000);
+    assertThat(keys.hasState(KEY)).isFalse();
+  }
+
+  @Test
+  void idleTimeFromBeforeThePolicyCounts() {
+    keys.writeState("k/old", 100);
+    scripted.scheduler.runForMillis(70_000);
+    keys.writeState("k/new", 100);
+
+    keys.putPolicy("k", 0, 60_000);
+    scripted.scheduler.runForMillis(3_000);
+
+    assertThat(keys.listKeys()).containsExactly("k/new");
+  }
+
+  private ByteString readObject(String name) {
+    return ByteString.copyFrom(cluster.getStore().readObject(name));
+  }
+}

@@ -1,0 +1,109 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.ListKeysRequest;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Faults;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A listing has every acknowledged key, and costs the cycles of new keys almost nothing. */
+final class KeyListingTest {
+  @ParameterizedTest
+  @EnumSource
+  void crashLosesNoNameAlthoughTheStoreCannotList(Layout layout) {
+    ScriptedCluster scripted = new ScriptedCluster(layout);
+    ScriptedKeys keys = new ScriptedKeys(scripted);
+    scripted.cluster.getStore().setFaults(Faults.NONE.withListingsDisabled(true));
+    List<String> expected = new ArrayList<>(createNames("lease/", 150));
+    scripted.acquireKeys(expected);
+    expected.addAll(deliverTasks(scripted, "task/", 30));
+    keys.restartServers();
+
+    keys.awaitSuccess(GetLeaseRequest.newBuilder().setKey("only-read"));
+    assertThat(keys.hasState("only-read")).isFalse();
+    scripted.enqueueMessage("only-enqueued");
+    assertThat(keys.listKeys()).isEqualTo(expected);
+  }
+
+  @Test
+  void tasksOfNewKeysDoNotWaitForTheIndex() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+    List<String> expected = new ArrayList<>(deliverTasks(scripted, "first/", 10));
+    scripted.cluster.setStoreRequestFilter(
+        (_, request) -> !request.names().getFirst().contains("/index/"));
+
+    expected.addAll(deliverTasks(scripted, "second/", 30));
+
+    assertThat(scripted.listFailures()).isEmpty();
+    scripted.cluster.setStoreRequestFilter((_, _) -> true);
+    assertThat(new ScriptedKeys(scripted).listKeys()).isEqualTo(expected);
+  }
+
+  @Test
+  void firstAcquisitionWritesItsKeyAndTheIndexInParallel() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+    scripted.acquireKeys(createNames("warm/", 30));
+    scripted.cluster.setWriteDelayMillis(400);
+
+    long startMillis = scripted.scheduler.getMillis();
+    new ScriptedKeys(scripted).acquireKey("new");
+
+    assertThat(scripted.scheduler.getMillis() - startMillis).isBetween(400L, 800L);
+  }
+
+  @Test
+  void oneUnwritableIndexRootBlocksNoKey() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+    scripted.cluster.setStoreRequestFilter(
+        (_, request) -> !request.names().getFirst().endsWith("/index/0"));
+    scripted.acquireKeys(createNames("key/", 30));
+    assertThat(scripted.listFailures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void scanFindsTheKeysFromBeforeAndDuringARollingUpgrade(Layout layout) {
+    ScriptedCluster scripted = new ScriptedCluster(layout, Cluster::usePreviousRelease);
+    ScriptedKeys keys = new ScriptedKeys(scripted);
+    List<String> expected = new ArrayList<>(createNames("held/", 120));
+    scripted.acquireKeys(expected);
+    ClientCall firstListing = scripted.clients.createCall(ListKeysRequest.newBuilder());
+    assertThat(firstListing.withRetries(false).awaitResponse().getFailure().getMessage())
+        .contains("feature level");
+
+    for (ServerProcess process : scripted.cluster.getProcesses()) {
+      process.kill();
+      scripted.cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.LATEST);
+      scripted.cluster.startAllServers();
+      expected.add("written/" + process.getAddress());
+      keys.writeState(expected.getLast(), 100);
+    }
+    scripted.scheduler.runForMillis(150_000);
+
+    assertThat(keys.awaitSuccess(ListKeysRequest.newBuilder()).getListKeys().getIncomplete())
+        .isFalse();
+    assertThat(keys.listKeys()).isEqualTo(expected);
+  }
+
+  private static List<String> deliverTasks(ScriptedCluster scripted, String prefix, int count) {
+    List<String> names = createNames(prefix, count);
+    scripted.enqueueMessages(names);
+    names.forEach(
+        _ ->
+            assertThat(scripted.dequeueMessages(ScriptedCluster.newDequeue(ScriptedCluster.QUEUE)))
+                .hasSize(1));
+    return names;
+  }
+
+  private static List<String> createNames(String prefix, int count) {
+    return IntStream.range(100, 100 + count).mapToObj(number -> prefix + number).toList();
+  }
+}

@@ -1,0 +1,96 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.DeleteStateRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Reads of earlier versions, and waits for a newer one. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class StateVersionsTest {
+  private static final String KEY = "key";
+
+  private final ScriptedCluster scripted;
+  private final ScriptedKeys keys;
+
+  StateVersionsTest(Layout layout) {
+    scripted = new ScriptedCluster(layout);
+    keys = new ScriptedKeys(scripted);
+  }
+
+  @Test
+  void historyFollowsThePolicy() {
+    keys.writeState(KEY, 100);
+    keys.writeState(KEY, 100);
+    assertThat(keys.listVersions(KEY)).containsExactly(2L);
+
+    keys.putPolicy("k", 2, 0);
+    List.of(100_000, 200, 300).forEach(size -> keys.writeState(KEY, size));
+    // A replaced blob would be deleted by now.
+    scripted.scheduler.runForMillis(60_000);
+    assertThat(keys.listVersions(KEY)).containsExactly(5L, 4L, 3L);
+    assertThat(readVersion(3).getGetState().getData().size()).isEqualTo(100_000);
+    assertThat(readVersion(2).getFailure().getCode()).isEqualTo(FailureCode.NOT_FOUND);
+
+    keys.putPolicy("k", 1, 0);
+    assertThat(keys.listVersions(KEY)).containsExactly(5L, 4L);
+  }
+
+  @Test
+  void serverThatCannotReadThePoliciesDropsNoVersion() {
+    keys.writeState(KEY, 100);
+    keys.putPolicy("k", 2, 0);
+    scripted.cluster.setStoreRequestFilter(
+        (_, request) -> !request.names().getFirst().contains("/catalog/"));
+    keys.restartServers();
+
+    keys.writeState(KEY, 100);
+
+    scripted.cluster.setStoreRequestFilter((_, _) -> true);
+    scripted.scheduler.runForMillis(20_000);
+    assertThat(keys.listVersions(KEY)).containsExactly(2L, 1L);
+  }
+
+  @Test
+  void waitEndsWithANewerVersionADeletionOrItsTimeout() {
+    List<Response> first = startWait(0);
+    List<Response> third = startWait(2);
+    keys.writeState(KEY, 100_000);
+    assertThat(scripted.measureMillisUntil(() -> !first.isEmpty())).isLessThan(1_000);
+    assertThat(first.getFirst().getGetState().getData().size()).isEqualTo(100_000);
+
+    List<Response> second = startWait(1);
+    keys.awaitSuccess(DeleteStateRequest.newBuilder().setKey(KEY).setToken(keys.acquireKey(KEY)));
+    assertThat(scripted.measureMillisUntil(() -> !second.isEmpty())).isLessThan(1_000);
+    assertThat(second.getFirst().getFailure().getCode()).isEqualTo(FailureCode.NOT_FOUND);
+
+    assertThat(scripted.measureMillisUntil(() -> !third.isEmpty())).isGreaterThan(20_000);
+    assertThat(third.getFirst().getFailure().getCode()).isEqualTo(FailureCode.NOT_MODIFIED);
+  }
+
+  private Response readVersion(long version) {
+    return scripted
+        .clients
+        .createCall(GetStateRequest.newBuilder().setKey(KEY).setVersion(version))
+        .awaitResponse();
+  }
+
+  /** Returns a list that gets the wait's response. */
+  private List<Response> startWait(long afterVersion) {
+    List<Response> responses = new ArrayList<>();
+    var read = GetStateRequest.newBuilder().setKey(KEY).setAfterVersion(afterVersion);
+    scripted.clients.createCall(read.setWaitMs(30_000)).start(responses::add);
+    scripted.scheduler.runForMillis(1_000);
+    assertThat(responses).isEmpty();
+    return responses;
+  }
+}
