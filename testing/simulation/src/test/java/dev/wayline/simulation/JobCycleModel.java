@@ -149,7 +149,7 @@ public final class JobCycleModel {
   private void startConsumers(
       String queue, double consumerCount, int maxMessages, Supplier<Job> jobSource) {
     for (int index = 0; index < consumerCount; index++) {
-      new ModelConsumer(client, queue, maxMessages, jobSource).dequeueMessages();
+      new ModelConsumer(client.openConnection(), queue, maxMessages, jobSource).dequeueMessages();
     }
   }
 

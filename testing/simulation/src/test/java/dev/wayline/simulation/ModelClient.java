@@ -12,6 +12,7 @@ import dev.wayline.api.v1.Response;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Sends a {@link JobCycleModel}'s calls to random servers, without a history or network faults. */
 final class ModelClient {
@@ -22,13 +23,27 @@ final class ModelClient {
   final RandomSource random;
   final ModelFigures figures;
   private final Cluster cluster;
-  long lastCompletionMillis;
+  private final Supplier<VirtualLoop> loopSource;
 
   ModelClient(Simulation simulation) {
     scheduler = simulation.scheduler;
     random = scheduler.getRandom();
     figures = new ModelFigures(simulation);
     cluster = simulation.cluster;
+    loopSource = () -> cluster.drawProcess().drawLoop();
+  }
+
+  private ModelClient(ModelClient parent, VirtualLoop loop) {
+    scheduler = parent.scheduler;
+    random = parent.random;
+    figures = parent.figures;
+    cluster = parent.cluster;
+    loopSource = () -> loop;
+  }
+
+  /** Returns a client whose calls all reach one random loop, as those of one socket do. */
+  ModelClient openConnection() {
+    return new ModelClient(this, loopSource.get());
   }
 
   /** Retries until the response is final. {@code createAttempt} receives {@code first_attempt}. */
@@ -53,12 +68,11 @@ final class ModelClient {
 
   void sendAttempt(Request request, Consumer<Response> callback) {
     figures.countCall(request.getOperationCase().name());
-    ServerProcess process = cluster.drawProcess();
-    VirtualLoop loop = process.drawLoop();
+    VirtualLoop loop = loopSource.get();
     loop.execute(
         () -> {
           loop.chargeCpuTime(CpuModel.CLIENT_CALL_MICROS);
-          process
+          loop.getProcess()
               .getNode()
               .getService(loop.getIndex())
               .call(

@@ -44,6 +44,9 @@ final class ModelConsumer {
   }
 
   void dequeueMessages() {
+    if (queue.equals(JobCycleModel.TASK_QUEUE)) {
+      client.figures.countCall("TASK_DEQUEUE");
+    }
     DequeueRequest.Builder dequeue =
         DequeueRequest.newBuilder()
             .setQueue(queue)
@@ -147,13 +150,18 @@ final class ModelConsumer {
             if (response.hasComplete()) {
               recordCycle();
             }
-            idleStartMillis = client.scheduler.getMillis();
-            handleMessages(response.getComplete().getNext());
+            // As in the bench, a call that delivers the next task counts toward both tasks' waits.
+            DequeueResponse delivered = response.getComplete().getNext();
+            idleStartMillis =
+                delivered.getMessagesCount() > 0
+                    ? completionStartMillis
+                    : client.scheduler.getMillis();
+            handleMessages(delivered);
           });
     }
 
     private void recordCycle() {
-      client.lastCompletionMillis = client.scheduler.getMillis();
+      client.figures.lastCompletionMillis = client.scheduler.getMillis();
       long creationMillis = ModelClient.readCreationMillis(task);
       long dequeueMillis =
           deliveryMillis - Math.max(idleStartMillis, creationMillis + ENQUEUE_ALLOWANCE_MILLIS);

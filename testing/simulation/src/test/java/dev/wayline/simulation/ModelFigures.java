@@ -26,7 +26,8 @@ final class ModelFigures {
           Counter.CAS_CONFLICTS,
           Counter.SAME_ROOT_TASKS);
 
-  private final Simulation simulation;
+  long lastCompletionMillis;
+ private final Simulation simulation;
   private final Multiset<String> callCounts = TreeMultiset.create();
   private final ListMultimap<Latency, Long> latencies = ArrayListMultimap.create();
   private int lapseCount;
