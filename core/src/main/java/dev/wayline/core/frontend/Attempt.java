@@ -31,6 +31,7 @@ final class Attempt implements Cancellable {
 
   private static final int MIN_LONG_POLL_MILLIS = 1000;
 
+  private final Storage storage;
   private final Loop loop;
   private final ClusterClock clusterClock;
   private final FeatureLevel featureLevel;
@@ -47,6 +48,7 @@ final class Attempt implements Cancellable {
   private boolean isFinished;
 
   Attempt(Storage storage, CommandSender sender, Request request, Consumer<Response> callback) {
+    this.storage = storage;
     this.loop = storage.loop();
     this.clusterClock = storage.clusterClock();
     this.featureLevel = storage.featureLevel();
@@ -118,6 +120,14 @@ final class Attempt implements Cancellable {
             && requestKey != null
             && !requestKey.getFirstAttempt();
     arrivalMillis = Math.min(monotonicMillis, nowMillis);
+  }
+
+  Storage getStorage() {
+    return storage;
+  }
+
+  CommandSender getSender() {
+    return sender;
   }
 
   int getRemainingMillis() {

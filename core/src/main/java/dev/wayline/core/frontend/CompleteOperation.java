@@ -14,6 +14,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Receipt;
+import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.Set;
@@ -79,25 +80,23 @@ final class CompleteOperation {
   private static void sendCompletion(
       Attempt attempt, RootId root, Command.Builder command, @Nullable NextDequeue next) {
     RequestKey record =
-        attempt.sendCommand(
-            root,
-            command,
-            0,
-            attempt.onSuccess(
-                reply -> {
-                  CompleteResponse.Builder result =
-                      CompleteResponse.newBuilder().setVersion(reply.getOutcome().getVersion());
-                  if (next == null) {
-                    attempt.sendResponse(Response.newBuilder().setComplete(result));
-                  } else {
-                    next.awaitMessages(
-                        messages ->
-                            attempt.sendResponse(
-                                Response.newBuilder().setComplete(result.setNext(messages))));
-                  }
-                }));
+        attempt.sendCommand(root, command, 0, reply -> sendResponse(attempt, reply, next));
     if (next != null) {
       next.onCommandSent(root, record);
+    }
+  }
+
+  private static void sendResponse(Attempt attempt, Reply reply, @Nullable NextDequeue next) {
+    CompleteResponse.Builder result =
+        CompleteResponse.newBuilder().setVersion(reply.getOutcome().getVersion());
+    if (reply.hasFailure()) {
+      NextDequeue.failAttempt(attempt, next, reply.getFailure());
+    } else if (next == null) {
+      attempt.sendResponse(Response.newBuilder().setComplete(result));
+    } else {
+      next.awaitMessages(
+          messages ->
+              attempt.sendResponse(Response.newBuilder().setComplete(result.setNext(messages))));
     }
   }
 

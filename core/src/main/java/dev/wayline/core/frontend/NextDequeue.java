@@ -1,59 +1,94 @@
 package dev.wayline.core.frontend;
 
+import com.google.common.util.concurrent.Runnables;
 import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
+import dev.wayline.core.queue.PartitionLocality;
 import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.task.TaskRules;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code next} of a completion or an acknowledgement. If that call goes to the partition's own
- * root, the dequeue travels behind it and shares its commit. Otherwise it follows the call's
- * success.
+ * root, the dequeue travels behind it and shares its commit. If it completes a task on another
+ * root, its first attempt sends the dequeue at the same time, and the partition holds the reply
+ * until the completion has reached it. Any other dequeue follows the call's success.
  *
- * <p>A dequeue that overtakes its call is refused with {@code NOT_FOUND}, and is sent again after
- * the call's success. One that may have taken messages without returning them makes the whole
- * call's outcome unknown, because only a retry can deliver them.
+ * <p>A dequeue that the partition cannot tie to its call is refused with {@code NOT_FOUND}, and is
+ * sent again after the call's success. One that may have taken messages without returning them
+ * makes the whole call's outcome unknown, because only a retry can deliver them.
  */
 final class NextDequeue {
+  /**
+   * One in this many idle consumers goes to a partition of the server that it has called. More
+   * would drain the partitions of a server without clients faster than the coordinator refills
+   * them.
+   */
+  private static final int MIGRATION_DIVISOR = 4;
 
   private final Attempt attempt;
   private final QueueRoutes queue;
+  private final Receipt receipt;
   private final PartitionRef partition;
+  private final RootId partitionRoot;
   private final Command.Dequeue.Builder dequeue;
   private boolean isOpen;
+  private boolean isSpeculative;
   private @Nullable Reply reply;
-  private @Nullable Consumer<DequeueResponse> callback;
+  private Runnable replyListener = Runnables.doNothing();
 
   NextDequeue(Attempt attempt, QueueRoutes queue, Receipt receipt, NextMessages next) {
     this.attempt = attempt;
     this.queue = queue;
+    this.receipt = receipt;
     this.partition = queue.getPartition(receipt.getPartition(), receipt.getInShard());
+    this.partitionRoot = RootId.forPartition(queue.format(), partition);
     this.dequeue =
         Validation.checkDequeue(next.getMaxMessages(), next.getVisibilityMs(), next.getOwner())
             .setIsNext(true)
-            .setSelector(receipt.getPartition());
+            .setSelector(drawSelector());
   }
 
   /** Notes that the call's only command has just been sent to {@code root}. */
   void onCommandSent(RootId root, RequestKey request) {
-    if (root.equals(RootId.forPartition(queue.format(), partition))) {
+    if (receipt.getSkipsNext()) {
+      return;
+    }
+    if (root.equals(partitionRoot)) {
       sendDequeue(dequeue.clone().setAfterRequest(request));
+    } else if (attempt.isFirstAttempt()
+        && attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+      isSpeculative = true;
+      Command.ConcurrentCompletion.Builder completion =
+          Command.ConcurrentCompletion.newBuilder()
+              .setSequence(receipt.getSequence())
+              .setAttempt(receipt.getAttempt())
+              .setRequestHash(TaskRules.hashRequest(request));
+      sendDequeue(dequeue.clone().setConcurrentCompletion(completion));
     }
   }
 
   /** Reports the messages or ends the attempt. Call it after the call has succeeded. */
   void awaitMessages(Consumer<DequeueResponse> onMessages) {
-    callback = onMessages;
-    if (reply == null || reply.getFailure().getCode() == FailureCode.NOT_FOUND) {
+    if (receipt.getSkipsNext()) {
+      int partitionCount = Math.max(queue.entry().getPartitionCount(), receipt.getPartition() + 1);
+      int hintIndex = queue.selectIndex(partitionCount, dequeue.getSelector(), "");
+      onMessages.accept(DequeueResponse.newBuilder().setHintPartition(hintIndex).build());
+    } else if (reply == null || isRefusedAsEarly(reply)) {
+      replyListener = () -> awaitMessages(onMessages);
       if (!isOpen) {
         sendDequeue(dequeue);
       }
@@ -62,6 +97,39 @@ final class NextDequeue {
     } else {
       onMessages.accept(PartitionCaller.toDequeueResponse(reply));
     }
+  }
+
+  /** Ends {@code attempt} with its call's failure, once a speculative claim is withdrawn. */
+  static void failAttempt(Attempt attempt, @Nullable NextDequeue next, Failure failure) {
+    if (next == null || !next.isSpeculative || failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
+      attempt.sendFailure(failure);
+    } else if (next.reply == null) {
+      next.replyListener = () -> failAttempt(attempt, next, failure);
+    } else {
+      boolean isUnknown =
+          next.reply.getDeliveries().getMessagesCount() > 0 || next.mayHideDeliveries(next.reply);
+      attempt.sendFailure(isUnknown ? Outcomes.toUnknown(failure) : failure);
+    }
+  }
+
+  /**
+   * Chooses where the consumer waits if the partition has no message. A random choice spreads idle
+   * consumers without feedback, so it cannot oscillate.
+   */
+  private int drawSelector() {
+    Storage storage = attempt.getStorage();
+    RandomGenerator random = storage.loop().getRandom();
+
+    String address =
+        random.nextInt(MIGRATION_DIVISOR) == 0
+            ? storage.config().address()
+            : attempt.getSender().getOwnerAddress(partitionRoot);
+    return PartitionLocality.computeSelector(
+        attempt.getSender(), queue, address, random.nextLong());
+  }
+
+  private static boolean isRefusedAsEarly(Reply result) {
+    return result.getFailure().getCode() == FailureCode.NOT_FOUND;
   }
 
   /** The failure of a retry says nothing about what an earlier attempt has taken. */
@@ -80,9 +148,7 @@ final class NextDequeue {
         result -> {
           isOpen = false;
           reply = result;
-          if (callback != null) {
-            awaitMessages(callback);
-          }
+          replyListener.run();
         });
   }
 }

@@ -223,7 +223,9 @@ final class ReceiptOperations {
                         setter.apply(Response.newBuilder(), result.setNext(messages).build())));
           }
         },
-        failure -> attempt.sendFailure(groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
+        failure ->
+            NextDequeue.failAttempt(
+                attempt, next, groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
   }
 
   private static void sendReceipts(

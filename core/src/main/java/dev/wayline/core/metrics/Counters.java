@@ -63,6 +63,10 @@ public final class Counters {
     SAME_ROOT_TASKS,
     /** Keys that were acquired before a consumer asked for their task. */
     PREFETCHED_LEASES,
+    /** Claims of a {@code next} that did not wait for its completion on another root. */
+    SPECULATIVE_CLAIMS,
+    /** Speculative claims that were undone, because the completion was refused or late. */
+    WITHDRAWN_CLAIMS,
     FINISHED_GROUPS,
     /** Messages that were not added because of their unique IDs. */
     DUPLICATE_MESSAGES,

@@ -9,7 +9,7 @@ final class AcquisitionWindow {
   private static final long TARGET_LATENCY_MILLIS = 600;
   private static final int MIN_SIZE = 16;
   private static final int INITIAL_SIZE = 256;
-  private static final int MAX_SIZE = 1024;
+  static final int MAX_SIZE = 1024;
   private static final double INCREMENT = 0.2;
 
   private double size = INITIAL_SIZE;
@@ -23,6 +23,10 @@ final class AcquisitionWindow {
     return isStorePacing
         ? MIN_SIZE
         : Math.clamp(MAX_SIZE / Math.max(1, partitionCount), MIN_SIZE, INITIAL_SIZE);
+  }
+
+  int getSize() {
+    return (int) size;
   }
 
   boolean isFull() {

@@ -41,6 +41,7 @@ final class Claimer {
   private final KeyClient keys;
   private final KeyAcquirer acquirer;
   private final Backlog backlog;
+  private final SpeculativeDequeues speculations;
   private final Listener listener;
   private final PrefetchDepth prefetchDepth = new PrefetchDepth();
 
@@ -60,16 +61,25 @@ final class Claimer {
 
     /** The attempt goes on, but the {@code next} in {@code call} must be answered now. */
     void onNextTimeout(Call call);
+
+    /** Returns whether a {@code next} would now be sent to another partition. */
+    boolean hasSpareConsumers();
   }
 
   private record Candidate(TakenMessage message, KeyReply grant) {}
 
-  Claimer(Partition partition, KeyClient keys, Backlog backlog, Listener listener) {
+  Claimer(
+      Partition partition,
+      KeyClient keys,
+      Backlog backlog,
+      SpeculativeDequeues speculations,
+      Listener listener) {
     this.partition = partition;
     this.root = partition.root;
     this.keys = keys;
     this.acquirer = new KeyAcquirer(partition, keys);
     this.backlog = backlog;
+    this.speculations = speculations;
     this.listener = listener;
   }
 
@@ -81,6 +91,11 @@ final class Claimer {
   /** Returns whether further deliveries must wait for the acquisitions in progress. */
   boolean isThrottled() {
     return acquirer.isThrottled() && backlog.getReturnedCount() == 0;
+  }
+
+  /** Returns how many waiting consumers the partition can start to serve at once. */
+  int getMaxConcurrency() {
+    return acquirer.isThrottled() ? acquirer.getWindowSize() : Integer.MAX_VALUE;
   }
 
   boolean isIdle() {
@@ -104,7 +119,8 @@ final class Claimer {
    */
   void prefetchTasks() {
     int depth = prefetchDepth.computeDepth(root.getLoop().getMonotonicMillis());
-    while (openPrefetchCount + backlog.getReturnedCount() < depth
+    // An open prefetch counts as half, so the lead grows while a busy cluster answers slowly.
+    while (Math.ceilDiv(openPrefetchCount, 2) + backlog.getReturnedCount() < depth
         && !acquirer.isThrottled()
         && !root.getStorage().stateMemory().isUnderPressure()
         && !root.getStorage().store().isPacingWrites()) {
@@ -225,6 +241,9 @@ final class Claimer {
         && root.getDeduplicator().isNew(call)
         && root.getDeduplicator().applyOnce(call, () -> claimMessages(call, claimable, reply))
             != null) {
+      if (call.getCommand().getDequeue().hasConcurrentCompletion()) {
+        speculations.holdReply(call.getCommand().getDequeue().getConcurrentCompletion(), reply);
+      }
       reply.sendAfterCommit();
       listener.onClaimed(call);
       return;
@@ -278,6 +297,7 @@ final class Claimer {
 
   private Outcome claimMessages(Call call, List<Candidate> candidates, DequeueReply reply) {
     long deadlineMillis = root.getClockMillis() + call.getCommand().getDequeue().getVisibilityMs();
+    reply.setHasIdleConsumers(listener.hasSpareConsumers());
     List<Entry> claimedRows = new ArrayList<>(candidates.size());
     for (Candidate candidate : candidates) {
       TakenMessage message = candidate.message;

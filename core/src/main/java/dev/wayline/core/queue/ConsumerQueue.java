@@ -8,6 +8,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
@@ -38,6 +39,7 @@ final class ConsumerQueue implements Claimer.Listener {
   final Claimer claimer;
   private final DequeueResponder responder;
   private final MessageSearch search;
+  private final SpeculativeDequeues speculations;
   private final Partition partition;
   private final Root root;
   private final BooleanSupplier isMovingMessages;
@@ -60,6 +62,7 @@ final class ConsumerQueue implements Claimer.Listener {
   ConsumerQueue(
       Partition partition,
       KeyClient keys,
+      SpeculativeDequeues speculations,
       BooleanSupplier isMovingMessages,
       Runnable onLoadChange) {
     this.isMovingMessages = isMovingMessages;
@@ -67,7 +70,8 @@ final class ConsumerQueue implements Claimer.Listener {
     this.root = partition.root;
     this.onLoadChange = onLoadChange;
     backlog = new Backlog(partition, keys, this);
-    claimer = new Claimer(partition, keys, backlog, this);
+    this.speculations = speculations;
+    claimer = new Claimer(partition, keys, backlog, speculations, this);
     responder = new DequeueResponder(partition, keys);
     search = new MessageSearch(partition);
   }
@@ -109,13 +113,26 @@ final class ConsumerQueue implements Claimer.Listener {
         : Math.max(0, waiters.size() - nextCalls.size() - claimer.countPending());
   }
 
+  @Override
+  public boolean hasSpareConsumers() {
+    return partition.getQueue().getPartitionCount() > 1
+        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)
+        && !waiters.isEmpty()
+        && waiters.size() > backlog.countDeliverable() + claimer.countPending();
+  }
+
   void dequeueMessages(Call call) {
+    if (!call.getCommand().getDequeue().hasConcurrentCompletion()
+        || speculations.tryStartSpeculation(call)) {
+      queueOrAnswerCall(call);
+    }
+  }
+
+  private void queueOrAnswerCall(Call call) {
     Command.Dequeue dequeue = call.getCommand().getDequeue();
     if (dequeue.hasAfterRequest()
         && !root.getDeduplicator().hasAccepted(dequeue.getAfterRequest())) {
-      call.sendReply(
-          Outcomes.createFailureReply(
-              FailureCode.NOT_FOUND, "The preceding request has no record"));
+      DequeueResponder.refuseAsEarly(call);
     } else if (!root.getDeduplicator().isNew(call)) {
       responder.replyOnce(call, Outcomes.ACCEPTED);
     } else if (forcedTransfer.getConsumerCount() > 0) {
@@ -199,7 +216,7 @@ final class ConsumerQueue implements Claimer.Listener {
     if (isNearDeadline(call)) {
       responder.replyEmpty(call, Outcomes.ACCEPTED);
     } else {
-      dequeueMessages(call);
+      queueOrAnswerCall(call);
     }
   }
 
@@ -293,15 +310,7 @@ final class ConsumerQueue implements Claimer.Listener {
       endedWaits.removeIf(call -> tryEndWait(call, mayDeliver));
     }
     while (!isLoading && partition.isRetired() && !waiters.isEmpty()) {
-      Call call = pollWaiter();
-      responder.redirectCall(
-          call,
-          partition
-              .getRoutes()
-              .selectIndex(
-                  partition.getQueue().getPartitionCount(),
-                  call.getCommand().getDequeue().getSelector(),
-                  ""));
+      redirectBySelector(pollWaiter());
     }
   }
 
@@ -341,13 +350,21 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   private void endNext(Call call, boolean mayDeliver) {
-    int partitionCount = partition.getQueue().getPartitionCount();
-    if (mayDeliver || partitionCount <= 1) {
+    if (speculations.tryDeferCall(call, backlog.blocked, () -> queueOrAnswerCall(call))) {
+      return;
+    }
+    if (mayDeliver || partition.getQueue().getPartitionCount() <= 1) {
       responder.replyEmpty(call, Outcomes.ACCEPTED);
     } else {
-      // A random choice spreads idle consumers without feedback, so it cannot oscillate.
-      responder.redirectCall(call, root.getLoop().getRandom().nextInt(partitionCount));
+      redirectBySelector(call);
     }
+  }
+
+  private void redirectBySelector(Call call) {
+    int selector = call.getCommand().getDequeue().getSelector();
+    responder.redirectCall(
+        call,
+        partition.getRoutes().selectIndex(partition.getQueue().getPartitionCount(), selector, ""));
   }
 
   private void finishSearch(Call call, Reply result) {

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles the reply to a dequeue. Bodies and states are read while the commit is in flight. */
 final class DequeueReply {
-  /** A shorter visibility timeout can end during a normal commit, and is delivered regardless. */
-  private static final int MIN_CHECKED_VISIBILITY_MILLIS = 1000;
-
   /** The objects of one decoded attribute. */
   private static final long ATTRIBUTE_MEMORY_BYTES = 150;
 
@@ -39,8 +36,9 @@ final class DequeueReply {
   private final long initialUnsentEndCount;
   private long validityEndMillis = Long.MAX_VALUE;
   private @Nullable Failure failure;
+  private boolean hasIdleConsumers;
 
-  /** The commit, and each read. */
+  /** The commit, each read, and the completion that a speculative claim awaits. */
   private int pendingCount = 1;
 
   DequeueReply(Partition partition, KeyClient keys, Call call) {
@@ -73,13 +71,16 @@ final class DequeueReply {
       Runs.Reader reader = new Runs.Reader(requireNonNull(body), 0);
       for (int index = 0; index < MessageRules.countMessages(entry); index++) {
         setContent(
-            addMessage(message, message.getSequence() + index).setValidForMs(validMillis),
+            addMessage(message, message.getSequence() + index, /* skipsNext= */ false)
+                .setValidForMs(validMillis),
             reader.readMessage().content());
       }
       return;
     }
+    // A `next` in its completion's root goes before the idle consumers, so it is worth sending.
+    boolean skipsNext = hasIdleConsumers && MessageRules.isTask(entry) && grant.localKey() == null;
     Delivery.Builder delivery =
-        addMessage(message, message.getSequence()).setValidForMs(validMillis);
+        addMessage(message, message.getSequence(), skipsNext).setValidForMs(validMillis);
     if (MessageRules.isTask(entry)) {
       addGrant(delivery.setKey(message.getKey()).setToken(message.getToken()), entry, grant);
     }
@@ -97,11 +98,20 @@ final class DequeueReply {
         this::failStep);
   }
 
+  /** Marks the receipts of the tasks added afterwards, so that their {@code next} is skipped. */
+  void setHasIdleConsumers(boolean hasIdleConsumers) {
+    this.hasIdleConsumers = hasIdleConsumers;
+  }
+
+  List<ClaimRules.DeliveryId> listDeliveryIds() {
+    return ClaimRules.decodeDeliveries(ClaimRules.encodeDeliveries(entries));
+  }
+
   void sendAfterCommit() {
     partition.root.confirmReply(call, this::finishStep);
   }
 
-  private Delivery.Builder addMessage(QueuedMessage message, long sequence) {
+  private Delivery.Builder addMessage(QueuedMessage message, long sequence, boolean skipsNext) {
     Receipt receipt =
         Receipt.newBuilder()
             .setPartition(partition.getIndex())
@@ -111,6 +121,7 @@ final class DequeueReply {
             .setKey(message.getKey())
             .setGroup(message.getTraits().getGroup())
             .setToken(message.getToken())
+            .setSkipsNext(skipsNext)
             .setGeneration(partition.root.getFormat().getGeneration())
             .build();
     Delivery.Builder delivery =
@@ -163,7 +174,7 @@ final class DequeueReply {
   }
 
   private boolean checksValidity() {
-    return call.getCommand().getDequeue().getVisibilityMs() >= MIN_CHECKED_VISIBILITY_MILLIS;
+    return UnsentDeliveries.isTracked(call.getCommand().getDequeue());
   }
 
   /** Returns whether the consumer has gone, or would drop a delivery as expired. */
@@ -189,12 +200,25 @@ final class DequeueReply {
     call.addReplyBytes(partition.root.getStorage().stateMemory().getReplyPool(), byteCount);
   }
 
-  private void failStep(Failure readFailure) {
+  /** Holds the reply until one more step has finished or failed. */
+  void addPendingStep() {
+    pendingCount++;
+  }
+
+  /** Finishes a step that has ended all deliveries as unsent. */
+  void finishStepAsEmpty() {
+    deliveries.clear();
+    entries.clear();
+    validityEndMillis = Long.MAX_VALUE;
+    finishStep();
+  }
+
+  void failStep(Failure readFailure) {
     failure = readFailure;
     finishStep();
   }
 
-  private void finishStep() {
+  void finishStep() {
     if (--pendingCount > 0) {
       return;
     }

@@ -25,6 +25,12 @@ final class DequeueResponder {
     this.replayer = new DequeueReplayer(partition, keys);
   }
 
+  /** Has the sender repeat a {@code next} once its completion or acknowledgement has succeeded. */
+  static void refuseAsEarly(Call call) {
+    call.sendReply(
+        Outcomes.createFailureReply(FailureCode.NOT_FOUND, "The preceding request has no record"));
+  }
+
   void refuseCall(Call call, String limit) {
     String message = "The " + call.describeSubject() + " has reached " + limit + "; retry";
     failCall(call, Failures.create(FailureCode.OVERLOADED, message));

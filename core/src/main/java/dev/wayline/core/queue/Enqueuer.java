@@ -71,7 +71,7 @@ final class Enqueuer {
         partition.getRoutes(),
         partition.getIndex(),
         partition.state.getClosedVersion(),
-        load.isOverloaded() || isLargeUnsplitBatch(call.getCommand().getEnqueue().getRuns(0)),
+        load.isOverloaded(),
         call.getCommand().getEnqueue())) {
       case EnqueueRules.Redirect(int targetIndex) -> redirectCall(call, targetIndex);
       case EnqueueRules.Open() ->
@@ -80,10 +80,9 @@ final class Enqueuer {
     }
   }
 
-  /** Such a batch would overload this partition before its load had been measured. */
-  private boolean isLargeUnsplitBatch(NewRun run) {
-    return SizingRules.countTasks(run) >= SizingRules.getLargeBatchCount(partition.getLimits())
-        && !mover.isSplitOnArrival(run);
+  /** Tasks that move stay inline, since an item on either side would delay them by a write. */
+  private boolean isPartOfSplit(NewRun run) {
+    return mover.isSplitOnArrival(run) || (run.hasMove() && run.getHasTasks());
   }
 
   private void redirectCall(Call call, int targetIndex) {
@@ -215,8 +214,8 @@ final class Enqueuer {
 
   /** Stages runs if the layout has items. Null means that the caller must start again. */
   void locateRuns(Call call, List<NewRun> runs, Consumer<@Nullable List<LocatedRun>> callback) {
-    // The parts of a split run become items in their own partitions.
-    if (partition.getRoutes().isPacked() || Iterables.all(runs, mover::isSplitOnArrival)) {
+
+    if (partition.getRoutes().isPacked() || Iterables.any(runs, this::isPartOfSplit)) {
       callback.accept(LocatedRun.listInline(runs));
     } else {
       stager.stageRuns(

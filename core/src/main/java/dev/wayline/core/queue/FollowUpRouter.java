@@ -11,6 +11,7 @@ import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.NewRuns;
 import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ final class FollowUpRouter {
   private static final long ROTATION_MILLIS = 1000;
 
   private final Root root;
+  private final CommandSender sender;
   private final QueueDirectory directory;
 
   /** Receives a serialized {@link NewRuns} for one partition. */
@@ -33,8 +35,9 @@ final class FollowUpRouter {
     void acceptRuns(QueueRoutes routes, int partitionIndex, ByteString runs, int messageCount);
   }
 
-  FollowUpRouter(Root root, QueueDirectory directory) {
+  FollowUpRouter(Root root, CommandSender sender, QueueDirectory directory) {
     this.root = root;
+    this.sender = sender;
     this.directory = directory;
   }
 
@@ -64,7 +67,8 @@ final class FollowUpRouter {
     for (NewMessage message : Runs.decodeMessages(runs)) {
       messagesByIndex
           .computeIfAbsent(
-              routes.selectIndex(count, index, message.getKey()), _ -> new ArrayList<>())
+              PartitionLocality.selectIndex(sender, routes, index, message.getKey()),
+              _ -> new ArrayList<>())
           .add(message);
     }
     messagesByIndex.forEach(

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class ItemStager {
   private static final int MAX_ITEM_BYTES = 2 << 20;
 
-  /** How long a client's messages wait for others while an earlier item is being written. */
+  /**
+   * How long a client's messages wait for others while an earlier item is being written, and how
+   * long a relay waits for those of the other sources.
+   */
   private static final long GROUPING_MILLIS = 20;
 
   private final Partition partition;
@@ -52,7 +55,7 @@ final class ItemStager {
   void stageRuns(Call call, List<NewRun> runs, Consumer<@Nullable List<LocatedRun>> callback) {
     waiting.add(new Arrival(call, runs, new ArrayList<>(runs.size()), callback));
     if (inFlightCount == 0 || call.getCommand().hasEnqueue()) {
-      scheduleStaging(inFlightCount == 0 ? 0 : GROUPING_MILLIS);
+      scheduleStaging(inFlightCount == 0 && call.getCommand().hasEnqueue() ? 0 : GROUPING_MILLIS);
     }
   }
 

@@ -60,6 +60,10 @@ final class KeyAcquirer {
     return window.isFull();
   }
 
+  int getWindowSize() {
+    return window.getSize();
+  }
+
   boolean isIdle() {
     return openClaimSequences.isEmpty() && retainedBySequence.isEmpty();
   }

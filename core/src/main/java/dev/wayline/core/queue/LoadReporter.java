@@ -196,6 +196,10 @@ final class LoadReporter {
             .setHasTaskBacklog(lanes.hasTasks());
     long deliverableCount = consumers.backlog.countDeliverable();
     long neededCount = Math.ceilDiv(deliverableCount, Math.max(1, batchSize));
+    // Consumers that wait for key acquisitions would be served sooner by another partition.
+    if (consumers.getWaiterCount() > consumers.claimer.getMaxConcurrency()) {
+      neededCount = Math.min(neededCount, consumers.claimer.getMaxConcurrency());
+    }
     long expectedCount =
         nowMillis - lastDequeueMillis < RETURN_MILLIS
             ? rates.getDequeuesPerSecond() * RETURN_MILLIS / 1000

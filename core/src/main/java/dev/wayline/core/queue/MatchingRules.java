@@ -53,7 +53,10 @@ final class MatchingRules {
       PartitionLoad load = loads.get(index);
       int idleCount = load.getIdleConsumerCount();
       if (load.getUnservedCount() > 0) {
-        neededCounts[index] = Math.max(evenCount, Math.ceilDiv(load.getUnservedCount(), batchSize));
+        // More consumers than a partition serves at once would only have to move again.
+        int usefulCount =
+            Math.min(Math.ceilDiv(load.getUnservedCount(), batchSize), AcquisitionWindow.MAX_SIZE);
+        neededCounts[index] = Math.max(evenCount, usefulCount);
       } else if (isAllServed
           && index < activeCount
           && load.getWorkPerSecond() > 0

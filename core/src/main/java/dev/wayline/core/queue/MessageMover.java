@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.LaneKind;
@@ -62,17 +63,14 @@ final class MessageMover {
       return partition.isRetired() && run.getHasTasks() && !run.hasMove();
     }
     return isEnabled()
-        && MoveRules.isSplitOnArrival(
-            partition.getRoutes(), run, partition.getLimits().partitionWorkPerSecond());
+        && MoveRules.isSplitOnArrival(partition.getRoutes(), run, partition.getLimits());
   }
 
   /** Stores the part of a new run that belongs here, and sends the rest away. */
   void splitNewRun(Entry run, ByteString data) {
     if (!hasOutboxSpace()) {
       spreadFrom(lanes.get().addEntry(run));
-    } else if (MoveRules.splitRun(
-            partition.getRoutes(), partition.getIndex(), partition.getIndex(), run, data)
-        instanceof MoveRules.Split split) {
+    } else if (splitRun(run, data, partition.getIndex()) instanceof MoveRules.Split split) {
       sendRuns(split.runsByPartition());
       if (split.remainder() != null) {
         lanes.get().addEntry(split.remainder());
@@ -214,8 +212,7 @@ final class MessageMover {
       if (data.size() != Payloads.getSize(row.getEntry().getPayload())) {
         continue;
       }
-      switch (MoveRules.splitRun(
-          partition.getRoutes(), partition.getIndex(), nextPlainIndex++, row.getEntry(), data)) {
+      switch (splitRun(row.getEntry(), data, nextPlainIndex++)) {
         case MoveRules.Stay() -> {}
         case MoveRules.AwaitGrowth() -> {
           lanes.get().setHasTasks(row.getEntry().getRun().getCommonKey().isEmpty());
@@ -230,6 +227,17 @@ final class MessageMover {
       }
     }
     finishStep(page.next());
+  }
+
+  /** Gives each task to its key's partition, and the plain messages to {@code plainSelector}. */
+  private MoveRules.Decision splitRun(Entry run, ByteString data, int plainSelector) {
+    QueueRoutes routes = partition.getRoutes();
+    return MoveRules.splitRun(
+        routes,
+        partition.getIndex(),
+        key -> PartitionLocality.selectIndex(partition.sender, routes, plainSelector, key),
+        run,
+        data);
   }
 
   private void finishStep(@Nullable RowKey next) {

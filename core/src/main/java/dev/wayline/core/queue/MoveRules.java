@@ -8,6 +8,7 @@ import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.RunDeletions;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Move;
 import dev.wayline.core.proto.MoveTotals;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -48,16 +50,16 @@ final class MoveRules {
       implements Decision {}
 
   /**
-   * Returns whether a new run is split before it is stored. In {@code objects} that adds two writes
-   * to its latency and saves none, so it must exceed a second of its partition's capacity.
+   * Returns whether a new run is split before it is stored. In {@code objects} that adds a commit
+   * to its latency and saves none, so the run must be too large for one loop to deliver at once.
    */
-  static boolean isSplitOnArrival(QueueRoutes routes, NewRun run, int workPerPartition) {
+  static boolean isSplitOnArrival(QueueRoutes routes, NewRun run, CoreLimits limits) {
     return run.getHasTasks()
         && !run.hasMove()
         && routes.entry().getPartitionCount() > 1
         && (routes.isPacked()
             ? routes.isInEveryShard()
-            : SizingRules.countWork(run) > workPerPartition);
+            : SizingRules.countTasks(run) >= SizingRules.getLargeBatchCount(limits));
   }
 
   /**
@@ -76,17 +78,21 @@ final class MoveRules {
   }
 
   /**
-   * Gives each task of a movable run to its key's partition, and the plain messages to {@code
-   * plainIndex}.
+   * Divides a movable run among the partitions.
    *
+   * @param selectIndex returns the partition for a key, which is empty for a plain message
    * @param data the payload of {@code entry}
    */
   static Decision splitRun(
-      QueueRoutes routes, int partitionIndex, int plainIndex, Entry entry, ByteString data) {
+      QueueRoutes routes,
+      int partitionIndex,
+      ToIntFunction<String> selectIndex,
+      Entry entry,
+      ByteString data) {
     if (RunDeletions.hasDeletedMessages(entry)) {
       Entry compacted = RunDeletions.compactRun(entry, data);
       return splitRun(
-          routes, partitionIndex, plainIndex, compacted, compacted.getPayload().getData());
+          routes, partitionIndex, selectIndex, compacted, compacted.getPayload().getData());
     }
     Run run = entry.getRun();
     Origin origin = MessageIds.getOrigin(run, partitionIndex);
@@ -101,10 +107,7 @@ final class MoveRules {
           && !routes.entry().getSettings().getOrderedByKey()) {
         return new AwaitGrowth();
       }
-      Part part =
-          parts.computeIfAbsent(
-              routes.selectIndex(routes.entry().getPartitionCount(), plainIndex, key),
-              _ -> new Part());
+      Part part = parts.computeIfAbsent(selectIndex.applyAsInt(key), _ -> new Part());
       part.messages.add(data.substring(offset, reader.getOffset()));
       part.distances.add(MessageIds.getDistance(origin, followingCount));
       part.hasTasks |= !key.isEmpty();

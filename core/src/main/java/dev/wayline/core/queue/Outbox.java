@@ -24,6 +24,7 @@ import dev.wayline.core.proto.NewRuns;
 import dev.wayline.core.proto.Outgoing;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
@@ -93,7 +94,7 @@ final class Outbox {
     this.sender = sender;
     this.directory = directory;
     this.localPartitions = localPartitions;
-    router = new FollowUpRouter(root, directory);
+    router = new FollowUpRouter(root, sender, directory);
     Entry counter = table.getResident(COUNTER_KEY);
     lastNumber = Math.max(root.getNumberFloor(), counter == null ? 0 : counter.getOutgoingNumber());
   }
@@ -233,7 +234,8 @@ final class Outbox {
 
   private void pollRelayQueue(RootId destination) {
     requireNonNullElse(pauseTimers.remove(destination), Cancellable.NONE).cancel();
-    switch (requireNonNull(relayQueues.get(destination)).pollEffect(root.getClockMillis())) {
+    switch (requireNonNull(relayQueues.get(destination))
+        .pollEffect(root.getClockMillis(), computeIntervalMillis(destination))) {
       case RelayQueue.Send(List<Long> numbers) ->
           relayRows(destination, Lists.transform(numbers, Outbox::toRowKey), 0);
       case RelayQueue.Pause(long delayMillis) ->
@@ -243,6 +245,15 @@ final class Outbox {
       case RelayQueue.AwaitReply() -> {}
       case RelayQueue.Finish() -> relayQueues.remove(destination);
     }
+  }
+
+  /** A shard commits all the time anyway, and its consumers' {@code next} needs an even flow. */
+  private long computeIntervalMillis(RootId destination) {
+    return destination.kind() == RootRef.Kind.SHARD
+        ? RelayQueue.INTERVAL_MILLIS
+        : RelayQueue.computeAlignedIntervalMillis(
+            root.getStorage().clusterClock().getTimeMillis(root.getLoop())
+                + destination.hashCode());
   }
 
   private void relayRows(RootId destination, List<RowKey> rows, int failureCount) {

@@ -46,6 +46,7 @@ final class PartitionMachine {
   private final Outbox outbox;
   private final Partition partition;
   private final ConsumerQueue consumers;
+  private final SpeculativeDequeues speculations;
   private final Backlog backlog;
   private final LoadReporter load;
   private final PurgeCleaner cleaner;
@@ -71,7 +72,10 @@ final class PartitionMachine {
     this.outbox = outbox;
     partition =
         new Partition(root, sender, tallies, retained, digest, stored, () -> onChange.accept(this));
-    consumers = new ConsumerQueue(partition, keys, this::isMovingMessages, this::onLoadChange);
+    speculations = new SpeculativeDequeues(partition, keys, this::requeueDelivery);
+    consumers =
+        new ConsumerQueue(
+            partition, keys, speculations, this::isMovingMessages, this::onLoadChange);
     backlog = consumers.backlog;
     sizer = new QueueSizer(partition, () -> backlog.countStored() > 0, this::updateQueue);
     coordinator = new Coordinator(partition, sizer, this::updateQueue);
@@ -139,6 +143,7 @@ final class PartitionMachine {
       case EXTEND -> settlement.extendVisibility(call);
       case HAND_OVER -> {
         settlement.applyResult(command.getHandOver());
+        speculations.confirmCompletion(command.getHandOver().getRequestHash());
         root.confirmReply(call, Reply.getDefaultInstance());
       }
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
@@ -275,6 +280,10 @@ final class PartitionMachine {
         .setConsumerCount(consumers.getWaiterCount() + heldPolls.countPolls(root.getClockMillis()))
         .setOldestAgeMs(Math.max(0, partition.getWallMillis() - readyWallMillis))
         .build();
+  }
+
+  private void requeueDelivery(Entry delivery) {
+    settlement.requeueDelivery(delivery);
   }
 
   private void onLoadChange() {

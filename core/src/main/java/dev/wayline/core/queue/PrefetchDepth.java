@@ -13,8 +13,6 @@ final class PrefetchDepth {
   /** Below this recent count, a key would usually be held until its retention ends. */
   private static final double MIN_RECENT_COUNT = 2;
 
-  private static final int MAX_DEPTH = 256;
-
   /** The tasks taken, each decaying with the time constant {@link #DECAY_MILLIS}. */
   private double recentCount;
 
@@ -29,7 +27,7 @@ final class PrefetchDepth {
     double count = computeRecentCount(nowMillis);
     return count < MIN_RECENT_COUNT
         ? 0
-        : (int) Math.min(MAX_DEPTH, Math.ceil(count * LEAD_MILLIS / DECAY_MILLIS));
+        : (int) Math.min(AcquisitionWindow.MAX_SIZE, Math.ceil(count * LEAD_MILLIS / DECAY_MILLIS));
   }
 
   private double computeRecentCount(long nowMillis) {

@@ -13,7 +13,7 @@ import java.util.Queue;
 final class RelayQueue {
   static final int MAX_RELAY_BYTES = 4 << 20;
 
-  /** The least time between two relays of follow-ups, which lets a busy source combine them. */
+  /** The usual time between two relays of follow-ups, which lets a busy source combine them. */
   static final long INTERVAL_MILLIS = 300;
 
   private final Queue<PendingRow> rows = new ArrayDeque<>();
@@ -38,11 +38,22 @@ final class RelayQueue {
   /** Nothing remains, so this queue can be dropped. */
   record Finish() implements Effect {}
 
+  /**
+   * Returns an interval that ends at a multiple of {@link #INTERVAL_MILLIS} on {@code
+   * phaseMillis}'s clock. Sources that share that clock relay together, so their destination writes
+   * one item.
+   */
+  static long computeAlignedIntervalMillis(long phaseMillis) {
+    long halfMillis = INTERVAL_MILLIS / 2;
+    return INTERVAL_MILLIS + halfMillis - Math.floorMod(phaseMillis + halfMillis, INTERVAL_MILLIS);
+  }
+
   void addRow(PendingRow row) {
     rows.add(row);
   }
 
-  Effect pollEffect(long nowMillis) {
+  /** {@code intervalMillis} is the least time from a relay that starts now to the next one. */
+  Effect pollEffect(long nowMillis, long intervalMillis) {
     if (sentCount > 0) {
       return new AwaitReply();
     }
@@ -60,7 +71,7 @@ final class RelayQueue {
       byteCount += row.byteCount;
     }
     sentCount = numbers.size();
-    nextRelayMillis = sentCount < rows.size() ? nowMillis : nowMillis + INTERVAL_MILLIS;
+    nextRelayMillis = sentCount < rows.size() ? nowMillis : nowMillis + intervalMillis;
     return numbers.isEmpty() ? new Finish() : new Send(numbers);
   }
 

@@ -14,6 +14,7 @@ import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.NackReason;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Receipt;
@@ -90,6 +91,14 @@ final class Settlement {
     if (task != null) {
       applyTransition(task, SettlementRules.applyResult(task, handOver, createContext(task)));
     }
+  }
+
+  /** Ends a delivery that no consumer has received, and that none can receive. */
+  void requeueDelivery(Entry delivery) {
+    applyTransition(
+        delivery,
+        SettlementRules.nackDelivery(
+            delivery, 0, NackReason.getDefaultInstance(), createContext(delivery)));
   }
 
   void expireDelivery(Entry delivery) {

@@ -13,9 +13,9 @@ import dev.wayline.core.task.TaskRules;
 import java.util.List;
 
 /**
- * How a delivery ends or is extended, as pure functions of its row. A task stops being in flight
- * only when its key has confirmed how the lease ended, so a task in a lane has no completion
- * anywhere, and can be purged.
+ * How a delivery ends or is extended, as pure functions of its row. A task that a consumer may have
+ * received stops being in flight only when its key has confirmed how the lease ended, so a task in
+ * a lane has no completion anywhere, and can be purged.
  */
 final class SettlementRules {
   /** The time after which a task's key is asked again, if it has not answered. */

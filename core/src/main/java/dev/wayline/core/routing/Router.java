@@ -119,6 +119,12 @@ public final class Router implements CommandSender {
   }
 
   @Override
+  public String getOwnerAddress(RootId root) {
+    View.Owner owner = view.placement().findOwner(root);
+    return owner == null ? "" : owner.address();
+  }
+
+  @Override
   public RootId getKeyRoot(String key) {
     return RootId.forKey(format, key);
   }

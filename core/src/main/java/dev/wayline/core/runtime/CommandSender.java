@@ -25,6 +25,9 @@ public interface CommandSender {
 
   RootId getKeyRoot(String key);
 
+  /** Returns the empty string while no server owns roots. */
+  String getOwnerAddress(RootId root);
+
   int getServerCount();
 
   /** Returns the number of loops of all servers that own roots. */

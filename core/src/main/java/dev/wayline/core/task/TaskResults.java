@@ -44,7 +44,7 @@ final class TaskResults {
   void resendAll() {
     for (Row row : root.getTable().listResident(RowKind.TASK_RESULT.toKey())) {
       pendingCount++;
-      handOver(row.getKey(), row.getEntry().getTaskResult(), 0);
+      handOver(row.getKey(), row.getEntry().getTaskResult(), /* requestHash= */ 0, 0);
     }
   }
 
@@ -78,7 +78,11 @@ final class TaskResults {
                   .setTaskResult(result)
                   .setPayload(Payloads.createInline(handOver.getFollowUps()))
                   .build());
-      root.afterCommit(() -> handOver(rowKey, result, 0));
+      long requestHash =
+          command != null && command.hasComplete()
+              ? TaskRules.hashRequest(command.getRequest())
+              : 0;
+      root.afterCommit(() -> handOver(rowKey, result, requestHash, 0));
     }
   }
 
@@ -93,16 +97,16 @@ final class TaskResults {
   }
 
   private void readResult(
-      Entry entry, Consumer<Command.HandOver> onResult, Consumer<Failure> onFailure) {
+      Entry entry, Consumer<Command.HandOver.Builder> onResult, Consumer<Failure> onFailure) {
     Command.HandOver.Builder handOver =
         Command.HandOver.newBuilder().setResult(entry.getTaskResult());
     root.readPayload(
         entry.getPayload(),
-        followUps -> onResult.accept(handOver.setFollowUps(followUps).build()),
+        followUps -> onResult.accept(handOver.setFollowUps(followUps)),
         onFailure);
   }
 
-  private void handOver(RowKey rowKey, TaskResult result, int failureCount) {
+  private void handOver(RowKey rowKey, TaskResult result, long requestHash, int failureCount) {
     Entry entry = findUnchanged(rowKey, result);
     if (entry == null) {
       return;
@@ -110,7 +114,9 @@ final class TaskResults {
     Runnable retry =
         () ->
             Backoff.scheduleRetry(
-                root.getLoop(), failureCount + 4, () -> handOver(rowKey, result, failureCount + 1));
+                root.getLoop(),
+                failureCount + 4,
+                () -> handOver(rowKey, result, requestHash, failureCount + 1));
     Consumer<Reply> onReply =
         root.getScope()
             .guardCallback(
@@ -125,7 +131,9 @@ final class TaskResults {
         entry,
         handOver ->
             sender.sendCommand(
-                getPartitionRoot(result), Command.newBuilder().setHandOver(handOver), onReply),
+                getPartitionRoot(result),
+                Command.newBuilder().setHandOver(handOver.setRequestHash(requestHash)),
+                onReply),
         _ -> retry.run());
   }
 

@@ -9,6 +9,7 @@ import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.TaskResult;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,11 @@ public final class TaskRules {
         .setResult(result)
         .setFollowUps(cause.getComplete().getFollowUps())
         .build();
+  }
+
+  /** Includes the fingerprint, because a different request with the same ID is refused. */
+  public static long hashRequest(RequestKey request) {
+    return request.getHigh() ^ request.getFingerprint();
   }
 
   /** A server with a stale partition can acquire the key for a task that has a result already. */

@@ -54,6 +54,11 @@ class QueueDirectoryTest implements CommandSender {
   }
 
   @Override
+  public String getOwnerAddress(RootId root) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public RootId getKeyRoot(String key) {
     throw new UnsupportedOperationException();
   }

@@ -43,18 +43,23 @@ class ArrivalRacesTest {
   @Test
   void confirmationDropsOnlyTheRowsThatWereSent() {
     source.addRow(new RelayQueue.PendingRow(1, 10, false));
-    assertThat(source.pollEffect(0)).isEqualTo(new RelayQueue.Send(List.of(1L)));
+    assertThat(source.pollEffect(0, RelayQueue.INTERVAL_MILLIS))
+        .isEqualTo(new RelayQueue.Send(List.of(1L)));
 
     source.addRow(new RelayQueue.PendingRow(2, 10, false));
-    assertThat(source.pollEffect(50)).isEqualTo(new RelayQueue.AwaitReply());
+    assertThat(source.pollEffect(50, RelayQueue.INTERVAL_MILLIS))
+        .isEqualTo(new RelayQueue.AwaitReply());
     source.confirmRelay();
-    assertThat(source.pollEffect(100)).isEqualTo(new RelayQueue.Pause(200));
+    assertThat(source.pollEffect(100, RelayQueue.INTERVAL_MILLIS))
+        .isEqualTo(new RelayQueue.Pause(200));
 
     // A move ends the pause, but does not overtake the follow-up.
     source.addRow(new RelayQueue.PendingRow(3, 10, true));
-    assertThat(source.pollEffect(150)).isEqualTo(new RelayQueue.Send(List.of(2L, 3L)));
+    assertThat(source.pollEffect(150, RelayQueue.INTERVAL_MILLIS))
+        .isEqualTo(new RelayQueue.Send(List.of(2L, 3L)));
     source.confirmRelay();
-    assertThat(source.pollEffect(450)).isEqualTo(new RelayQueue.Finish());
+    assertThat(source.pollEffect(450, RelayQueue.INTERVAL_MILLIS))
+        .isEqualTo(new RelayQueue.Finish());
   }
 
   @Test
@@ -62,9 +67,11 @@ class ArrivalRacesTest {
     source.addRow(new RelayQueue.PendingRow(1, RelayQueue.MAX_RELAY_BYTES, false));
     source.addRow(new RelayQueue.PendingRow(2, 10, false));
 
-    assertThat(source.pollEffect(0)).isEqualTo(new RelayQueue.Send(List.of(1L)));
+    assertThat(source.pollEffect(0, RelayQueue.INTERVAL_MILLIS))
+        .isEqualTo(new RelayQueue.Send(List.of(1L)));
     source.confirmRelay();
-    assertThat(source.pollEffect(1)).isEqualTo(new RelayQueue.Send(List.of(2L)));
+    assertThat(source.pollEffect(1, RelayQueue.INTERVAL_MILLIS))
+        .isEqualTo(new RelayQueue.Send(List.of(2L)));
   }
 
   @Test

@@ -116,7 +116,12 @@ class MoveRulesTest {
         QueueRoutes.of(
             Format.newBuilder().setShardCount(shardCount).build(),
             QueueEntry.newBuilder().setPartitionCount(partitionCount).build());
-    return MoveRules.splitRun(routes, 0, 0, run, run.getPayload().getData());
+    return MoveRules.splitRun(
+        routes,
+        0,
+        key -> routes.selectIndex(partitionCount, 0, key),
+        run,
+        run.getPayload().getData());
   }
 
   private static void collectIds(

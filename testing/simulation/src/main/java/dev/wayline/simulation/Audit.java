@@ -7,7 +7,6 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.AcquireResponse;
-import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
@@ -18,7 +17,6 @@ import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.GetStateRequest;
-import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.ReleaseRequest;
@@ -130,36 +128,6 @@ final class Audit {
         queue,
         key);
     clients.createCall(ReleaseRequest.newBuilder().setKey(key).setToken(token)).awaitSuccess();
-  }
-
-  /** Verifies that the {@code next} of a refused completion hides no message. */
-  void verifyRefusedNext(String queue, String key) {
-    EnqueueRequest.Builder enqueue = EnqueueRequest.newBuilder().setQueue(queue).setPartition(0);
-    enqueue
-        .addMessagesBuilder()
-        .setKey(key)
-        .setBody(clients.createPayload(HistoryRecorder.BODY_ID_BYTES));
-    clients.createCall(enqueue).awaitSuccess();
-    var dequeue = DequeueRequest.newBuilder().setQueue(queue).setWaitMs(5_000);
-    List<Delivery> tasks =
-        clients.createCall(dequeue).awaitSuccess().getDequeue().getMessagesList();
-    verify(
-        tasks.size() == 1, "No progress: a consumer of %s did not get the task of %s", queue, key);
-    var complete =
-        CompleteRequest.newBuilder().setQueue(queue).setReceipt(tasks.getFirst().getReceipt());
-    clients.createCall(complete).withDeliveries(tasks).awaitSuccess();
-
-    ByteString body = clients.createPayload(HistoryRecorder.BODY_ID_BYTES);
-    enqueue.getMessagesBuilder(0).clearKey().setBody(body);
-    clients.createCall(enqueue).awaitSuccess();
-    clients
-        .createCall(complete.setNext(NextMessages.getDefaultInstance()))
-        .withDeliveries(tasks)
-        .awaitResponse();
-    verify(
-        consumeMessages(queue, 5_000).contains(body),
-        "A refused completion took a message of %s",
-        queue);
   }
 
   /** Acquires each key, and reads its state. No wrong clock may have locked generated IDs out. */

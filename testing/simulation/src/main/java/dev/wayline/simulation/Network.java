@@ -26,12 +26,14 @@ final class Network {
   private boolean sparesHeartbeats;
   private double holdFraction;
   private long releaseMicros;
+  private long handOverDelayMillis;
 
   /** The kinds of messages whose faults differ. */
   enum Traffic {
     HEARTBEAT,
     /** A caller that chooses its request IDs must repeat them inside the deduplication window. */
     CHOSEN_ID_REQUEST,
+    HAND_OVER,
     OTHER
   }
 
@@ -52,6 +54,10 @@ final class Network {
     this.duplicateFraction = duplicateFraction;
     // Lost heartbeats move roots before a slow call between two owners can race with anything.
     this.sparesHeartbeats = random.nextBoolean();
+  }
+
+  void setHandOverDelayMillis(long delayMillis) {
+    handOverDelayMillis = delayMillis;
   }
 
   void blockLink(Link link, long durationMillis) {
@@ -84,7 +90,8 @@ final class Network {
   void sendMessage(
       String source, String destination, Traffic traffic, Runnable onArrival, Runnable onLoss) {
     boolean hasFaults = !(traffic == Traffic.HEARTBEAT && sparesHeartbeats);
-    long delayMicros = random.nextInt(100, 1000);
+    long delayMicros =
+        random.nextInt(100, 1000) + (traffic == Traffic.HAND_OVER ? 1000 * handOverDelayMillis : 0);
     if (hasFaults && random.drawBoolean(delayFraction)) {
       delayMicros += 1000L * random.drawLogUniform(10, MAX_DELAY_MILLIS);
     }

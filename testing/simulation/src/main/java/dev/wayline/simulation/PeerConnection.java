@@ -44,7 +44,12 @@ final class PeerConnection implements PeerTransport {
 
     Call(String address, PeerRequest request, Callback callback) {
       this.address = address;
-      this.traffic = request.hasHeartbeat() ? Network.Traffic.HEARTBEAT : Network.Traffic.OTHER;
+      this.traffic =
+          request.hasHeartbeat()
+              ? Network.Traffic.HEARTBEAT
+              : request.getForward().getCommand().hasHandOver()
+                  ? Network.Traffic.HAND_OVER
+                  : Network.Traffic.OTHER;
       this.request = request;
       this.callback = callback;
     }

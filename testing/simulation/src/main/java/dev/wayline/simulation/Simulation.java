@@ -140,7 +140,9 @@ final class Simulation {
     audit.awaitCleanup();
     audit.readKeys(keys);
     audit.awaitWakeUp(queues.getFirst(), keys.getFirst());
-    audit.verifyRefusedNext(queues.getFirst(), keys.getFirst());
+    NextAudit nextAudit = new NextAudit(this, queues.getFirst(), keys.getFirst());
+    nextAudit.verifyRefusedCompletion();
+    nextAudit.verifyLateHandOver();
     // A purge of a workload queue would let the checker excuse its lost messages.
     audit.verifyPurgeEndsWatch("purged", keys.getFirst());
     clients.checkFinalHistory();

@@ -8,7 +8,6 @@ import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
-import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.simulation.ModelConsumer.Job;
 import dev.wayline.simulator.model.Faults;
@@ -87,7 +86,7 @@ public final class JobCycleModel {
             600_000,
             NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
             NodeConfig.DEFAULT_CHUNK_BYTES,
-            CoreLimits.forHeap(5L << 30));
+            options.getLimits());
     CpuModel cpuModel = new CpuModel(options.coreCount, options.slowdown);
     Simulation simulation = new Simulation(new VirtualScheduler(random, null, cpuModel), scenario);
     simulation.cluster.getBucket().disableChecks();

@@ -40,12 +40,12 @@ final class JobCycleModelTest {
   }
 
   @Test
-  void workersOfABacklogWaitForOneCompletionAndOneClaim() {
+  void workersOfABacklogWaitOnlyForTheirNextClaim() {
     JobCycleModel model =
         startModel(Layout.OBJECTS, "--rate 80 --initial-tasks 3000 --rate-factor 0");
     model.measureFigures(5);
 
-    assertThat(model.measureFigures(5).get("gap_p50")).isBetween(60.0, 180.0);
+    assertThat(model.measureFigures(5).get("gap_p50")).isBetween(60.0, 125.0);
   }
 
   @ParameterizedTest
@@ -65,6 +65,19 @@ final class JobCycleModelTest {
 
     assertThat(figures.get("partitions")).isGreaterThan(1);
     assertThat(figures.get("cycle_p50")).isBetween(100.0, (double) maxCycleMillis);
+  }
+
+  @Test
+  void batchesMeetTheirKeysAndTheirWorkersOnOneServer() {
+    JobCycleModel model =
+        startModel(Layout.OBJECTS, "--rate 400 --partition-work 300 --enqueue-batch 50");
+    model.measureFigures(20);
+
+    Map<String, Double> figures = model.measureFigures(5);
+
+    // With three servers and no locality, two thirds of all commands are forwarded.
+    assertThat(figures.get("forwards") / figures.get("commands")).isLessThan(0.45);
+    assertThat(figures.get("TASK_DEQUEUE")).isLessThan(1.15);
   }
 
   @ParameterizedTest

@@ -27,7 +27,7 @@ final class ModelFigures {
           Counter.SAME_ROOT_TASKS);
 
   long lastCompletionMillis;
- private final Simulation simulation;
+  private final Simulation simulation;
   private final Multiset<String> callCounts = TreeMultiset.create();
   private final ListMultimap<Latency, Long> latencies = ArrayListMultimap.create();
   private int lapseCount;

@@ -1,11 +1,14 @@
 package dev.wayline.simulation;
 
+import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 /** The cluster and the load of a {@link JobCycleModel}. The defaults are the peak's. */
 final class ModelOptions {
+  private static final CoreLimits LIMITS = CoreLimits.forHeap(5L << 30);
+
   @Option(names = "--layout")
   Layout layout = Layout.OBJECTS;
 
@@ -20,6 +23,9 @@ final class ModelOptions {
 
   @Option(names = "--shards")
   int shardCount = 64;
+
+  @Option(names = "--partition-work", description = "The load for which a queue gets a partition.")
+  int partitionWorkPerSecond = LIMITS.partitionWorkPerSecond();
 
   @Option(names = "--rate", description = "The cycles a second that size the clients and keys.")
   int cyclesPerSecond = 8000;
@@ -49,6 +55,15 @@ final class ModelOptions {
 
   @Option(names = "--seed")
   long seed = 1;
+
+  CoreLimits getLimits() {
+    return new CoreLimits(
+        LIMITS.stateBytes(),
+        LIMITS.blockBytes(),
+        LIMITS.segmentBytes(),
+        partitionWorkPerSecond,
+        LIMITS.shrinkDelayMillis());
+  }
 
   static ModelOptions parseArguments(String... arguments) {
     ModelOptions options = new ModelOptions();

@@ -62,7 +62,8 @@ final class ModelPipeline {
     var dequeue = DequeueRequest.newBuilder().setQueue(GROUP).setWaitMs(Limits.MAX_WAIT_MILLIS);
     while (clients.createCall(dequeue).awaitSuccess().getDequeue().getMessagesCount() == 0) {
       verify(
-          client.scheduler.getMillis() - client.figures.lastCompletionMillis < Limits.MAX_WAIT_MILLIS,
+          client.scheduler.getMillis() - client.figures.lastCompletionMillis
+              < Limits.MAX_WAIT_MILLIS,
           "The group does not finish");
     }
     long delayMillis = client.scheduler.getMillis() - client.figures.lastCompletionMillis;

@@ -64,8 +64,9 @@ final class PrefetchTest {
     long elapsedMillis = script.scheduler.getMillis() - startMillis;
     assertThat(script.cluster.sumCounter(Counter.PREFETCHED_LEASES)).isPositive();
     assertThat(next.getToken()).isEqualTo(1);
+    // The server rounds valid_for_ms down by 1 ms.
     assertThat((long) next.getValidForMs())
-        .isBetween((long) VISIBILITY_MILLIS, VISIBILITY_MILLIS + elapsedMillis);
+        .isBetween(VISIBILITY_MILLIS - 1L, VISIBILITY_MILLIS + elapsedMillis);
     assertThat(getLease(next.getKey()).getOwner()).isEqualTo("worker");
   }
 
