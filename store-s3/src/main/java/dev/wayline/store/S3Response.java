@@ -58,6 +58,9 @@ record S3Response(int status, HttpHeaders headers, ByteString body) {
 
   /** Returns the code of an S3 error document, or an empty string. */
   String getErrorCode() {
+    if (body.isEmpty()) {
+      return "";
+    }
     ByteString start = body.substring(0, Math.min(body.size(), ERROR_CODE_SEARCH_BYTES));
     Matcher matcher = ERROR_CODE.matcher(start.toString(ISO_8859_1));
     return matcher.find() ? matcher.group(1) : "";

@@ -98,12 +98,11 @@ public final class RowKey implements Comparable<RowKey> {
 
   /** Returns the digest that follows the kind. */
   public Digest getDigest() {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    return new Digest(buffer.getLong(1), buffer.getLong(1 + Long.BYTES));
+    return new Digest((long) LONGS.get(bytes, 1), (long) LONGS.get(bytes, 1 + Long.BYTES));
   }
 
   public long getLastLong() {
-    return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES);
+    return (long) LONGS.get(bytes, bytes.length - Long.BYTES);
   }
 
   public ByteString getSuffixAfter(RowKey prefix) {
