@@ -213,6 +213,22 @@ public final class Lanes {
     return sumCounts(LaneSet::countReady);
   }
 
+  public long countReady(MessagePriority priority) {
+    return sumCounts(lanes -> lanes.priority == priority ? lanes.countReady() : 0);
+  }
+
+  public boolean hasPriorities() {
+    return laneSets.size() > 1;
+  }
+
+  /** Returns the highest priority with more than {@code minCount} ready messages, or the normal. */
+  public MessagePriority findTopPriority(long minCount) {
+    return PriorityRules.HIGHEST_FIRST.stream()
+        .filter(priority -> countReady(priority) > minCount)
+        .findFirst()
+        .orElse(MessagePriority.NORMAL);
+  }
+
   /** Counts the ready and the delayed messages. */
   public long countWaiting() {
     return countReady() + countDelayed();

@@ -25,6 +25,10 @@ public final class PriorityRules {
   /** Lets a dequeue take up to {@code maxCount} messages of {@code priority}. */
   record Turn(MessagePriority priority, int maxCount) {}
 
+  public static boolean isHigher(MessagePriority first, MessagePriority second) {
+    return HIGHEST_FIRST.indexOf(first) < HIGHEST_FIRST.indexOf(second);
+  }
+
   /** Returns the turns of one dequeue, for the {@code waiting} priorities. */
   static List<Turn> planTurns(Set<MessagePriority> waiting, PriorityCredits credits) {
     List<Turn> turns = new ArrayList<>();

@@ -10,6 +10,7 @@ import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.runtime.Call;
@@ -53,7 +54,7 @@ final class ConsumerQueue implements Claimer.Listener {
   /** The calls that wait for the commit of their acknowledgement or completion, and no longer. */
   private final List<Call> nextCalls = new ArrayList<>();
 
-  private Transfer forcedTransfer = Transfer.getDefaultInstance();
+  private final ForcedTransfers forcedTransfers = new ForcedTransfers();
   private long lastClaimMillis = Long.MIN_VALUE;
   private boolean isDispatchScheduled;
 
@@ -135,13 +136,33 @@ final class ConsumerQueue implements Claimer.Listener {
       DequeueResponder.refuseAsEarly(call);
     } else if (!root.getDeduplicator().isNew(call)) {
       responder.replyOnce(call, Outcomes.ACCEPTED);
-    } else if (forcedTransfer.getConsumerCount() > 0) {
-      forcedTransfer =
-          forcedTransfer.toBuilder()
-              .setConsumerCount(forcedTransfer.getConsumerCount() - 1)
-              .build();
-      responder.redirectCall(call, forcedTransfer.getTargetPartition());
-    } else if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
+    } else if (!tryTransferCall(call)) {
+      acceptCall(call);
+    }
+  }
+
+  private boolean tryTransferCall(Call call) {
+    int targetIndex =
+        forcedTransfers.isEmpty()
+            ? ForcedTransfers.NO_TARGET
+            : forcedTransfers.pollTarget(
+                getLocalPriority(),
+                !call.getCommand().getDequeue().getFollowsRedirects(),
+                root.getClockMillis());
+    if (targetIndex != ForcedTransfers.NO_TARGET) {
+      responder.redirectCall(call, targetIndex);
+    }
+    return targetIndex != ForcedTransfers.NO_TARGET;
+  }
+
+  private MessagePriority getLocalPriority() {
+    return backlog.countDeliverable() == 0
+        ? MessagePriority.LOW
+        : backlog.getLanes().findTopPriority(0);
+  }
+
+  private void acceptCall(Call call) {
+    if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
       responder.refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     } else if (isNextWithoutMessages(call)) {
       endNext(call, mayDeliver());
@@ -152,7 +173,7 @@ final class ConsumerQueue implements Claimer.Listener {
 
   void applyTransfer(Transfer transfer) {
     if (transfer.getIsForced()) {
-      forcedTransfer = transfer;
+      forcedTransfers.addTransfer(transfer, root.getClockMillis());
       return;
     }
     for (int count = Math.min(transfer.getConsumerCount(), countIdle()); count > 0; count--) {

@@ -107,6 +107,12 @@ final class Coordinator {
             Lists.transform(members, Member::getLoadToMatch),
             Lists.transform(members, member -> member.lastDeliveryMillis),
             root.getLoop().getRandom());
+    moves =
+        PriorityMatchingRules.addPriorityMoves(
+            loads,
+            moves,
+            partition.getQueue().getInitialPartitionCount(),
+            root.getLoop().getRandom());
     applyMoves(moves);
     isTicking =
         sizer.isOversized()
@@ -205,7 +211,10 @@ final class Coordinator {
     // The polls of an unused queue run out, and its next user's partition wakes this coordinator.
     if (isInUse()) {
       startTicks();
-      applyMoves(MatchingRules.moveIdleConsumers(loads, partition.getQueue().getPartitionCount()));
+      applyMoves(
+          MatchingRules.moveIdleConsumers(
+              PriorityMatchingRules.hideLowerPriorities(loads),
+              partition.getQueue().getPartitionCount()));
       pollMembers();
     }
   }

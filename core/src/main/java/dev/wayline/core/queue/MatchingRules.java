@@ -30,6 +30,8 @@ final class MatchingRules {
   /** Returns whether a coordinator that knows {@code assumed} could decide otherwise. */
   static boolean isDifferent(PartitionLoad assumed, PartitionLoad load) {
     return assumed.getHasDeliveries() != load.getHasDeliveries()
+        || assumed.getTopPriority() != load.getTopPriority()
+        || exceedsRatio(assumed.getTopPriorityCount(), load.getTopPriorityCount(), 2)
         || exceedsRatio(assumed.getUnservedCount(), load.getUnservedCount(), 2)
         || exceedsRatio(assumed.getIdleConsumerCount(), load.getIdleConsumerCount(), 1.5)
         || exceedsRatio(assumed.getWorkPerSecond(), load.getWorkPerSecond(), 1.25)

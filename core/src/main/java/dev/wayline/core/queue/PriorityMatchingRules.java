@@ -1,0 +1,144 @@
+package dev.wayline.core.queue;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import dev.wayline.core.lane.PriorityRules;
+import dev.wayline.core.proto.MessagePriority;
+import dev.wayline.core.proto.PartitionLoad;
+import dev.wayline.core.proto.Transfer;
+import dev.wayline.core.queue.MatchingRules.Move;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Extends {@link MatchingRules} so that consumers go to the partitions with the highest priority,
+ * as pure functions. They change nothing while every partition reports the normal one.
+ */
+final class PriorityMatchingRules {
+  private PriorityMatchingRules() {}
+
+  /** Hides the unserved messages of lower priorities, so that idle consumers reach them last. */
+  static List<PartitionLoad> hideLowerPriorities(List<PartitionLoad> loads) {
+    if (!hasPriorities(loads)) {
+      return loads;
+    }
+    MessagePriority top = findTopPriority(loads);
+    return loads.stream()
+        .map(
+            load ->
+                load.getTopPriority() == top ? load : load.toBuilder().clearUnservedCount().build())
+        .toList();
+  }
+
+  /**
+   * Returns {@code busyMoves} with their targets' priorities, and the moves that take busy
+   * consumers from lower priorities to the highest.
+   *
+   * @param homeCount the dequeues that name no partition start below this index
+   */
+  static List<Move> addPriorityMoves(
+      List<PartitionLoad> loads, List<Move> busyMoves, int homeCount, RandomGenerator random) {
+    if (!hasPriorities(loads) || !Iterables.any(loads, PriorityMatchingRules::hasConsumers)) {
+      return busyMoves;
+    }
+    List<Move> moves = new ArrayList<>();
+    for (Move move : busyMoves) {
+      MessagePriority priority = loads.get(move.transfer().getTargetPartition()).getTopPriority();
+      moves.add(
+          new Move(
+              move.sourceIndex(), move.transfer().toBuilder().setTargetPriority(priority).build()));
+    }
+    MessagePriority top = findTopPriority(loads);
+    List<Integer> targets =
+        selectIndexes(
+            loads, load -> load.getTopPriority() == top && countUnserved(load) > 0, random);
+    int neededCount =
+        Ints.saturatedCast(
+            targets.stream().mapToLong(index -> countNeededConsumers(loads.get(index))).sum());
+    List<Integer> sources = selectSources(loads, top, neededCount, homeCount, random);
+    for (int rank = 0; rank < sources.size(); rank++) {
+      int target = targets.get(rank % targets.size());
+      Transfer.Builder transfer =
+          Transfer.newBuilder()
+              .setTargetPartition(target)
+              .setConsumerCount(
+                  Math.min(
+                      countNeededConsumers(loads.get(target)),
+                      Math.ceilDiv(neededCount, sources.size())))
+              .setIsForced(true)
+              .setTargetPriority(top)
+              .setIsForPriority(true)
+              .setSparesNamedDequeues(!hasConsumers(loads.get(sources.get(rank))));
+      moves.add(new Move(sources.get(rank), transfer.build()));
+    }
+    return moves;
+  }
+
+  /**
+   * Returns as many partitions below {@code top} as will have {@code neededCount} dequeues before
+   * the next tick. Where consumers are slow, that is all which have one, since any may return
+   * first.
+   */
+  private static List<Integer> selectSources(
+      List<PartitionLoad> loads,
+      MessagePriority top,
+      int neededCount,
+      int homeCount,
+      RandomGenerator random) {
+    List<Integer> candidates =
+        selectIndexes(loads, load -> PriorityRules.isHigher(top, load.getTopPriority()), random);
+    candidates.removeIf(index -> index >= homeCount && !hasConsumers(loads.get(index)));
+    int sourceCount = 0;
+    for (long expectedCount = 0;
+        expectedCount < neededCount && sourceCount < candidates.size();
+        sourceCount++) {
+      expectedCount += countExpectedDequeues(loads.get(candidates.get(sourceCount)));
+    }
+    return candidates.subList(0, sourceCount);
+  }
+
+  /** Half of the last window's count, rounded down, so that a single dequeue predicts none. */
+  static long countExpectedDequeues(PartitionLoad load) {
+    return load.getDequeuesPerSecond() / 4;
+  }
+
+  private static boolean hasConsumers(PartitionLoad load) {
+    return load.getHasDeliveries() || load.getDequeuesPerSecond() > 0;
+  }
+
+  private static boolean hasPriorities(List<PartitionLoad> loads) {
+    return Iterables.any(loads, load -> load.getTopPriority() != MessagePriority.NORMAL);
+  }
+
+  private static MessagePriority findTopPriority(List<PartitionLoad> loads) {
+    return loads.stream()
+        .filter(load -> countUnserved(load) > 0)
+        .map(PartitionLoad::getTopPriority)
+        .min(Comparator.comparingInt(PriorityRules.HIGHEST_FIRST::indexOf))
+        .orElse(MessagePriority.LOW);
+  }
+
+  private static int countUnserved(PartitionLoad load) {
+    return load.getTopPriorityCount() > 0 ? load.getTopPriorityCount() : load.getUnservedCount();
+  }
+
+  private static int countNeededConsumers(PartitionLoad load) {
+    return Math.ceilDiv(countUnserved(load), Math.max(1, load.getBatchSize()));
+  }
+
+  /** Returns the indexes in a random order. */
+  private static List<Integer> selectIndexes(
+      List<PartitionLoad> loads, Predicate<PartitionLoad> isSelected, RandomGenerator random) {
+    List<Integer> indexes = new ArrayList<>();
+    IntStream.range(0, loads.size())
+        .filter(index -> isSelected.test(loads.get(index)))
+        .forEach(indexes::add);
+    Collections.shuffle(indexes, random);
+    return indexes;
+  }
+}
