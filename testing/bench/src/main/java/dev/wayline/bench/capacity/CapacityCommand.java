@@ -36,7 +36,11 @@ public final class CapacityCommand implements Callable<Integer> {
     KEYS,
     QUEUES,
     LEASES,
-    DELIVERIES;
+    DELIVERIES,
+    LIST_READY,
+    LIST_DELAYED,
+    LIST_BLOCKED,
+    LIST_DEAD;
 
     @Override
     public String toString() {
@@ -47,7 +51,7 @@ public final class CapacityCommand implements Callable<Integer> {
   @Option(
       names = "--data",
       description =
-          "Stored data: delayed (messages with distinct delays), due (the same with 300 bytes, all drained), dead (letters), blocked (tasks of one held key), keys, or queues (deleted). Resident data, which is added until it is refused: leases or deliveries.")
+          "Stored data: delayed (messages with distinct delays), due (the same with 300 bytes, all drained), dead (letters), blocked (tasks of one held key), keys, or queues (deleted). Resident data, which is added until it is refused: leases or deliveries. Listings and single messages: list_ready, list_delayed, list_blocked or list_dead.")
   DataKind dataKind = DataKind.DELAYED;
 
   @Option(
@@ -106,6 +110,7 @@ public final class CapacityCommand implements Callable<Integer> {
       Duration window = Duration.ofSeconds(windowSeconds);
       StoredDataRun stored = new StoredDataRun(cluster, client, report, window, itemCount);
       OverloadRun overload = new OverloadRun(cluster, client, report, window, itemCount);
+      ListingRun listing = new ListingRun(cluster, client, report, window, itemCount);
       switch (dataKind) {
         case DELAYED ->
             stored.runPhases(
@@ -120,6 +125,14 @@ public final class CapacityCommand implements Callable<Integer> {
         case QUEUES -> stored.runPhases(new DeletedQueues(client, itemCount));
         case LEASES -> overload.exceedLeaseMemory();
         case DELIVERIES -> overload.exceedDeliveryMemory();
+        case LIST_READY -> listing.measureReadyTasks();
+        case LIST_DELAYED ->
+            listing.measureMessages(
+                new DelayedMessages(client, cluster, itemCount, CheckedQueue.SMALL_BODY_BYTES, 0),
+                "delayed");
+        case LIST_BLOCKED ->
+            listing.measureMessages(new TasksOfHeldKey(client, itemCount), "blocked");
+        case LIST_DEAD -> listing.measureMessages(new DeadLetters(client, itemCount), "dead");
       }
       report.addFigure("overloaded_attempts", client.getOverloadedCount());
     }
