@@ -9,6 +9,7 @@ import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.grpc.GrpcApi;
 import dev.wayline.server.http.HttpApi;
 import dev.wayline.server.metrics.Metrics;
+import dev.wayline.server.metrics.StatusSampler;
 import dev.wayline.server.peer.InboundConnection;
 import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.server.security.Authenticator;
@@ -78,6 +79,7 @@ final class WaylineServer {
               config.stallTimeoutMillis()));
     }
     this.gateways = gatewaysByLoop.buildOrThrow();
+    loops.getFirst().execute(new StatusSampler(loops.getFirst(), node, metrics)::scheduleSample);
 
     Authenticator authenticator = config.security().authenticator();
     HttpApi httpApi = new HttpApi(authenticator, config.reliesOnLoopback(), metrics, this::isReady);

@@ -204,12 +204,12 @@ class AuthorizationTest {
   void statusAndMetricsOmitNamesOutOfScope() throws Exception {
     Response status =
         TextFormat.parse(
-            "get_cluster_status {servers {queues {queue: 'queue-a'} queues {queue: 'hidden'} contended_leases {key: 'key/a'} contended_leases {key: 'hidden'}}}",
+            "get_cluster_status {servers {queues {queue: 'queue-a'} queues {queue: 'hidden'} contended_leases {key: 'key/a'} contended_leases {key: 'hidden'} history {oldest_age_ms: 98765}}}",
             Response.class);
     server.node.responder = _ -> status;
     assertThat(server.callHttp("GET /v1/cluster", "", formatHeader("admin")).getText())
         .contains("queue-a", "key/a")
-        .doesNotContain("hidden");
+        .doesNotContain("hidden", "98765");
     assertThat(server.callHttp("GET /metrics", "", formatHeader("admin")).getText())
         .contains("queue-a")
         .doesNotContain("hidden");

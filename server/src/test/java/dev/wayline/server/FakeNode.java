@@ -14,7 +14,9 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.PutStateResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.api.v1.State;
+import dev.wayline.api.v1.StatusSample;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.Service;
@@ -119,6 +121,9 @@ final class FakeNode implements Node, Service {
   public boolean isReady() {
     return ready;
   }
+
+  @Override
+  public void addStatusSample(Function<ServerStatus, StatusSample> sampler) {}
 
   @Override
   public void handOver(Runnable onDone) {

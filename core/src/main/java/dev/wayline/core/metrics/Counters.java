@@ -33,6 +33,9 @@ public final class Counters {
     STORE_HEDGES,
     /** Acquisitions, and other successful calls that can start or extend a lease or a delivery. */
     LEASE_CALLS,
+    /** The messages and follow-ups in successful calls, retries included. */
+    ENQUEUED_MESSAGES,
+    DELIVERED_MESSAGES,
     COMMITS,
     FLUSHES,
     MERGES,

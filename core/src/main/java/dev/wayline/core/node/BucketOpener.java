@@ -1,5 +1,6 @@
 package dev.wayline.core.node;
 
+import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.CorruptObjectException;
@@ -9,7 +10,6 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.PeerTransport;
-import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.PeerRequest;
@@ -73,7 +73,7 @@ record BucketOpener(
     PeerRequest request =
         PeerRequest.newBuilder()
             .setBucketId(format.getBucketId())
-            .setGetStatus(Empty.getDefaultInstance())
+            .setGetStatus(GetClusterStatusRequest.getDefaultInstance())
             .build();
     Set<String> runningAddresses = new TreeSet<>();
     Pipeline.runSteps(

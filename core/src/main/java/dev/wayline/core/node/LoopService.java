@@ -10,6 +10,7 @@ import dev.wayline.core.admission.CallScheduler;
 import dev.wayline.core.admission.Demand;
 import dev.wayline.core.admission.Priorities;
 import dev.wayline.core.frontend.Frontend;
+import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -45,6 +46,7 @@ final class LoopService implements Service {
       if (request.hasAcquire()) {
         storage.counters().incrementCounter(Counter.LEASE_CALLS);
       }
+      int followUpCount = request.getComplete().getFollowUpsCount();
       return frontend.handleRequest(
           request,
           arrivalMillis,
@@ -52,6 +54,7 @@ final class LoopService implements Service {
             if (mayStartExpiry(response)) {
               storage.counters().incrementCounter(Counter.LEASE_CALLS);
             }
+            countMessages(storage.counters(), followUpCount, response);
             callback.accept(response);
           });
     }
@@ -106,7 +109,7 @@ final class LoopService implements Service {
           Response.newBuilder().setGetRoutingTable(handlers.router.buildRoutingTable()).build());
     } else if (request.hasGetClusterStatus()) {
       handlers.status.getClusterStatus(
-          request.getGetClusterStatus().getLocalOnly(),
+          request.getGetClusterStatus(),
           request.getTimeoutMs(),
           status -> callback.accept(Response.newBuilder().setGetClusterStatus(status).build()));
     } else {
@@ -132,6 +135,19 @@ final class LoopService implements Service {
     return handle;
   }
 
+  private static void countMessages(Counters counters, int followUpCount, Response response) {
+    int enqueuedCount =
+        response.hasComplete() ? followUpCount : response.getEnqueue().getMessageIdsCount();
+    int deliveredCount =
+        response.getDequeue().getMessagesCount()
+            + response.getAck().getNext().getMessagesCount()
+            + response.getComplete().getNext().getMessagesCount();
+    if (enqueuedCount + deliveredCount > 0) {
+      counters.addToCounter(Counter.ENQUEUED_MESSAGES, enqueuedCount);
+      counters.addToCounter(Counter.DELIVERED_MESSAGES, deliveredCount);
+    }
+  }
+
   private static boolean mayStartExpiry(Response response) {
     return switch (response.getResultCase()) {
       case RENEW, EXTEND, COMPLETE, ACK -> true;
@@ -151,6 +167,7 @@ final class LoopService implements Service {
           reply -> callback.accept(PeerResponse.newBuilder().setReply(reply).build()));
     } else {
       handlers.status.getServerStatus(
+          request.getGetStatus(),
           status -> callback.accept(PeerResponse.newBuilder().setStatus(status).build()));
     }
     return Cancellable.NONE;

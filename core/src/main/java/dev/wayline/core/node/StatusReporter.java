@@ -1,12 +1,13 @@
 package dev.wayline.core.node;
 
 import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.metrics.StatusHistory;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.PeerTransport;
-import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.queue.QueueCounts;
 import dev.wayline.core.routing.Router;
@@ -32,6 +33,7 @@ final class StatusReporter {
   private final List<Router> allRouters;
   private final PeerTransport transport;
   private final Supplier<ServerStatus> health;
+  private final StatusHistory history;
   private final long startMillis;
 
   /** {@code health} supplies the fields of the status that the control loop measures. */
@@ -40,24 +42,28 @@ final class StatusReporter {
       Router router,
       List<Router> allRouters,
       PeerTransport transport,
-      Supplier<ServerStatus> health) {
+      Supplier<ServerStatus> health,
+      StatusHistory history) {
     this.storage = storage;
     this.router = router;
     this.allRouters = allRouters;
     this.transport = transport;
     this.health = health;
+    this.history = history;
     this.startMillis = storage.loop().getMonotonicMillis();
   }
 
   void getClusterStatus(
-      boolean isLocalOnly, int requestedTimeoutMillis, Consumer<ClusterStatus> callback) {
+      GetClusterStatusRequest request,
+      int requestedTimeoutMillis,
+      Consumer<ClusterStatus> callback) {
     int timeoutMillis =
         requestedTimeoutMillis > 0
             ? Math.min(requestedTimeoutMillis, PEER_TIMEOUT_MILLIS)
             : PEER_TIMEOUT_MILLIS;
     String ownAddress = storage.config().address();
     Set<String> addresses = new TreeSet<>(Set.of(ownAddress));
-    if (!isLocalOnly) {
+    if (!request.getLocalOnly()) {
       addresses.addAll(router.getView().reachableAddresses());
       router.getView().owners().forEach(owner -> addresses.add(owner.address()));
     }
@@ -65,9 +71,9 @@ final class StatusReporter {
         List.copyOf(addresses),
         (address, onStatus, _) -> {
           if (address.equals(ownAddress)) {
-            getServerStatus(onStatus);
+            getServerStatus(request, onStatus);
           } else {
-            queryPeer(address, timeoutMillis, onStatus);
+            queryPeer(address, request, timeoutMillis, onStatus);
           }
         },
         servers ->
@@ -79,7 +85,7 @@ final class StatusReporter {
         _ -> {});
   }
 
-  void getServerStatus(Consumer<ServerStatus> callback) {
+  void getServerStatus(GetClusterStatusRequest request, Consumer<ServerStatus> callback) {
     Join.<Router, ServerStatus>runAll(
         allRouters,
         (other, onStatus, _) ->
@@ -90,11 +96,15 @@ final class StatusReporter {
                       ServerStatus status = other.getHost().getStatus();
                       storage.loop().execute(() -> onStatus.accept(status));
                     }),
-        loops -> callback.accept(mergeLoops(loops)),
+        loops ->
+            callback.accept(
+                mergeLoops(loops)
+                    .addAllHistory(request.getIncludeHistory() ? history.getSamples() : List.of())
+                    .build()),
         _ -> {});
   }
 
-  private ServerStatus mergeLoops(List<ServerStatus> loops) {
+  private ServerStatus.Builder mergeLoops(List<ServerStatus> loops) {
     String address = storage.config().address();
     ServerStatus.Builder status =
         health.get().toBuilder()
@@ -118,14 +128,18 @@ final class StatusReporter {
       loop.getQueuesList()
           .forEach(counts -> queues.merge(counts.getQueue(), counts, QueueCounts::mergeCounts));
     }
-    return status.putAllMemoryBytes(memoryBytes).addAllQueues(queues.values()).build();
+    return status.putAllMemoryBytes(memoryBytes).addAllQueues(queues.values());
   }
 
-  private void queryPeer(String address, int timeoutMillis, Consumer<ServerStatus> callback) {
+  private void queryPeer(
+      String address,
+      GetClusterStatusRequest query,
+      int timeoutMillis,
+      Consumer<ServerStatus> callback) {
     PeerRequest request =
         PeerRequest.newBuilder()
             .setProcessId(router.getView().getProcessId(address))
-            .setGetStatus(Empty.getDefaultInstance())
+            .setGetStatus(query)
             .build();
     new PeerQuery(
             response ->

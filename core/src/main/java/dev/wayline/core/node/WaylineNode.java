@@ -2,7 +2,9 @@ package dev.wayline.core.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.api.v1.StatusSample;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.clock.ProcessClocks;
 import dev.wayline.core.clock.ServerStalls;
@@ -15,6 +17,7 @@ import dev.wayline.core.membership.Membership;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.StatusHistory;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -34,6 +37,7 @@ import dev.wayline.core.runtime.Outage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +60,7 @@ public final class WaylineNode implements Node {
   private final Loop controlLoop;
   private final RollbackDetector rollbackDetector = new RollbackDetector();
   private final PolicyCache policies = new PolicyCache();
+  private final StatusHistory history = new StatusHistory();
   private final List<Storage> storages = new ArrayList<>();
   private final List<LoopService> services = new ArrayList<>();
   private final List<Router> routers = new ArrayList<>();
@@ -172,6 +177,19 @@ public final class WaylineNode implements Node {
   @Override
   public long getStoreLatencyMicros() {
     return storeLatencyMicros;
+  }
+
+  @Override
+  public void addStatusSample(Function<ServerStatus, StatusSample> sampler) {
+    Request.Builder request = Request.newBuilder();
+    request.getGetClusterStatusBuilder().setLocalOnly(true);
+    getService(0)
+        .call(
+            request.build(),
+            response ->
+                response.getGetClusterStatus().getServersList().stream()
+                    .map(sampler)
+                    .forEach(history::addSample));
   }
 
   @Override
@@ -309,7 +327,12 @@ public final class WaylineNode implements Node {
                 new Frontend(storage, format, router, router.getDirectory(), memory, chunks),
                 router,
                 new StatusReporter(
-                    storage, router, routers, resources.get(loopIndex).peers(), () -> health)));
+                    storage,
+                    router,
+                    routers,
+                    resources.get(loopIndex).peers(),
+                    () -> health,
+                    history)));
   }
 
   private boolean isOwner(RootId root) {

@@ -1,7 +1,10 @@
 package dev.wayline.core.port;
 
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.api.v1.StatusSample;
 import dev.wayline.core.proto.PeerRequest;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The logic of one server. Its last loop is the control loop, which has no roots or clients and
@@ -32,6 +35,13 @@ public interface Node {
 
   /** Returns the recent latency of a store write, or 0 if there have been few. */
   long getStoreLatencyMicros();
+
+  /**
+   * Adds a sample of this server's present status to its {@code history} in the cluster status.
+   * This method and {@code sampler} run on the first loop. It does nothing before the bucket is
+   * open.
+   */
+  void addStatusSample(Function<ServerStatus, StatusSample> sampler);
 
   /**
    * Hands every root over to the other servers. The services keep forwarding calls, so the host

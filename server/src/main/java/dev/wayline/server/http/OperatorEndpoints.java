@@ -37,6 +37,10 @@ final class OperatorEndpoints {
       Map.of(
           "/", loadResource("status.html", "text/html"),
           "/status.js", loadResource("status.js", "text/javascript"),
+          "/status-charts.js", loadResource("status-charts.js", "text/javascript"),
+          "/status-details.js", loadResource("status-details.js", "text/javascript"),
+          "/status-elements.js", loadResource("status-elements.js", "text/javascript"),
+          "/status-overview.js", loadResource("status-overview.js", "text/javascript"),
           "/status.css", loadResource("status.css", "text/css"),
           "/healthz", new StaticContent("text/plain", ByteString.copyFromUtf8("ok\n")),
           "/readyz", new StaticContent("text/plain", ByteString.copyFromUtf8("ready\n")));

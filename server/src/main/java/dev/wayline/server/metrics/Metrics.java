@@ -17,6 +17,8 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -128,6 +130,14 @@ public final class Metrics {
       throw new UncheckedIOException(exception);
     }
     return output.toByteArray();
+  }
+
+  CounterSnapshot collectOutcomes() {
+    return outcomes.collect();
+  }
+
+  HistogramSnapshot collectDurations() {
+    return durations.collect();
   }
 
   private static String formatLabel(Enum<?> constant) {

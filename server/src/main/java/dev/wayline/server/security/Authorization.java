@@ -1,6 +1,7 @@
 package dev.wayline.server.security;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.MapEntry;
 import com.google.protobuf.Message;
@@ -48,6 +49,14 @@ public final class Authorization {
     for (ServerStatus server : status.getServersList()) {
       filtered.addServers(
           server.toBuilder()
+              .clearHistory()
+              .addAllHistory(
+                  Lists.transform(
+                      server.getHistoryList(),
+                      sample ->
+                          caller.coversQueue("")
+                              ? sample
+                              : sample.toBuilder().clearOldestAgeMs().build()))
               .clearQueues()
               .addAllQueues(
                   Iterables.filter(
