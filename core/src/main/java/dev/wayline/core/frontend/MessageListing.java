@@ -38,6 +38,9 @@ final class MessageListing {
   /** With the first row, which may exceed it, a page fits gRPC's default limit of 4 MiB. */
   private static final int MAX_PAGE_BYTES = 2 << 20;
 
+  /** Twice the longest token of 256 partitions. Each partition is sent the token's filter. */
+  private static final int MAX_TOKEN_LENGTH = 8192;
+
   /** A page that is still empty after this many steps is returned as it is. */
   private static final int MAX_STEP_COUNT = 3;
 
@@ -101,6 +104,7 @@ final class MessageListing {
           .setQueue(queueHash)
           .setFilter(MessageFilter.newBuilder().setState(state));
     }
+    Validation.checkSize("length of page_token", text.length(), MAX_TOKEN_LENGTH);
     try {
       MessagePageToken token = MessagePageToken.parseFrom(BaseEncoding.base64Url().decode(text));
       checkArgument(

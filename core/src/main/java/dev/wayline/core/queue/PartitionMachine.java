@@ -205,6 +205,7 @@ final class PartitionMachine {
       backlog.getLanes().listCursors().forEach(LaneCursor::releaseData);
       backlog.blocked.releaseData();
     }
+    listingCalls.removeIf(call -> !call.isLive());
     backlog.getLanes().startDueScans();
     mover.startIfNeeded();
   }
@@ -337,7 +338,6 @@ final class PartitionMachine {
               Reply.newBuilder().setMessagePage(page.setHasMoves(getMoveSpan() > 0)).build();
           outbox.awaitMoves(getDigest().high(), call::isLive, () -> root.confirmReply(call, reply));
         };
-    listingCalls.removeIf(other -> !other.isLive());
     listingCalls.add(call);
     new PartitionListing(partition, backlog, call, sendPage).start();
   }
