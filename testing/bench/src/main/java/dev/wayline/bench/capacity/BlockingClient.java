@@ -2,6 +2,7 @@ package dev.wayline.bench.capacity;
 
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.FailureCode;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 /** Blocking calls through all servers, for virtual threads. */
 final class BlockingClient implements AutoCloseable {
   private static final long REFUSAL_TIMEOUT_MILLIS = 1000;
+  private static final long SEND_MILLIS = 100;
 
   private final List<ExchangeClient> clients;
   private final LongAdder overloadedCount = new LongAdder();
@@ -114,6 +116,21 @@ final class BlockingClient implements AutoCloseable {
         : Optional.of(reply.toOutcome().getOrThrow());
   }
 
+  /**
+   * Sends a request without waiting for a retry, and returns nothing after a transient failure. A
+   * caller that repeats the request must give it a {@code request_id}.
+   */
+  Optional<Response> tryRequest(Request.Builder request) {
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    Call call = selectClient().send(request.build(), future::complete);
+    // A cancellation lets an attempt that has been sent finish.
+    CompletableFuture.delayedExecutor(SEND_MILLIS, TimeUnit.MILLISECONDS).execute(call::cancel);
+    Reply reply = future.join();
+    return Failures.isRetryable(reply.response().getFailure().getCode())
+        ? Optional.empty()
+        : Optional.of(reply.toOutcome().getOrThrow());
+  }
+
   long acquireLease(String key, int ttlMillis) {
     return runRequest(newAcquire(key, ttlMillis)).getAcquire().getToken();
   }
@@ -137,6 +154,11 @@ final class BlockingClient implements AutoCloseable {
   void releaseLease(String key, long token) {
     runRequest(
         Request.newBuilder().setRelease(ReleaseRequest.newBuilder().setKey(key).setToken(token)));
+  }
+
+  boolean tryReleaseLease(String key, long token) {
+    var release = ReleaseRequest.newBuilder().setKey(key).setToken(token).setRequestId("release");
+    return tryRequest(Request.newBuilder().setRelease(release)).isPresent();
   }
 
   @Override

@@ -22,8 +22,10 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -112,14 +114,25 @@ final class CheckedQueue {
   }
 
   void ackMessages(List<Delivery> messages) {
-    if (messages.isEmpty()) {
-      return;
+    if (!messages.isEmpty()) {
+      checkResults(client.runRequest(Request.newBuilder().setAck(newAck(messages))).getAck());
     }
-    var ack =
-        AckRequest.newBuilder()
-            .setQueue(name)
-            .addAllReceipts(Lists.transform(messages, Delivery::getReceipt));
-    checkResults(client.runRequest(Request.newBuilder().setAck(ack)).getAck());
+  }
+
+  boolean tryAckMessages(List<Delivery> messages) {
+    if (messages.isEmpty()) {
+      return true;
+    }
+    var ack = newAck(messages).setRequestId(messages.getFirst().getMessageId());
+    Optional<Response> response = client.tryRequest(Request.newBuilder().setAck(ack));
+    response.map(Response::getAck).ifPresent(this::checkResults);
+    return response.isPresent();
+  }
+
+  private AckRequest.Builder newAck(List<Delivery> messages) {
+    return AckRequest.newBuilder()
+        .setQueue(name)
+        .addAllReceipts(Lists.transform(messages, Delivery::getReceipt));
   }
 
   void nackMessages(List<Delivery> messages) {

@@ -3,6 +3,7 @@ package dev.wayline.bench.capacity;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.NewMessage;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -37,7 +39,7 @@ record OverloadRun(
   private static final int CALLS_PER_THREAD = 4;
 
   /** What one call was granted, and the calls that use and end it. */
-  private record Granted(int itemCount, Runnable use, Runnable release) {}
+  private record Granted(int itemCount, Runnable use, BooleanSupplier tryRelease) {}
 
   void exceedLeaseMemory() throws IOException {
     exceedMemory(
@@ -47,7 +49,7 @@ record OverloadRun(
           return client
               .runUnlessOverloaded(BlockingClient.newAcquire(key, Limits.MAX_TTL_MILLIS))
               .map(response -> response.getAcquire().getToken())
-              .map(token -> new Granted(1, () -> {}, () -> client.releaseLease(key, token)));
+              .map(token -> new Granted(1, () -> {}, () -> client.tryReleaseLease(key, token)));
         });
   }
 
@@ -71,7 +73,7 @@ record OverloadRun(
     return new Granted(
         messages.size(),
         () -> queue.ackMessages(requireNonNull(parts.get(true))),
-        () -> queue.ackMessages(requireNonNull(parts.get(false))));
+        () -> queue.tryAckMessages(requireNonNull(parts.get(false))));
   }
 
   private void exceedMemory(int threadCount, IntFunction<Optional<Granted>> request)
@@ -96,13 +98,34 @@ record OverloadRun(
       report.addFigure(
           "failover_renew_p99_ms", renewals.measureP99Millis(window, () -> cluster.killServer(0)));
       IntStream.range(1, cluster.getServerCount() - 1).forEach(cluster::killServer);
-      report.measureDuration("survivor_release", () -> runForAll.accept(Granted::release));
+      report.measureDuration("survivor_release", () -> releaseGrants(grants, threadCount));
       cluster.startServers();
       report.measureDuration(
           "next_lease",
           () -> client.releaseLease("next", client.acquireLease("next", Limits.MAX_TTL_MILLIS)));
       LiveMemory.measureServers(cluster, client, report, "final");
     }
+  }
+
+  /** The holders are independent, so one whose root waits for memory must not delay the others. */
+  private static void releaseGrants(List<Granted> grants, int threadCount) {
+    Queue<Granted> remaining = new ConcurrentLinkedQueue<>(grants);
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    BlockingClient.runConcurrently(
+        0,
+        threadCount,
+        threadCount,
+        _ -> {
+          for (Granted granted = remaining.poll(); granted != null; granted = remaining.poll()) {
+            checkState(
+                stopwatch.elapsed().toMillis() < Limits.DEDUPLICATION_WINDOW_MILLIS,
+                "the survivor has not ended all grants after %s",
+                stopwatch);
+            if (!granted.tryRelease.getAsBoolean()) {
+              remaining.add(granted);
+            }
+          }
+        });
   }
 
   /** Ends after a round of which more than three quarters were refused, so all servers are full. */
