@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.LaneState;
+import dev.wayline.core.table.ReadAhead;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.Table;
@@ -30,6 +31,7 @@ public final class Lane {
   private final RowKey prefix;
   private final RowKey end;
   private final int maxHeadCount;
+  private final ReadAhead readAhead = new ReadAhead();
 
   /** The keys of all rows before {@code headEnd}. Their rows are pinned. */
   private final NavigableSet<RowKey> head = new TreeSet<>();
@@ -178,8 +180,11 @@ public final class Lane {
   }
 
   private void scanRows() {
+    int pageBytes = maxHeadCount * SCAN_BYTES_PER_ROW;
+    int readAheadBytes =
+        readAhead.recordPage(pageBytes, partition.root.getLoop().getMonotonicMillis());
     table.readPaged(
-        reader -> reader.scanRows(headEnd, end, maxHeadCount * SCAN_BYTES_PER_ROW),
+        reader -> reader.scanRows(headEnd, end, pageBytes, readAheadBytes),
         this::acceptPage,
         this::backOff);
   }

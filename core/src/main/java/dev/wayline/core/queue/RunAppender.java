@@ -41,7 +41,8 @@ final class RunAppender {
 
     /** Locates {@code data}, which starts with this run. */
     Payload toPayload(ByteString data) {
-      return object == null || (run.getDelayMs() != 0 && data.size() <= MAX_COPIED_BYTES)
+      boolean isDelayed = run.getDelayMs() != 0 || run.getMove().getDueWallMs() != 0;
+      return object == null || (isDelayed && data.size() <= MAX_COPIED_BYTES)
           ? Payloads.createInline(data)
           : Payloads.createReference(object, offset, data);
     }

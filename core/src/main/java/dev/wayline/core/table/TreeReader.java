@@ -26,6 +26,7 @@ public final class TreeReader {
   private final Tree tree;
   private final List<Miss> misses = new ArrayList<>(0);
   private @Nullable Parts fetched;
+  private double readAheadFraction;
 
   /** Some rows in key order, and where the scan continues; {@code next} is null at its end. */
   public record RowPage(List<Row> rows, @Nullable RowKey next) {}
@@ -82,6 +83,12 @@ public final class TreeReader {
    * and tombstones, so a page can be empty before the end.
    */
   public RowPage scanRows(RowKey start, RowKey end, int maxBytes) {
+    return scanRows(start, end, maxBytes, 0);
+  }
+
+  /** As above. After a miss, each layer reads at least its part of {@code readAheadBytes}. */
+  public RowPage scanRows(RowKey start, RowKey end, int maxBytes, int readAheadBytes) {
+    readAheadFraction = (double) readAheadBytes / Math.max(1, tree.countLayerBytes());
     List<Row> rows = new ArrayList<>();
     Consumer<RowCursor> collectRow =
         cursor -> {
@@ -100,7 +107,9 @@ public final class TreeReader {
     int missCount = misses.size();
     List<RowCursor> cursors = new ArrayList<>(tree.layers.size() + 1);
     for (Layer layer : tree.layers) {
-      cursors.add(RowCursor.overBlocks(new BlockIterator(layer, start, end, 8 * maxBytes), start));
+      int readAheadBytes = Math.max(8 * maxBytes, (int) (readAheadFraction * layer.getByteCount()));
+      cursors.add(
+          RowCursor.overBlocks(new BlockIterator(layer, start, end, readAheadBytes), start));
     }
     cursors.add(RowCursor.overRows(tree.iterateInline(start)));
     RowMerger merger = new RowMerger(cursors);

@@ -60,6 +60,10 @@ record Scenario(
   }
 
   Scenario withStateBytes(long stateBytes) {
+    return withMemory(stateBytes, cacheBytes);
+  }
+
+  Scenario withMemory(long stateBytes, long cacheBytes) {
     return new Scenario(
         layout,
         serverCount,

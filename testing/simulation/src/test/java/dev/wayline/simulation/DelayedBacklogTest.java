@@ -27,9 +27,37 @@ final class DelayedBacklogTest {
   @EnumSource
   void drainNeedsNoReadForEachMessage(Layout layout) {
     ScriptedCluster script = new ScriptedCluster(layout);
+    Set<ByteString> bodies = enqueueMessages(script);
+    long previousReadCount = script.cluster.sumCounter(Counter.STORE_READS);
+
+    drainMessages(script, bodies, 20, 100);
+
+    assertThat(script.cluster.sumCounter(Counter.STORE_READS) - previousReadCount)
+        .isLessThan(MESSAGE_COUNT / 5);
+  }
+
+  /** The queue grows meanwhile, so most messages move to other partitions before they are due. */
+  @ParameterizedTest
+  @EnumSource
+  void readsRarelyShortenABatchAfterARestart(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    Set<ByteString> bodies = enqueueMessages(script);
+    script.cluster.setScenario(script.cluster.getScenario().withMemory(256 << 20, 40 << 20));
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+
+    drainMessages(script, bodies, 2, BATCH_SIZE);
+
+    assertThat(script.scheduler.getCounters().count("ACK OK"))
+        .isLessThan(2 * MESSAGE_COUNT / BATCH_SIZE);
+  }
+
+  /** Returns the bodies once all messages are due. */
+  private static Set<ByteString> enqueueMessages(ScriptedCluster script) {
     script.cluster.getBucket().disableChecks();
-    Set<ByteString> remainingBodies = new HashSet<>();
-    while (remainingBodies.size() < MESSAGE_COUNT) {
+    Set<ByteString> bodies = new HashSet<>();
+    while (bodies.size() < MESSAGE_COUNT) {
       List<NewMessage> batch = new ArrayList<>();
       while (batch.size() < BATCH_SIZE) {
         batch.add(
@@ -37,25 +65,24 @@ final class DelayedBacklogTest {
                 .setBody(script.clients.createPayload(BODY_BYTES))
                 .setDelayMs(script.scheduler.getRandom().nextInt(1, 60_000))
                 .build());
-        remainingBodies.add(batch.getLast().getBody());
+        bodies.add(batch.getLast().getBody());
       }
       script.createEnqueue(QUEUE, batch).awaitSuccess();
     }
     script.scheduler.runForMillis(60_000);
-    long previousReadCount = script.cluster.sumCounter(Counter.STORE_READS);
+    return bodies;
+  }
 
-    for (int consumer = 0; consumer < 20; consumer++) {
+  private static void drainMessages(
+      ScriptedCluster script, Set<ByteString> remainingBodies, int consumerCount, int batchSize) {
+    for (int consumer = 0; consumer < consumerCount; consumer++) {
       script.startConsumer(
-          ScriptedCluster.newDequeue(QUEUE).setMaxMessages(100),
+          ScriptedCluster.newDequeue(QUEUE).setMaxMessages(batchSize),
           deliveries -> {
             deliveries.forEach(delivery -> remainingBodies.remove(delivery.getBody()));
             return script.createAck(QUEUE, deliveries);
           });
     }
     script.measureMillisUntil(remainingBodies::isEmpty);
-
-    // It is 2,000 to 4,400 by seed.
-    assertThat(script.cluster.sumCounter(Counter.STORE_READS) - previousReadCount)
-        .isLessThan(MESSAGE_COUNT / 5);
   }
 }
