@@ -34,3 +34,20 @@ Two first versions each left calls refused for 120 s in `InheritedRootsTest`:
 ## Evidence
 
 `InheritedRootsTest` gives one server with a limit of 2.5 MiB, and 3.5 MiB for keys, over 5.6 MiB of leases, deliveries or tasks. Without the limit all eight cases fail, at 4.6 to 10.4 MB.
+
+`wayline bench-capacity --servers 10 --server-heap-mib 256` fills ten real servers, kills nine, and ends every grant. One run each, on one 8-core virtual machine:
+
+| Granted | Layout | Without the limit | With it |
+|---|---|---|---|
+| About 650,000 deliveries | `packed` | `OutOfMemoryError` | All acknowledged after 21 s |
+| 657,000 leases | `packed` | Not run | All released after 68 s |
+| 117,000 leases | `objects` | Not run | All released after 9 s |
+
+In each, 32 other leases of the default TTL were renewed throughout, and none was lost.
+
+## The price
+
+The limit is on estimates, and assumes a full cache. Without it, the survivor of six servers held 392,000 `packed` leases, or 3.9 budgets, and released them in under 30 s. With it, the survivor refused roots at 160 MB of a 256 MiB heap.
+
+That run also showed what a client with a fixed number of threads sees. All 2,000 threads of the benchmark soon waited for refused shards, so the loaded ones hardly drained, and I stopped it after over two minutes.
+The benchmark now retries refused grants later, as independent holders would.
