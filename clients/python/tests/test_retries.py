@@ -195,6 +195,16 @@ def test_renewals_are_retried_outside_the_budget(fake, fake_client, monkeypatch)
         wait_until(lambda: False in fake.get_values("renew", "first_attempt"))
 
 
+def test_successful_retry_refills_the_retry_budget(fake, monkeypatch):
+    monkeypatch.setattr("wayline._caller.RetryBudget.CAPACITY", 1.0)
+    monkeypatch.setattr("wayline._caller.RetryBudget.TOKENS_PER_SECOND", 0.0)
+    with wayline.Client(fake.endpoints, timeout=5) as client:
+        for _ in range(3):
+            fake.set_replies("enqueue", create_failure("UNAVAILABLE"), ENQUEUED)
+            client.get_queue("jobs").enqueue(b"x")
+    assert fake.get_values("enqueue", "first_attempt") == [True, False] * 3
+
+
 def test_connection_is_reused_after_a_refusal(fake, queue):
     fake.set_replies("enqueue", create_failure("FENCED"), ENQUEUED)
     with pytest.raises(wayline.LeaseLostError):

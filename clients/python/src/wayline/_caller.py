@@ -91,6 +91,8 @@ class RetryBudget:
     CAPACITY = 100.0
     TOKENS_PER_SECOND = 10.0
     TOKENS_PER_CALL = 0.1
+    # After an outage, the waiting calls resume as fast as the servers answer them.
+    TOKENS_PER_SUCCESSFUL_RETRY = 10.0
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -100,6 +102,10 @@ class RetryBudget:
     def record_call(self) -> None:
         with self._lock:
             self._token_count += self.TOKENS_PER_CALL
+
+    def record_successful_retry(self) -> None:
+        with self._lock:
+            self._token_count += self.TOKENS_PER_SUCCESSFUL_RETRY
 
     def take_token(self) -> bool:
         with self._lock:
@@ -188,7 +194,10 @@ class Caller:
                 with endpoint.send_request(
                     request.method, target, headers, chunks, timeout
                 ) as reply:
-                    return read_response(reply), sent_at
+                    result = read_response(reply)
+                if attempt_count > 1:
+                    self._budget.record_successful_retry()
+                return result, sent_at
             except AttemptError as failure:
                 error, retry_after = failure.error, failure.retry_after
                 if cluster_time_ms := failure.cluster_time_ms:

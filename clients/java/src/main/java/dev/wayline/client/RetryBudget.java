@@ -7,14 +7,19 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>When the owner of many keys fails, every attempt in flight can fail at once, through a healthy
  * server. The reserve therefore follows the peak number of attempts in flight.
+ *
+ * <p>An outage exhausts the budget. Some retries still probe for its end, and each retry that
+ * succeeds pays for ten more, so the waiting calls resume as fast as the servers answer them.
  */
 final class RetryBudget {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int CALLS_PER_RETRY = 10;
   private static final int MIN_RESERVE = 20;
   private static final int RESERVE_PER_ATTEMPT_IN_FLIGHT = 2;
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private long windowStartNanos;
+  private long lastRetryNanos;
   private int callCount;
   private int retryCount;
   private int peakInFlightCount;
@@ -22,6 +27,7 @@ final class RetryBudget {
 
   RetryBudget(long nowNanos) {
     windowStartNanos = nowNanos;
+    lastRetryNanos = nowNanos;
   }
 
   void recordFirstAttempt(int inFlightCount, long nowNanos) {
@@ -32,11 +38,20 @@ final class RetryBudget {
 
   boolean tryAcquireRetry(long nowNanos) {
     advanceWindow(nowNanos);
-    if (retryCount >= Math.max(previousLimit, computeLimit())) {
+    if (retryCount >= getLimit() && nowNanos - lastRetryNanos < PROBE_INTERVAL_NANOS) {
       return false;
     }
+    lastRetryNanos = nowNanos;
     retryCount++;
     return true;
+  }
+
+  void recordSuccessfulRetry() {
+    retryCount = Math.max(0, Math.min(retryCount, getLimit()) - CALLS_PER_RETRY);
+  }
+
+  private int getLimit() {
+    return Math.max(previousLimit, computeLimit());
   }
 
   private int computeLimit() {

@@ -223,6 +223,9 @@ final class RetryingCall implements Call {
     Attempt ended = Objects.requireNonNull(attempt);
     runCallback(() -> observer.onReceived(ended, response));
     Failure failure = response.getFailure();
+    if (attemptCount > 1 && !response.hasFailure()) {
+      dispatcher.budget.recordSuccessfulRetry();
+    }
     if (!response.hasFailure()
         || (settlesEarlierAttempts(failure.getCode()) && !isPastSettlementLimit())) {
       deliverReply(response);

@@ -279,6 +279,23 @@ final class RetryTest extends ClientTestBase {
     assertThat(budget.tryAcquireRetry(TimeUnit.SECONDS.toNanos(10))).isTrue();
   }
 
+  @Test
+  void exhaustedBudgetAllowsAProbeAndTenRetriesForItsSuccess() {
+    RetryBudget budget = new RetryBudget(0);
+    assertThat(countRetries(budget, 0)).isEqualTo(20);
+    assertThat(countRetries(budget, 499)).isZero();
+    assertThat(countRetries(budget, 500)).isOne();
+
+    budget.recordSuccessfulRetry();
+
+    assertThat(countRetries(budget, 600)).isEqualTo(10);
+  }
+
+  private static long countRetries(RetryBudget budget, long nowMillis) {
+    long nowNanos = TimeUnit.MILLISECONDS.toNanos(nowMillis);
+    return IntStream.range(0, 100).filter(index -> budget.tryAcquireRetry(nowNanos)).count();
+  }
+
   /** The hint exceeds the call's timeout, so that this attempt is the last. */
   private static Response.Builder createFinalFailure(FailureCode code) {
     return Response.newBuilder()
