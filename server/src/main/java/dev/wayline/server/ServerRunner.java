@@ -128,12 +128,14 @@ record ServerRunner(
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
       server.start(
-          () ->
-              LOGGER
-                  .atInfo()
-                  .addKeyValue("listen", listenAddress)
-                  .addKeyValue("advertise", nodeConfig.address())
-                  .log("Ready"),
+          () -> {
+            LOGGER
+                .atInfo()
+                .addKeyValue("listen", listenAddress)
+                .addKeyValue("advertise", nodeConfig.address())
+                .log("Ready");
+            HeapPrefaulter.startIfEnabled();
+          },
           refusal::complete);
       LOGGER.error("Cannot use the bucket: {}", refusal.join());
       return ExitCode.SOFTWARE;

@@ -142,7 +142,10 @@ public final class LocalOptions {
     }
     if (coresPerServer > 0 || sharedCoreCount > 0) {
       // As the launcher does for a server that has a machine of its own.
-      cluster.addServerJvmFlags("-Xms" + serverHeapMebibytes + "m", "-XX:+AlwaysPreTouch");
+      boolean isThisBuild = initialDistribution == null && serverDistribution == null;
+      cluster.addServerJvmFlags(
+          "-Xms" + serverHeapMebibytes + "m",
+          isThisBuild ? "-Dwayline.prefaultHeap=true" : "-XX:+AlwaysPreTouch");
     }
     if (!usesSimulator()) {
       checkWithoutSimulator(workload);
