@@ -9,8 +9,9 @@ import dev.wayline.core.metrics.Counters.Counter;
  *
  * @param coreCount each server's loops, without the control loop
  * @param slowdown multiplies every cost, so that a test saturates a loop with a smaller load
+ * @param firstServerSlowdown multiplies the first server's costs once more
  */
-record CpuModel(int coreCount, double slowdown) {
+record CpuModel(int coreCount, double slowdown, double firstServerSlowdown) {
   static final double TASK_MICROS = 4;
 
   /** The kernel, the transport and the frontend. */
@@ -20,6 +21,10 @@ record CpuModel(int coreCount, double slowdown) {
   private static final double FORWARD_MICROS = 12;
   private static final double STORE_REQUEST_MICROS = 55;
   private static final double STORE_KILOBYTE_MICROS = 2;
+
+  double getSlowdown(String address) {
+    return address.equals("s0:1") ? slowdown * firstServerSlowdown : slowdown;
+  }
 
   /** Returns the CPU time of all the work that {@code counters} have counted. */
   static double computeTotalMicros(Counters counters) {

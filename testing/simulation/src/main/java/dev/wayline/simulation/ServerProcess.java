@@ -151,7 +151,10 @@ final class ServerProcess {
                   loop.sendOutput(() -> onResponse.accept(response));
                 }
               });
-          verifyDeadline(request, timeout, onReset);
+          // The check retains the request for over a minute, which a model's load cannot afford.
+          if (scheduler.getCpuModel() == null) {
+            verifyDeadline(request, timeout, onReset);
+          }
         });
   }
 

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** An event loop whose tasks interleave at random with those of all other loops. */
 final class VirtualLoop implements Loop {
@@ -75,7 +76,8 @@ final class VirtualLoop implements Loop {
 
   /** Delays the next task by {@code micros} of the scheduler's {@link CpuModel}. */
   void chargeCpuTime(double micros) {
-    double scaledMicros = micros * requireNonNull(scheduler.getCpuModel()).slowdown();
+    double scaledMicros =
+        micros * requireNonNull(scheduler.getCpuModel()).getSlowdown(process.getAddress());
     busyUntilMicros = Math.max(busyUntilMicros, (double) scheduler.getMicros()) + scaledMicros;
     totalCpuMicros += scaledMicros;
   }
@@ -131,6 +133,15 @@ final class VirtualLoop implements Loop {
   }
 
   @Override
+  public long getCpuMillisPerCore() {
+    List<VirtualLoop> loops = process.getLoops();
+    return scheduler.getCpuModel() == null
+        ? 0
+        : (long) (loops.stream().mapToDouble(loop -> loop.totalCpuMicros).sum() / 1000)
+            / (loops.size() - 1);
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }
@@ -154,15 +165,15 @@ final class VirtualLoop implements Loop {
   }
 
   private final class Timer implements Cancellable {
-    private final Runnable task;
-    private boolean isCancelled;
+    /** Null once cancelled, because the timer stays in the scheduler until it is due. */
+    private @Nullable Runnable task;
 
     Timer(Runnable task) {
       this.task = task;
     }
 
     void enqueueTask() {
-      if (isCancelled) {
+      if (task == null) {
         return;
       }
       // After a pause, a real loop reads its sockets before or after it runs the overdue timers.
@@ -174,7 +185,7 @@ final class VirtualLoop implements Loop {
     }
 
     private void runTask() {
-      if (!isCancelled) {
+      if (task != null) {
         task.run();
       }
     }
@@ -182,7 +193,7 @@ final class VirtualLoop implements Loop {
     @Override
     public void cancel() {
       verifyCurrentLoop();
-      isCancelled = true;
+      task = null;
     }
   }
 }

@@ -73,6 +73,7 @@ final class ModelFigures {
     double cycleCount = Math.max(1, latencies.get(Latency.CYCLE).size());
     Map<String, Double> figures = new LinkedHashMap<>();
     figures.put("cycles_per_second", cycleCount / seconds);
+    figures.put("follow_ups_per_second", (double) latencies.get(Latency.DELIVERY).size() / seconds);
     for (Latency latency : Latency.values()) {
       figures.put(formatName(latency) + "_p50", computePercentile(latency, 50));
       figures.put(formatName(latency) + "_p99", computePercentile(latency, 99));

@@ -21,6 +21,9 @@ final class ModelOptions {
   @Option(names = "--slowdown", description = "Multiplies CPU costs; with 0, CPU time is free.")
   double slowdown = 1;
 
+  @Option(names = "--first-server-slowdown", description = "Multiplies one server's CPU costs.")
+  double firstServerSlowdown = 1;
+
   @Option(names = "--shards")
   int shardCount = 64;
 
