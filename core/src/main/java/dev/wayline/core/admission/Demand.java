@@ -7,20 +7,29 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.RootRef;
 
 /**
- * How a waiting call competes for its loop.
+ * How a waiting call competes for a resource.
  *
+ * @param isPoll whether it is a dequeue that is new work
  * @param flow calls with equal values keep their order, and different flows take turns
  * @param cost the part of its flow's turn that the call uses
  * @param maxDelayMillis the time from the call's arrival after which it must not start
  */
-public record Demand(Priority priority, Object flow, int cost, long maxDelayMillis) {
+public record Demand(
+    Priority priority, boolean isPoll, Object flow, int cost, long maxDelayMillis) {
+  /** The demand of a transfer that has started. All are one flow, and have their own timeouts. */
+  public static final Demand TRANSFER =
+      new Demand(Priority.URGENT, false, "transfer", 1, Long.MAX_VALUE);
+
   private static final int COMMAND_COST = 1;
 
   /** Commands start faster than requests, so calls wait before any work has been spent on them. */
   private static final int REQUEST_COST = 4;
 
-  /** A task's acquisition starts a whole job, whereas a waiting task costs nothing. */
-  private static final int JOB_COST = 8;
+  /**
+   * A task's acquisition starts a whole job, whereas a waiting task costs nothing. A probe loads
+   * and commits a key, which the task's completion makes unnecessary.
+   */
+  private static final int JOB_COST = 12;
 
   private static final int BYTES_PER_COST = 1024;
   private static final int MAX_DATA_COST = 1024;
@@ -41,6 +50,7 @@ public record Demand(Priority priority, Object flow, int cost, long maxDelayMill
         };
     return new Demand(
         Priorities.getPriority(request),
+        request.hasDequeue(),
         new Flow(request.getOperationCase(), tenant.hashCode()),
         REQUEST_COST + getDataCost(request.getSerializedSize()),
         getMaxDelayMillis(request.getTimeoutMs()));
@@ -64,8 +74,9 @@ public record Demand(Priority priority, Object flow, int cost, long maxDelayMill
     int timeoutMillis = command.getTimeoutMs();
     return new Demand(
         priority,
+        priority == Priority.NORMAL && command.hasDequeue(),
         flow,
-        (command.hasAcquireTask() ? JOB_COST : COMMAND_COST)
+        (command.hasAcquireTask() || command.hasProbeTask() ? JOB_COST : COMMAND_COST)
             + getDataCost(command.getSerializedSize()),
         timeoutMillis - Math.min(COMMIT_RESERVE_MILLIS / 2, timeoutMillis / 4));
   }

@@ -2,38 +2,34 @@ package dev.wayline.core.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.function.ToIntFunction;
+import java.util.SequencedSet;
+import java.util.function.Function;
 
 /**
- * Deficit round robin over flows that are each first in, first out. A longer flow has a longer
- * turn: with equal turns, many idle consumers' polls would starve the one queue that carries the
- * load. A short flow still waits for only one bounded turn of each other flow.
+ * Deficit round robin over flows that are each first in, first out. A flow that needs less than an
+ * equal share waits for one turn of each other flow, however long those are.
  */
 final class FairQueue<T> {
-  private static final int MIN_TURN_COST = 32;
-  private static final int MAX_TURN_COST = 2048;
+  private static final int TURN_COST = 32;
 
-  private final ToIntFunction<T> getCost;
+  private final Function<T, Demand> getDemand;
+
+  /** In the order of their turns. None is empty. */
   private final SequencedMap<Object, Flow<T>> flows = new LinkedHashMap<>();
 
   private int elementCount;
 
   private static final class Flow<T> {
-    final Queue<T> elements = new ArrayDeque<>();
-    int remainingCost = MIN_TURN_COST;
+    final SequencedSet<T> elements = new LinkedHashSet<>();
+    int remainingCost = TURN_COST;
   }
 
-  FairQueue(ToIntFunction<T> getCost) {
-    this.getCost = getCost;
-  }
-
-  static int getTurnCost(int elementCount) {
-    return Math.clamp(elementCount / 2, MIN_TURN_COST, MAX_TURN_COST);
+  FairQueue(Function<T, Demand> getDemand) {
+    this.getDemand = getDemand;
   }
 
   int getElementCount() {
@@ -41,11 +37,11 @@ final class FairQueue<T> {
   }
 
   boolean isEmpty() {
-    return flows.isEmpty();
+    return elementCount == 0;
   }
 
-  void addElement(Object flowKey, T element) {
-    flows.computeIfAbsent(flowKey, _ -> new Flow<>()).elements.add(element);
+  void addLast(T element) {
+    getFlow(getDemand.apply(element)).elements.add(element);
     elementCount++;
   }
 
@@ -53,17 +49,39 @@ final class FairQueue<T> {
   T removeNext() {
     Map.Entry<Object, Flow<T>> first = requireNonNull(flows.firstEntry());
     while (first.getValue().remainingCost <= 0) {
-      first.getValue().remainingCost += getTurnCost(first.getValue().elements.size());
+      first.getValue().remainingCost += TURN_COST;
       flows.putLast(first.getKey(), first.getValue());
       first = requireNonNull(flows.firstEntry());
     }
-    Flow<T> flow = first.getValue();
-    T element = flow.elements.remove();
-    elementCount--;
-    flow.remainingCost -= getCost.applyAsInt(element);
-    if (flow.elements.isEmpty()) {
-      flows.remove(first.getKey());
-    }
+    T element = first.getValue().elements.getFirst();
+    first.getValue().remainingCost -= getDemand.apply(element).cost();
+    removeElement(element);
     return element;
+  }
+
+  /** Reverts the {@link #removeNext} that returned {@code element}. */
+  void restoreNext(T element) {
+    Demand demand = getDemand.apply(element);
+    Flow<T> flow = getFlow(demand);
+    flow.elements.addFirst(element);
+    flow.remainingCost = Math.min(TURN_COST, flow.remainingCost + demand.cost());
+    flows.putFirst(demand.flow(), flow);
+    elementCount++;
+  }
+
+  /** Does nothing if {@code element} is not queued. */
+  void removeElement(T element) {
+    Object flowKey = getDemand.apply(element).flow();
+    Flow<T> flow = flows.get(flowKey);
+    if (flow != null && flow.elements.remove(element)) {
+      elementCount--;
+      if (flow.elements.isEmpty()) {
+        flows.remove(flowKey);
+      }
+    }
+  }
+
+  private Flow<T> getFlow(Demand demand) {
+    return flows.computeIfAbsent(demand.flow(), _ -> new Flow<>());
   }
 }

@@ -7,6 +7,7 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.admission.Demand;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -136,6 +137,14 @@ final class Attempt implements Cancellable {
 
   boolean isFirstAttempt() {
     return requestKey != null && requestKey.getFirstAttempt();
+  }
+
+  long getElapsedMillis() {
+    return loop.getMonotonicMillis() - arrivalMillis;
+  }
+
+  Demand createDemand() {
+    return Demand.ofRequest(request);
   }
 
   boolean isFirstLongPoll() {

@@ -2,6 +2,7 @@ package dev.wayline.core.frontend;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.admission.AdmissionQueue;
 import dev.wayline.core.frontend.ChunkCache.Admission;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;

@@ -14,13 +14,13 @@ import java.util.function.IntConsumer;
 final class DequeueOperation {
   private final QueueDirectory directory;
   private final PartitionCaller caller;
-  private final PollLimiter pollLimiter;
+  private final PartitionWindows windows;
   private final NamedPartitions namedPartitions = new NamedPartitions();
 
-  DequeueOperation(QueueDirectory directory, PollLimiter pollLimiter) {
+  DequeueOperation(QueueDirectory directory, PartitionWindows windows) {
     this.directory = directory;
     this.caller = new PartitionCaller(directory);
-    this.pollLimiter = pollLimiter;
+    this.windows = windows;
   }
 
   void dequeueMessages(Attempt attempt, DequeueRequest request) {
@@ -43,7 +43,7 @@ final class DequeueOperation {
         queue -> {
           IntConsumer submit =
               index ->
-                  pollLimiter.submitPoll(
+                  windows.submitDequeue(
                       attempt,
                       queue,
                       index,
@@ -56,14 +56,14 @@ final class DequeueOperation {
         });
   }
 
-  private PollLimiter.Poll createPoll(
+  private PartitionWindows.PendingCall createPoll(
       Attempt attempt, QueueRoutes queue, int index, Command.Builder command, int requestHash) {
     Consumer<Reply> respond =
         attempt.respondWith(
             (response, reply) -> response.setDequeue(PartitionCaller.toDequeueResponse(reply)));
-    return new PollLimiter.Poll() {
+    return new PartitionWindows.PendingCall() {
       @Override
-      public void sendDequeue(Runnable onEnd) {
+      public void sendCommand(Runnable onEnd) {
         caller.followRedirects(
             attempt,
             queue,

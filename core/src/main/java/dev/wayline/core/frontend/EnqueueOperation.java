@@ -1,8 +1,10 @@
 package dev.wayline.core.frontend;
 
 import com.google.common.primitives.UnsignedInts;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
@@ -15,18 +17,18 @@ import dev.wayline.core.queue.UniqueIdRules;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntSupplier;
 
 /** The public operation that adds messages to a queue. */
 final class EnqueueOperation {
   private final PartitionCaller caller;
-  private final EnqueueLimiter enqueueLimiter;
+  private final QueueDirectory directory;
+  private final PartitionWindows windows;
   private final NamedPartitions namedPartitions = new NamedPartitions();
 
-  /** {@code maxOpenCount} limits this loop's open enqueues on one partition. */
-  EnqueueOperation(QueueDirectory directory, IntSupplier maxOpenCount) {
+  EnqueueOperation(QueueDirectory directory, PartitionWindows windows) {
     this.caller = new PartitionCaller(directory);
-    this.enqueueLimiter = new EnqueueLimiter(maxOpenCount);
+    this.directory = directory;
+    this.windows = windows;
   }
 
   void enqueueMessages(Attempt attempt, EnqueueRequest request) {
@@ -77,18 +79,54 @@ final class EnqueueOperation {
             index -> reserveId(queue, index, this::sendResponse));
         return;
       }
-      enqueueLimiter.submitEnqueue(
-          attempt,
-          queue.entry(),
-          request.getPartitionCount(),
-          onEnd ->
-              reserveId(
-                  queue,
-                  selectFirstPartition(queue),
-                  (newest, index, reply) -> {
-                    onEnd.run();
-                    sendResponse(newest, index, reply);
-                  }));
+      int statedCount = request.getPartitionCount();
+      if (statedCount <= 0 || statedCount >= Math.max(2, queue.entry().getPartitionCount())) {
+        reserveId(queue, selectFirstPartition(queue), this::sendResponse);
+      } else {
+        windows.submitEnqueue(attempt, queue, createPendingCall(queue), this::sendPartitionCount);
+      }
+    }
+
+    private PartitionWindows.PendingCall createPendingCall(QueueRoutes queue) {
+      return new PartitionWindows.PendingCall() {
+        @Override
+        public void sendCommand(Runnable onEnd) {
+          reserveId(
+              queue,
+              selectFirstPartition(queue),
+              (newest, index, reply) -> {
+                sendResponse(newest, index, reply);
+                onEnd.run();
+              });
+        }
+
+        @Override
+        public boolean tryRedirect() {
+          boolean hasGrown = getPartitionCount() > request.getPartitionCount();
+          if (hasGrown) {
+            sendPartitionCount();
+          }
+          return hasGrown;
+        }
+      };
+    }
+
+    /** If all enqueues timed out on a saturated partition, no producer would learn the count. */
+    private void sendPartitionCount() {
+      String message =
+          "Queue \""
+              + request.getQueue()
+              + "\" has too many open enqueues with partition_count "
+              + request.getPartitionCount()
+              + "; retry";
+      attempt.sendFailure(
+          Failures.create(FailureCode.OVERLOADED, message).toBuilder()
+              .setPartitionCount(getPartitionCount())
+              .build());
+    }
+
+    private int getPartitionCount() {
+      return directory.getRoutes(request.getQueue()).entry().getPartitionCount();
     }
 
     /** Only a request without an ID, which nobody can repeat, may depend on the present count. */

@@ -15,7 +15,6 @@ import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.runtime.CommandSender;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /** The entry point of public requests on one loop. Its methods are those of {@link Service}. */
 public final class Frontend {
@@ -56,14 +55,9 @@ public final class Frontend {
     this.sender = sender;
     this.state = new StateOperations(storage, sender, memory, chunks);
     this.keyListing = new KeyListing(format);
-    // The limit of open calls on one partition, for one loop of each server together. A partition
-    // answers the calls of all loops in about a second.
-    int totalCount = Math.ceilDiv(2 * storage.config().limits().partitionWorkPerSecond(), 3);
-    IntSupplier maxOpenCount = () -> Math.ceilDiv(totalCount, Math.max(1, sender.getServerCount()));
-    this.enqueue = new EnqueueOperation(directory, maxOpenCount);
-    this.dequeue =
-        new DequeueOperation(
-            directory, new PollLimiter(storage, sender, maxOpenCount, totalCount / 4));
+    PartitionWindows windows = new PartitionWindows(storage, sender);
+    this.enqueue = new EnqueueOperation(directory, windows);
+    this.dequeue = new DequeueOperation(directory, windows);
     this.groups = new GroupOperations(directory);
     this.complete = new CompleteOperation(directory, state);
     this.receipts = new ReceiptOperations(directory, storage.featureLevel());

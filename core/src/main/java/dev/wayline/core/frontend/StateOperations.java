@@ -13,6 +13,7 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.PutStateResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.admission.AdmissionQueue;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -45,8 +46,9 @@ final class StateOperations {
     this.storage = storage;
     this.sender = sender;
     this.memory = memory;
-    this.chunkLoader = new ChunkLoader(storage, chunks, new AdmissionQueue(storage.loop()));
-    this.waitingReads = new AdmissionQueue(storage.loop());
+    this.chunkLoader =
+        new ChunkLoader(storage, chunks, new AdmissionQueue(storage.loop(), storage.counters()));
+    this.waitingReads = new AdmissionQueue(storage.loop(), storage.counters());
   }
 
   void putState(Attempt attempt, PutStateRequest request) {

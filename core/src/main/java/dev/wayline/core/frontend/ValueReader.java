@@ -2,6 +2,7 @@ package dev.wayline.core.frontend;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.admission.Demand;
 import dev.wayline.core.frontend.ChunkLoader.ChunkPointer;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
@@ -131,7 +132,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private void awaitCurrentChunk() {
     if (!isWaitingForMemory) {
       isWaitingForMemory = true;
-      memoryWait = loader.waiters().submitWork(this::tryLoadCurrentChunk);
+      memoryWait = loader.waiters().submitCall(Demand.TRANSFER, this::tryLoadCurrentChunk);
     }
   }
 

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
+import dev.wayline.core.admission.AdmissionQueue;
+import dev.wayline.core.admission.Demand;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.Service.DownloadSink;
@@ -37,7 +39,8 @@ final class WholeValueRead implements DownloadSink, Cancellable {
     long byteCount = Math.min(pointer.getState().getSize(), pool.getCapacityBytes() / 3);
     attempt.startTimer(this);
     memoryWait =
-        waitingReads.submitWork(
+        waitingReads.submitCall(
+            Demand.TRANSFER,
             () -> {
               boolean isReserved = reservation.tryGrowTo(byteCount, MAX_FRACTION);
               if (isReserved) {

@@ -38,6 +38,7 @@ final class LatencyMonitor {
   private long writtenBytes;
   private long cpuMillis;
   private long commandCount;
+  private long admissionMillis;
 
   LatencyMonitor(Loop controlLoop, List<Loop> loops, Counters counters) {
     this.controlLoop = controlLoop;
@@ -83,6 +84,7 @@ final class LatencyMonitor {
     long newWriteMillis = counters.getTotal(Counter.STORE_TIMED_WRITE_MILLIS);
     long newWrittenBytes = counters.getTotal(Counter.STORE_WRITTEN_BYTES);
     long newCommandCount = counters.getTotal(Counter.COMMANDS);
+    long newAdmissionMillis = counters.getTotal(Counter.ADMISSION_CPU_DELAY_MILLISECONDS);
     long newCpuMillis = controlLoop.getCpuMillisPerCore();
     long elapsedMillis = Membership.TICK_MILLIS + Math.max(0, nowMillis - tickDueMillis);
     Health.Builder sample =
@@ -91,6 +93,9 @@ final class LatencyMonitor {
                 probes.stream().mapToLong(probe -> probe.getLagMillis(nowMillis)).min().orElse(0))
             .setRoundTripMs(roundTripMillis)
             .setCommandsPerTick(newCommandCount - commandCount)
+            .setAdmissionDelayMs(
+                (newAdmissionMillis - admissionMillis)
+                    / Math.max(1, newCommandCount - commandCount))
             .setCpuPercent(100 * (newCpuMillis - cpuMillis) / elapsedMillis)
             .setWrittenBytesPerTick(newWrittenBytes - writtenBytes);
     if (newWriteCount - writeCount >= MIN_WRITE_COUNT) {
@@ -103,6 +108,7 @@ final class LatencyMonitor {
     writtenBytes = newWrittenBytes;
     cpuMillis = newCpuMillis;
     commandCount = newCommandCount;
+    admissionMillis = newAdmissionMillis;
     addSample(sample.build());
     // The lag counts from when the tick was due, so that it includes the pauses of a CPU limit.
     probes.forEach(probe -> probe.sendProbe(tickDueMillis));
@@ -119,6 +125,7 @@ final class LatencyMonitor {
             .setLoopLagMs(getRecentMedian(Health::getLoopLagMs))
             .setRoundTripMs(getRecentMedian(Health::getRoundTripMs))
             .setCommandsPerTick(getRecentMedian(Health::getCommandsPerTick))
+            .setAdmissionDelayMs(getRecentMedian(Health::getAdmissionDelayMs))
             .setCpuPercent(getRecentMedian(Health::getCpuPercent))
             .setStoreLatencyUs(storeLatency.getMedianMicros())
             .setWrittenBytesPerTick(getRecentMedian(Health::getWrittenBytesPerTick))

@@ -54,6 +54,7 @@ public final class Membership {
   private final LatencyMonitor latencyMonitor;
   private final OutageTracker outages;
   private final PlacementPlanner planner;
+  private final SlotLoads slotLoads;
   private final ShareController shares = new ShareController();
   private View view = View.EMPTY;
   private @Nullable Outage outage;
@@ -101,6 +102,7 @@ public final class Membership {
       List<Loop> loops,
       Format format,
       PeerTransport transport,
+      SlotLoads slotLoads,
       Listener listener) {
     this.loop = storage.loop();
     this.address = storage.config().address();
@@ -127,6 +129,7 @@ public final class Membership {
     this.latencyMonitor = new LatencyMonitor(loop, loops, storage.counters());
     this.outages = new OutageTracker(loop);
     this.planner = new PlacementPlanner(address, format);
+    this.slotLoads = slotLoads;
     this.loopCount = loops.size();
   }
 
@@ -176,11 +179,26 @@ public final class Membership {
     }
     updateShare();
     updateView();
-    planner.countTick(loop.getRandom());
+    updateTable();
     if (phase != Phase.REGISTERING) {
       heartbeats.sendHeartbeats(/* hasNews= */ shares.getShare() != previousShare);
     }
     clockRecorder.countTick(view.isOwner(address, RootId.CATALOG), peers);
+  }
+
+  private void updateTable() {
+    slotLoads.countTick(loop.getMonotonicMillis());
+    planner.countTick(
+        loop.getRandom(),
+        () -> {
+          List<Heartbeat> owners = new ArrayList<>(listOwningPeers());
+          owners.add(new ViewGossip().describeServer(null).build());
+          return owners;
+        });
+    if (planner.hasMovedSlots()) {
+      logger.info("{} swaps slots between loops, because their loads differ", address);
+      updateView();
+    }
   }
 
   private void advancePhase() {
@@ -190,7 +208,7 @@ public final class Membership {
       phase = Phase.DISCOVERING;
     } else if (phase == Phase.DISCOVERING
         && (tickCount > MAX_STARTUP_TICK_COUNT
-            || peers.stream().noneMatch(Peer::isAwaitingAdmission))) {
+            || peers.stream().noneMatch(Peer::isHandshakePending))) {
       phase = Phase.SERVING;
     }
   }
@@ -319,12 +337,15 @@ public final class Membership {
               .setHasRecentGrant(clockRecorder.hasRecentGrant())
               .setHasRecentCommit(storeMonitor.hasRecentCommit())
               .setHealth(latencyMonitor.getHealth())
+              .setSlotLoads(slotLoads.getReport())
               .setOutage(outages.createReport())
               .setStoreStatus(storeMonitor.getStatus());
       if (request != null && request.getOwnersDigest() != ownersDigest) {
         heartbeat.addAllOwners(view.listDirectOwners());
       }
-      if (request != null && request.getTableVersion() < heartbeat.getTableVersion()) {
+      if (request == null
+          ? planner.hasMovedSlots()
+          : request.getTableVersion() < heartbeat.getTableVersion()) {
         heartbeat.setTable(planner.getTable());
       }
       return heartbeat;
@@ -340,6 +361,15 @@ public final class Membership {
       Heartbeat heartbeat = peer.heartbeat;
       if (heartbeat.getViewNumber() != previous.getViewNumber()) {
         listener.onPeerViewChange();
+      }
+      if (phase == Phase.DISCOVERING
+          && peer.isOwning()
+          && peers.stream().allMatch(Peer::isReachable)) {
+        // Until the next tick, a peer that has just started would load this server's roots too.
+        phase = Phase.SERVING;
+        shares.countTick(latencyMonitor.getHealth(), listOwningPeers());
+        updateView();
+        heartbeats.sendHeartbeats(/* hasNews= */ true);
       }
       long reachableProcessId = peer.isReachable() ? heartbeat.getProcessId() : 0;
       if (planner.acceptTable(heartbeat.getTable())

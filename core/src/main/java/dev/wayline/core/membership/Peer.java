@@ -48,9 +48,13 @@ final class Peer {
     return isReachable && heartbeat.getOwning();
   }
 
-  /** Returns whether a server answers here, but the two have not admitted each other yet. */
-  boolean isAwaitingAdmission() {
-    return refusalCount > 0;
+  /**
+   * Returns whether a server may be running here, with which this one cannot cooperate yet: the two
+   * have not admitted each other, or its first response is late, as that of a busy server is.
+   */
+  boolean isHandshakePending() {
+    return refusalCount > 0
+        || (!isReachable && pendingCall != null && silentTickCount < RESEND_TICK_COUNT);
   }
 
   /** Routes around a broken link, so that the servers at its ends do not compete for roots. */

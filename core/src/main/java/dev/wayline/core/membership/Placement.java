@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.SlotTable;
 import java.util.Arrays;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Placement {
   static final Placement EMPTY = new Placement(List.of(), new int[0], new int[0]);
 
+  /** The slots of a bucket without shards. They divide evenly enough among 100 servers. */
+  private static final int DEFAULT_SLOT_COUNT = 512;
+
   private final List<View.Owner> owners;
   private final int[] ownerIndexes;
   private final int[] loopIndexes;
@@ -29,6 +33,10 @@ public final class Placement {
     this.owners = owners;
     this.ownerIndexes = ownerIndexes;
     this.loopIndexes = loopIndexes;
+  }
+
+  static int getSlotCount(Format format) {
+    return format.getShardCount() > 0 ? format.getShardCount() : DEFAULT_SLOT_COUNT;
   }
 
   /** Balances {@code table}, which may be empty, over the sorted {@code owners}. */
@@ -74,6 +82,31 @@ public final class Placement {
     for (int index = 0; index < slots.length; index++) {
       loopIndexes[slots[index]] = holders[index];
     }
+  }
+
+  /**
+   * Returns the result of one round of the {@link LoadBalancer}. There must be an owner.
+   *
+   * @param cpuPercents what each owner uses for its present load, which shows its capacity
+   */
+  Placement balanceLoads(int[] slotLoads, long[] cpuPercents) {
+    int stride = owners.stream().mapToInt(View.Owner::loopCount).max().orElseThrow();
+    int[] holders = new int[ownerIndexes.length];
+    double[] weights = new double[stride * owners.size()];
+    for (int slot = 0; slot < holders.length; slot++) {
+      int owner = ownerIndexes[slot];
+      int loopCount = owners.get(owner).loopCount();
+      holders[slot] = stride * owner + loopIndexes[slot];
+      for (int loop = 0; loop < loopCount; loop++) {
+        weights[stride * owner + loop] +=
+            (slotLoads[slot] + 1.0) / loopCount / Math.max(1, cpuPercents[owner]);
+      }
+    }
+    LoadBalancer.swapSlots(holders, weights, slotLoads);
+    return new Placement(
+        owners,
+        IntStream.of(holders).map(holder -> holder / stride).toArray(),
+        IntStream.of(holders).map(holder -> holder % stride).toArray());
   }
 
   SlotTable toTable(long version) {
@@ -133,7 +166,7 @@ public final class Placement {
     return array;
   }
 
-  private static long getSlotHash(RootId root) {
+  static long getSlotHash(RootId root) {
     return root.kind() == RootRef.Kind.SHARD ? root.index() : (root.high() >> 1) + root.index();
   }
 

@@ -1,20 +1,33 @@
 package dev.wayline.core.membership;
 
+import com.google.common.collect.Lists;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.Health;
+import dev.wayline.core.proto.Heartbeat;
+import dev.wayline.core.proto.SlotLoadReport;
 import dev.wayline.core.proto.SlotTable;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
  * Derives this server's {@link Placement}, and maintains the table that it starts from. Once the
  * owners are stable, the first of them publishes its placement as the next table. That moves
- * nothing, and makes the next change of owners as small as it can be.
+ * nothing, and makes the next change of owners as small as it can be. While some loops are
+ * saturated, it also publishes tables that even out the loops' loads.
  */
 final class PlacementPlanner {
-  /** The slots of a bucket without shards. They divide evenly enough among 100 servers. */
-  private static final int DEFAULT_SLOT_COUNT = 512;
-
   private static final int STABLE_TICK_COUNT = 5;
+
+  /** By then every server has measured a whole period since the last change. */
+  private static final int BALANCING_TICK_COUNT = 2 * SlotLoads.PERIOD_TICK_COUNT + 3;
+
+  /** A server whose commands wait this long on average has at least one saturated loop. */
+  private static final int SATURATED_DELAY_MILLIS = 5;
+
+  /** Above this mean, the overload is general, and moves would only add to it. */
+  private static final int MAX_MEAN_CPU_PERCENT = 92;
 
   /** The random low bits of a version, which order the tables of two concurrent publishers. */
   private static final int TIE_BIT_COUNT = 28;
@@ -24,11 +37,12 @@ final class PlacementPlanner {
   private SlotTable table = SlotTable.getDefaultInstance();
   private Placement placement = Placement.EMPTY;
   private boolean hasNewTable;
+  private boolean hasMovedSlots;
   private int stableTickCount;
 
   PlacementPlanner(String address, Format format) {
     this.address = address;
-    this.slotCount = format.getShardCount() > 0 ? format.getShardCount() : DEFAULT_SLOT_COUNT;
+    this.slotCount = Placement.getSlotCount(format);
   }
 
   SlotTable getTable() {
@@ -54,15 +68,64 @@ final class PlacementPlanner {
     return placement;
   }
 
-  void countTick(RandomGenerator random) {
+  /**
+   * Returns whether this server has changed the placement in this tick, so peers need the table.
+   */
+  boolean hasMovedSlots() {
+    return hasMovedSlots;
+  }
+
+  /** {@code heartbeats} supplies those of all owners. */
+  void countTick(RandomGenerator random, Supplier<List<Heartbeat>> heartbeats) {
     List<View.Owner> owners = placement.getOwners();
-    if (++stableTickCount == STABLE_TICK_COUNT
-        && !owners.isEmpty()
-        && owners.getFirst().address().equals(address)
-        && !placement.toTable(table.getVersion()).equals(table)) {
-      // After a network partition, the table of the larger side prevails.
-      long number = (table.getVersion() >> TIE_BIT_COUNT) + owners.size();
-      table = placement.toTable(number << TIE_BIT_COUNT | random.nextInt(1 << TIE_BIT_COUNT));
+    stableTickCount++;
+    hasMovedSlots = false;
+    if (owners.isEmpty() || !owners.getFirst().address().equals(address)) {
+      return;
     }
+    if (stableTickCount == STABLE_TICK_COUNT
+        && !placement.toTable(table.getVersion()).equals(table)) {
+      publishTable(placement, random);
+    } else if (stableTickCount % BALANCING_TICK_COUNT == 0) {
+      Placement balanced = balanceLoads(heartbeats.get());
+      if (!balanced.equals(placement)) {
+        publishTable(balanced, random);
+        hasNewTable = true;
+        hasMovedSlots = true;
+      }
+    }
+  }
+
+  private Placement balanceLoads(List<Heartbeat> heartbeats) {
+    if (heartbeats.size() != placement.getOwners().size()
+        || !heartbeats.stream().allMatch(Heartbeat::hasSlotLoads)
+        || !isUnevenlySaturated(Lists.transform(heartbeats, Heartbeat::getHealth))) {
+      return placement;
+    }
+    int[] slotLoads = new int[slotCount];
+    for (Heartbeat heartbeat : heartbeats) {
+      SlotLoadReport report = heartbeat.getSlotLoads();
+      for (int index = 0; index < report.getSlotsCount(); index++) {
+        slotLoads[report.getSlots(index)] += report.getCommandsPerSecond(index);
+      }
+    }
+    return placement.balanceLoads(
+        slotLoads,
+        heartbeats.stream()
+            .sorted(Comparator.comparing(Heartbeat::getAddress))
+            .mapToLong(owner -> owner.getHealth().getCpuPercent())
+            .toArray());
+  }
+
+  private static boolean isUnevenlySaturated(List<Health> owners) {
+    return owners.stream().anyMatch(owner -> owner.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS)
+        && owners.stream().mapToLong(Health::getCpuPercent).average().orElse(0)
+            <= MAX_MEAN_CPU_PERCENT;
+  }
+
+  private void publishTable(Placement published, RandomGenerator random) {
+    // After a network partition, the table of the larger side prevails.
+    long number = (table.getVersion() >> TIE_BIT_COUNT) + published.getOwners().size();
+    table = published.toTable(number << TIE_BIT_COUNT | random.nextInt(1 << TIE_BIT_COUNT));
   }
 }

@@ -2,6 +2,7 @@ package dev.wayline.core.membership;
 
 import static dev.wayline.core.membership.View.Owner.FULL_SHARE;
 
+import com.google.common.collect.Lists;
 import dev.wayline.core.proto.Health;
 import dev.wayline.core.proto.Heartbeat;
 import java.util.List;
@@ -42,6 +43,7 @@ final class ShareController {
   private static final long COMMAND_MARGIN = 500;
   private static final int SERVERS_PER_MOVE = 32;
 
+  private final ShareLimit limit = new ShareLimit();
   private int share = 1;
   private String changeReason = "it is new";
   private long tickCount;
@@ -52,11 +54,11 @@ final class ShareController {
   private long lastStallTick = -RECOVERED_TICK_COUNT;
 
   int getShare() {
-    return share;
+    return Math.min(share, limit.getMaxShare());
   }
 
   String getChangeReason() {
-    return changeReason;
+    return share > limit.getMaxShare() ? "it is saturated, and its peers are not" : changeReason;
   }
 
   /** Starts again from 0, because the peers have taken this server's roots over. */
@@ -82,6 +84,7 @@ final class ShareController {
   void countTick(Health health, List<Heartbeat> owners) {
     tickCount++;
     List<Heartbeat> peers = selectSharing(owners);
+    limit.countTick(health, Lists.transform(peers, Heartbeat::getHealth));
     // If most servers look slow, the cause is general.
     if (2 * peers.size() <= owners.size()
         || peers.stream().noneMatch(peer -> peer.getUptimeMs() >= WARM_PEER_UPTIME_MILLIS)) {
@@ -184,7 +187,7 @@ final class ShareController {
 
   /** Each move slows the new owners for a while, so many at once would cause further ones. */
   private static boolean hasFewMoves(List<Heartbeat> owners) {
-    return owners.stream().filter(owner -> owner.getShare() < FULL_SHARE).count()
+    return owners.stream().filter(owner -> owner.getShare() < ShareLimit.MIN_SHARE).count()
         <= 1 + owners.size() / SERVERS_PER_MOVE;
   }
 

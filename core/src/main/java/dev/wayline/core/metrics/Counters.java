@@ -48,9 +48,11 @@ public final class Counters {
     MEMORY_REFUSALS,
     /** Roots that were not loaded, or were unloaded, because the server could not hold them. */
     DEFERRED_ROOTS,
-    /** Requests and commands that waited for their turn on a saturated loop. */
+    /** Requests and commands that waited for CPU time, the store or a partition. */
     ADMISSION_DELAYED_CALLS,
     ADMISSION_DELAY_MILLISECONDS,
+    /** The part of that delay in which calls waited for CPU time. */
+    ADMISSION_CPU_DELAY_MILLISECONDS,
     QUEUE_GROWTHS,
     QUEUE_SHRINKS,
     PARTITION_CLOSES,

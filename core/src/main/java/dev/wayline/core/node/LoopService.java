@@ -16,6 +16,7 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
+import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.proto.QualifiedReceiver;
@@ -36,8 +37,10 @@ final class LoopService implements Service {
   private Response refusal = createRefusal("The server has not opened its bucket yet; retry");
   private @Nullable Handlers handlers;
   private boolean isRefusing;
+
+  /** Until the bucket is open, the response makes other starting servers wait for this one. */
   private Function<PeerRequest, PeerResponse> heartbeatHandler =
-      _ -> PeerResponse.getDefaultInstance();
+      _ -> PeerResponse.newBuilder().setNotAdmitted(Empty.getDefaultInstance()).build();
 
   /** What serves the calls. */
   record Handlers(Storage storage, Frontend frontend, Router router, StatusReporter status) {

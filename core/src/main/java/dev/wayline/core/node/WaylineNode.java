@@ -14,6 +14,7 @@ import dev.wayline.core.gc.Sweeper;
 import dev.wayline.core.index.IndexMaintenance;
 import dev.wayline.core.index.IndexWriter;
 import dev.wayline.core.membership.Membership;
+import dev.wayline.core.membership.SlotLoads;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters;
@@ -226,6 +227,7 @@ public final class WaylineNode implements Node {
     if (isLeaving || !activator.tryAdoptLevel(format)) {
       return;
     }
+    SlotLoads slotLoads = new SlotLoads(format);
     for (int index = 0; index < controlIndex; index++) {
       Loop loop = resources.get(index).loop();
       routers.add(
@@ -234,6 +236,7 @@ public final class WaylineNode implements Node {
               format,
               resources.get(index).peers(),
               routers,
+              slotLoads,
               (sender, directory) ->
                   new RootMachines(
                       sender, directory, policies, new IndexWriter(loop, sender, this::isOwner)),
@@ -256,6 +259,7 @@ public final class WaylineNode implements Node {
             routers.stream().map(Router::getLoop).toList(),
             format,
             resources.getLast().peers(),
+            slotLoads,
             new Membership.Listener() {
               @Override
               public void onViewChange(View newView) {

@@ -1,5 +1,6 @@
 package dev.wayline.core.objectstore;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.core.port.Loop;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +20,11 @@ final class PrefixSchedulers {
 
   RequestScheduler getShared() {
     return shared;
+  }
+
+  boolean hasCongestion() {
+    return shared.isCongested()
+        || Iterables.any(isolatedByPrefix.values(), RequestScheduler::isCongested);
   }
 
   RequestScheduler selectScheduler(String name) {

@@ -75,11 +75,19 @@ public final class StoreClient {
     return guard;
   }
 
-  /**
-   * Returns whether so many requests are queued that new work on {@code name} should be refused.
-   */
+  /** Returns whether so many requests are queued that new work on {@code name} should wait. */
   public boolean isCongested(String name) {
     return reads.selectScheduler(name).isCongested() || writes.selectScheduler(name).isCongested();
+  }
+
+  /** Returns whether {@link #isCongested} can be true for any name. */
+  public boolean hasCongestion() {
+    return reads.hasCongestion() || writes.hasCongestion();
+  }
+
+  /** Returns equal values for the names whose requests wait in the same queues. */
+  public Object getCongestionDomain(String name) {
+    return List.of(reads.selectScheduler(name), writes.selectScheduler(name));
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.core.admission.CallScheduler;
 import dev.wayline.core.admission.Demand;
 import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.membership.SlotLoads;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -44,9 +45,11 @@ public final class Router implements CommandSender {
   private final Format format;
   private final PeerTransport transport;
   private final List<Router> routers;
+  private final SlotLoads slotLoads;
   private final Consumer<String> onUnreachable;
   private final RootHost host;
   private final CallScheduler scheduler;
+  private final StoreAdmission storeAdmission;
   private final QueueDirectory directory;
   private final Set<Forwarding> forwardings = new LinkedHashSet<>();
   private View view = View.EMPTY;
@@ -56,6 +59,7 @@ public final class Router implements CommandSender {
       Format format,
       PeerTransport transport,
       List<Router> routers,
+      SlotLoads slotLoads,
       BiFunction<CommandSender, QueueDirectory, StateMachine.Factory> machines,
       Consumer<String> onUnreachable) {
     this.loop = storage.loop();
@@ -64,10 +68,13 @@ public final class Router implements CommandSender {
     this.format = format;
     this.transport = transport;
     this.routers = routers;
+    this.slotLoads = slotLoads;
     this.onUnreachable = onUnreachable;
     this.scheduler = new CallScheduler(loop, storage.counters());
     this.directory = new QueueDirectory(loop, format, this);
     this.host = new RootHost(storage, format, machines.apply(this, directory), this::routeCall);
+    this.storeAdmission =
+        new StoreAdmission(storage, host, call -> passCall(call, host::submitCall));
   }
 
   public Loop getLoop() {
@@ -194,6 +201,7 @@ public final class Router implements CommandSender {
   }
 
   private void scheduleCall(Call call) {
+    slotLoads.recordCommand(call.getRootId());
     if (scheduler.tryStartCall(call.getPriority())) {
       submitCall(call);
     } else {
@@ -206,13 +214,18 @@ public final class Router implements CommandSender {
   }
 
   private void submitCall(Call call) {
+    passCall(call, storeAdmission::submitCall);
+  }
+
+  /** Gives {@code call} to {@code next}, unless it or the view has changed while it waited. */
+  private void passCall(Call call, Consumer<Call> next) {
     if (!call.isLive() || !isHost(call.getRootId())) {
       routeCall(call);
     } else if (view.isStoreDown()) {
       call.sendFailure(FailureCode.UNAVAILABLE, "needs the store, which does not answer");
 
     } else {
-      host.submitCall(call);
+      next.accept(call);
     }
   }
 

@@ -5,11 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
-import dev.wayline.core.async.Priority;
 import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
@@ -107,6 +105,11 @@ public final class RootHost {
     }
   }
 
+  /** Returns whether {@code root} is in memory or being loaded. */
+  public boolean hasRoot(RootId root) {
+    return committers.containsKey(root);
+  }
+
   /** Retires the cached roots that match {@code isForeign}. */
   public void retireRoots(Predicate<RootId> isForeign) {
     List<RootId> ids = committers.keySet().stream().filter(isForeign).toList();
@@ -195,10 +198,7 @@ public final class RootHost {
       storage.counters().incrementCounter(Counter.MEMORY_REFUSALS);
       return true;
     }
-    return committer != null
-        ? dataBytes > 0 && committer.isFull(MAX_ROOT_BYTES * headroomFactor)
-        : call.getPriority() == Priority.NORMAL
-            && storage.store().isCongested(ObjectNames.getRootName(call.getRootId()));
+    return committer != null && dataBytes > 0 && committer.isFull(MAX_ROOT_BYTES * headroomFactor);
   }
 
   /** A dequeue needs only a record here; its partition admits the deliveries when it has some. */

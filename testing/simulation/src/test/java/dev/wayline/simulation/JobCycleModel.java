@@ -87,7 +87,8 @@ public final class JobCycleModel {
             NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
             NodeConfig.DEFAULT_CHUNK_BYTES,
             options.getLimits());
-    CpuModel cpuModel = new CpuModel(options.coreCount, options.slowdown, options.firstServerSlowdown);
+    CpuModel cpuModel =
+        new CpuModel(options.coreCount, options.slowdown, options.firstServerSlowdown);
     Simulation simulation = new Simulation(new VirtualScheduler(random, null, cpuModel), scenario);
     simulation.cluster.getBucket().disableChecks();
     return simulation;

@@ -40,6 +40,19 @@ final class JobCycleModelTest {
   }
 
   @Test
+  void slowerMachineDoesNotLimitAClusterThatHasCapacity() {
+    JobCycleModel model =
+        startModel(
+            Layout.PACKED,
+            "--servers 4 --cores 1 --shards 24 --rate 500 --slowdown 5 --first-server-slowdown 2");
+    model.measureFigures(30);
+    Map<String, Double> figures = model.measureFigures(5);
+
+    assertThat(figures.get("cycles_per_second")).isGreaterThan(475);
+    assertThat(figures.get("wait_p99")).isLessThan(1000);
+  }
+
+  @Test
   void workersOfABacklogWaitOnlyForTheirNextClaim() {
     JobCycleModel model =
         startModel(Layout.OBJECTS, "--rate 80 --initial-tasks 3000 --rate-factor 0");

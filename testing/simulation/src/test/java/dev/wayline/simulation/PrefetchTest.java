@@ -50,8 +50,9 @@ final class PrefetchTest {
     task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
     for (int count = 0; count < COMPLETED_COUNT; count++) {
       task = ackWithNext(VISIBILITY_MILLIS).getFirst();
+      // A `next` that arrives during a prefetch would take the task after the prefetched one.
+      script.scheduler.runForMillis(200);
     }
-    script.scheduler.runForMillis(200);
   }
 
   @Test

@@ -48,11 +48,7 @@ final class SuddenLoadTest {
   void refusedProducersLearnThePartitionCount(Layout layout) {
     ScriptedCluster script = new ScriptedCluster(layout);
     script.configureQueue(QueueSettings.newBuilder().setPartitions(2));
-    for (int index = 0; index < CALL_COUNT; index++) {
-      var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartitionCount(1);
-      startCall(script.clients.createCall(enqueue.addMessages(script.createMessage(""))));
-    }
-    script.measureMillisUntil(() -> responses.size() == CALL_COUNT);
+    runEnqueuesOfNewProducers(script);
 
     List<Response> refusals = responses.stream().filter(Response::hasFailure).toList();
     assertThat(refusals)
@@ -62,6 +58,26 @@ final class SuddenLoadTest {
             failure ->
                 failure.getCode() == FailureCode.OVERLOADED && failure.getPartitionCount() == 2);
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(CALL_COUNT - refusals.size());
+  }
+
+  @ParameterizedTest
+  @EnumSource(Layout.class)
+  void producersAreRefusedOnlyOnceTheQueueHasGrown(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    runEnqueuesOfNewProducers(script);
+
+    assertThat(responses)
+        .filteredOn(Response::hasFailure)
+        .isNotEmpty()
+        .allMatch(response -> response.getFailure().getPartitionCount() > 1);
+  }
+
+  private void runEnqueuesOfNewProducers(ScriptedCluster script) {
+    for (int index = 0; index < CALL_COUNT; index++) {
+      var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartitionCount(1);
+      startCall(script.clients.createCall(enqueue.addMessages(script.createMessage(""))));
+    }
+    script.measureMillisUntil(() -> responses.size() == CALL_COUNT);
   }
 
   private void startCall(ClientCall call) {

@@ -1,0 +1,195 @@
+package dev.wayline.core.admission;
+
+import dev.wayline.core.async.Priority;
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The calls of one loop that wait for one resource: CPU time, store requests, memory or a slot on a
+ * partition. It is the admission policy for all of them: urgent calls get most of the starts, and
+ * within a priority the flows take equal turns. See journal/admission.md.
+ */
+public final class AdmissionQueue {
+  private static final long POLL_INTERVAL_MILLIS = 2;
+
+  private final Loop loop;
+  private final Counters counters;
+
+  // Each class gets a third of the share of the one before it. A strict order would starve it.
+  private final ServiceClass urgentCalls = new ServiceClass(1);
+  private final ServiceClass normalCalls = new ServiceClass(3);
+
+  /**
+   * While dequeues wait, messages accumulate, which fills batches and lets {@code next} deliver.
+   */
+  private final ServiceClass polls = new ServiceClass(9);
+
+  private final List<ServiceClass> classes = List.of(urgentCalls, normalCalls, polls);
+
+  /** The {@code virtualTime} of the class that started a call last. */
+  private long virtualTime;
+
+  private boolean isPollScheduled;
+
+  public AdmissionQueue(Loop loop, Counters counters) {
+    this.loop = loop;
+    this.counters = counters;
+  }
+
+  public boolean isEmpty() {
+    return getCallCount() == 0;
+  }
+
+  public int getCallCount() {
+    return urgentCalls.calls.getElementCount()
+        + normalCalls.calls.getElementCount()
+        + polls.calls.getElementCount();
+  }
+
+  /**
+   * Queues a call for {@link #startCalls}. {@code tryStart} returns false, and does nothing, if the
+   * resource is not available.
+   */
+  public Cancellable addCall(Demand demand, BooleanSupplier tryStart) {
+    WaitingCall call = new WaitingCall(demand, tryStart);
+    getQueue(demand).addLast(call);
+    return call;
+  }
+
+  /** Queues a call that {@code onTimeout} ends unless it starts within {@code timeoutMillis}. */
+  public void addCall(
+      Demand demand, BooleanSupplier tryStart, long timeoutMillis, Runnable onTimeout) {
+    getQueue(demand).addLast(new TimedCall(demand, tryStart, timeoutMillis, onTimeout));
+  }
+
+  /** Starts a call at once if none is waiting. Otherwise it queues the call and polls. */
+  public Cancellable submitCall(Demand demand, BooleanSupplier tryStart) {
+    if (isEmpty() && tryStart.getAsBoolean()) {
+      return Cancellable.NONE;
+    }
+    pollUntilEmpty();
+    return addCall(demand, tryStart);
+  }
+
+  /** Starts calls until one finds the resource unavailable, or they have used {@code maxCost}. */
+  public void startCalls(int maxCost) {
+    for (int remainingCost = maxCost; remainingCost > 0 && !isEmpty(); ) {
+      ServiceClass next = selectClass();
+      WaitingCall call = next.calls.removeNext();
+      if (!call.tryEndWait()) {
+        next.calls.restoreNext(call);
+        return;
+      }
+      remainingCost -= call.demand.cost();
+      virtualTime = next.virtualTime;
+      next.virtualTime += (long) next.costFactor * call.demand.cost();
+    }
+  }
+
+  /** Keeps starting calls, for a resource that other loops or the passing of time release. */
+  public void pollUntilEmpty() {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      loop.schedule(POLL_INTERVAL_MILLIS, this::runPoll);
+    }
+  }
+
+  private void runPoll() {
+    isPollScheduled = false;
+    if (!isEmpty()) {
+      pollUntilEmpty();
+      startCalls(Integer.MAX_VALUE);
+    }
+  }
+
+  private FairQueue<WaitingCall> getQueue(Demand demand) {
+    if (demand.priority() != Priority.NORMAL) {
+      return urgentCalls.calls;
+    }
+    return demand.isPoll() ? polls.calls : normalCalls.calls;
+  }
+
+  private ServiceClass selectClass() {
+    ServiceClass earliest = urgentCalls;
+    for (ServiceClass candidate : classes) {
+      // A class saves up no share while it is empty.
+      candidate.virtualTime = Math.max(candidate.virtualTime, virtualTime);
+      if (earliest.calls.isEmpty()
+          || (!candidate.calls.isEmpty() && candidate.virtualTime < earliest.virtualTime)) {
+        earliest = candidate;
+      }
+    }
+    return earliest;
+  }
+
+  /** Stride scheduling: the class with the lowest {@code virtualTime} starts the next call. */
+  private static final class ServiceClass {
+    final FairQueue<WaitingCall> calls = new FairQueue<>(call -> call.demand);
+    final int costFactor;
+    long virtualTime;
+
+    ServiceClass(int costFactor) {
+      this.costFactor = costFactor;
+    }
+  }
+
+  private class WaitingCall implements Cancellable {
+    final Demand demand;
+    private final BooleanSupplier tryStart;
+
+    WaitingCall(Demand demand, BooleanSupplier tryStart) {
+      this.demand = demand;
+      this.tryStart = tryStart;
+    }
+
+    /** A call that throws may have been applied, so its timeout must not refuse it later. */
+    boolean tryEndWait() {
+      boolean hasStarted = true;
+      try {
+        hasStarted = tryStart.getAsBoolean();
+        return hasStarted;
+      } finally {
+        if (hasStarted) {
+          endWait();
+        }
+      }
+    }
+
+    void endWait() {}
+
+    @Override
+    public void cancel() {
+      getQueue(demand).removeElement(this);
+    }
+  }
+
+  /** Only these count as delayed: a long poll without a timeout would have waited anyway. */
+  private final class TimedCall extends WaitingCall {
+    private final long queuedMillis = loop.getMonotonicMillis();
+    private final Cancellable timer;
+
+    TimedCall(Demand demand, BooleanSupplier tryStart, long timeoutMillis, Runnable onTimeout) {
+      super(demand, tryStart);
+      timer =
+          loop.schedule(
+              Math.max(0, timeoutMillis),
+              () -> {
+                cancel();
+                endWait();
+                onTimeout.run();
+              });
+    }
+
+    @Override
+    void endWait() {
+      timer.cancel();
+      counters.incrementCounter(Counter.ADMISSION_DELAYED_CALLS);
+      counters.addToCounter(
+          Counter.ADMISSION_DELAY_MILLISECONDS, loop.getMonotonicMillis() - queuedMillis);
+    }
+  }
+}

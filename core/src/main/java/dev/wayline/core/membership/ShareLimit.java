@@ -1,0 +1,59 @@
+package dev.wayline.core.membership;
+
+import static dev.wayline.core.membership.View.Owner.FULL_SHARE;
+
+import dev.wayline.core.proto.Health;
+import java.util.List;
+
+/**
+ * Limits the share of a healthy server that is saturated while its peers are not, as one on a
+ * slower machine is. Consumers would otherwise accumulate in its queues, and be missing everywhere
+ * else. See journal/scale.md.
+ */
+final class ShareLimit {
+  static final int MIN_SHARE = FULL_SHARE / 2;
+
+  private static final long SATURATED_DELAY_MILLIS = 150;
+  private static final long UNSATURATED_DELAY_MILLIS = 25;
+  private static final long SPARE_CPU_PERCENT = 60;
+
+  /** A server as fast as its peers would use up to this much more after its last increase. */
+  private static final long CPU_TOLERANCE_PERCENT = 6;
+
+  /** Outlasts the moves of the previous step. */
+  private static final int DECREASE_TICK_COUNT = 10;
+
+  private static final int INCREASE_TICK_COUNT = 20;
+
+  private int maxShare = FULL_SHARE;
+  private int saturatedTickCount;
+  private int spareTickCount;
+
+  int getMaxShare() {
+    return maxShare;
+  }
+
+  /** {@code peers} has the health of the other servers that own roots. */
+  void countTick(Health own, List<Health> peers) {
+    long unsaturatedCount = peers.stream().filter(ShareLimit::isUnsaturated).count();
+    boolean shouldDecrease =
+        own.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS && 4 * unsaturatedCount > peers.size();
+    long peerCpuPercent =
+        LatencyMonitor.computeMedian(peers.stream().mapToLong(Health::getCpuPercent));
+    boolean shouldIncrease =
+        isUnsaturated(own)
+            && own.getCpuPercent() * (maxShare + 1) / maxShare
+                <= Math.max(SPARE_CPU_PERCENT, peerCpuPercent + CPU_TOLERANCE_PERCENT);
+    saturatedTickCount = Math.max(0, saturatedTickCount + (shouldDecrease ? 1 : -1));
+    spareTickCount = Math.max(0, spareTickCount + (shouldIncrease ? 1 : -1));
+    if (saturatedTickCount >= DECREASE_TICK_COUNT || spareTickCount >= INCREASE_TICK_COUNT) {
+      maxShare = Math.clamp(maxShare + (shouldDecrease ? -1L : 1L), MIN_SHARE, FULL_SHARE);
+      saturatedTickCount = 0;
+      spareTickCount = 0;
+    }
+  }
+
+  private static boolean isUnsaturated(Health health) {
+    return health.hasAdmissionDelayMs() && health.getAdmissionDelayMs() < UNSATURATED_DELAY_MILLIS;
+  }
+}
