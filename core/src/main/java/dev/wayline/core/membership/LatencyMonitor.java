@@ -37,6 +37,7 @@ final class LatencyMonitor {
   private long writeMillis;
   private long writtenBytes;
   private long cpuMillis;
+  private long failureCount;
   private long commandCount;
   private long admissionMillis;
 
@@ -85,6 +86,7 @@ final class LatencyMonitor {
     long newWrittenBytes = counters.getTotal(Counter.STORE_WRITTEN_BYTES);
     long newCommandCount = counters.getTotal(Counter.COMMANDS);
     long newAdmissionMillis = counters.getTotal(Counter.ADMISSION_CPU_DELAY_MILLISECONDS);
+    long newFailureCount = counters.getTotal(Counter.STORE_FAILURES);
     long newCpuMillis = controlLoop.getCpuMillisPerCore();
     long elapsedMillis = Membership.TICK_MILLIS + Math.max(0, nowMillis - tickDueMillis);
     Health.Builder sample =
@@ -102,7 +104,11 @@ final class LatencyMonitor {
       sample.setStoreLatencyUs(
           1000 * (newWriteMillis - writeMillis) / (newWriteCount - writeCount));
     }
-    storeLatency.addWrites(newWriteCount - writeCount, newWriteMillis - writeMillis, nowMillis);
+    // When an outage begins, only the slowest of the earlier writes still succeed.
+    if (newFailureCount - failureCount <= newWriteCount - writeCount) {
+      storeLatency.addWrites(newWriteCount - writeCount, newWriteMillis - writeMillis, nowMillis);
+    }
+    failureCount = newFailureCount;
     writeCount = newWriteCount;
     writeMillis = newWriteMillis;
     writtenBytes = newWrittenBytes;

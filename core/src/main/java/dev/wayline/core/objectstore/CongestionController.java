@@ -43,6 +43,7 @@ final class CongestionController {
   private boolean isInSeries;
   private long degradedUntilMillis;
   private boolean isDegraded;
+  private boolean isCatchingUp;
 
   CongestionController(long nowMillis) {
     windowStartMillis = nowMillis;
@@ -56,6 +57,11 @@ final class CongestionController {
     // The second term lifts a very low limit quickly.
     double scale = DECREASE_FRACTION * plateauRate + (offset > 1 ? MIN_RATE * (offset - 1) : 0);
     return plateauRate + scale * offset * offset * offset;
+  }
+
+  /** Returns whether the limit only spreads an outage's backlog, and the store accepts more. */
+  boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   void recordSend() {
@@ -127,12 +133,14 @@ final class CongestionController {
       restartCurve(acceptedRate, nowMillis);
     } else if (wasDegraded) {
       restartCurve(Math.max(MIN_RESTART_RATE, CATCH_UP_FACTOR * healthyRate), nowMillis);
+      isCatchingUp = true;
     } else if (!isInSeries) {
       healthyRate += 0.1 * (acceptedRate - healthyRate);
     }
   }
 
   private void restartCurve(double rate, long nowMillis) {
+    isCatchingUp = false;
     plateauRate = Math.max(MIN_RATE, rate);
     decreaseMillis = nowMillis;
   }

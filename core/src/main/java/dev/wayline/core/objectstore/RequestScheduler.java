@@ -116,9 +116,9 @@ final class RequestScheduler {
     return true;
   }
 
-  /** Returns whether the rate limit has delayed a request lately. */
+  /** Returns whether the store's rate limit has delayed a request lately. */
   boolean isPacing() {
-    return loop.getMonotonicMillis() < pacedUntilMillis;
+    return loop.getMonotonicMillis() < pacedUntilMillis && !controller.isCatchingUp();
   }
 
   boolean isCongested() {

@@ -81,6 +81,7 @@ final class CongestionControlTest {
     }
 
     assertThat(offerWrites(5000, 1).accepted).isBetween(0.95 * 5000, 1.5 * 5000);
+    assertThat(clients).noneMatch(StoreClient::isPacingWrites);
   }
 
   @ParameterizedTest
