@@ -47,6 +47,7 @@ final class Cluster {
   private final Map<String, Long> wallOffsetsByAddress = new HashMap<>();
   private final List<Counters> serverCounters = new ArrayList<>();
   private final Map<String, Integer> maxFeatureLevelsByAddress = new HashMap<>();
+  private List<String> endpoints;
   private Scenario scenario;
   private BiPredicate<ServerProcess, StoreRequest> storeRequestFilter = (_, _) -> true;
   private BiFunction<NodeConfig, List<Node.LoopResources>, WaylineNode> nodeFactory =
@@ -61,6 +62,7 @@ final class Cluster {
     this.scheduler = scheduler;
     this.scenario = scenario;
     this.addresses = scenario.getAddresses();
+    this.endpoints = addresses;
     this.network = new Network(scheduler);
     this.format =
         BucketFormat.buildFormat(
@@ -166,7 +168,12 @@ final class Cluster {
   }
 
   ServerProcess drawProcess() {
-    return getProcess(scheduler.getRandom().drawElement(addresses));
+    return getProcess(scheduler.getRandom().drawElement(endpoints));
+  }
+
+  /** Makes clients call only {@code address}, as the libraries do once the others refuse them. */
+  void restrictClientsTo(String address) {
+    endpoints = List.of(address);
   }
 
   void submitStoreRequest(
