@@ -128,14 +128,12 @@ record ServerRunner(
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
       server.start(
-          () -> {
-            LOGGER
-                .atInfo()
-                .addKeyValue("listen", listenAddress)
-                .addKeyValue("advertise", nodeConfig.address())
-                .log("Ready");
-            HeapPrefaulter.startIfEnabled();
-          },
+          () ->
+              LOGGER
+                  .atInfo()
+                  .addKeyValue("listen", listenAddress)
+                  .addKeyValue("advertise", nodeConfig.address())
+                  .log("Ready"),
           refusal::complete);
       LOGGER.error("Cannot use the bucket: {}", refusal.join());
       return ExitCode.SOFTWARE;

@@ -142,10 +142,7 @@ public final class LocalOptions {
     }
     if (coresPerServer > 0 || sharedCoreCount > 0) {
       // As the launcher does for a server that has a machine of its own.
-      boolean isThisBuild = initialDistribution == null && serverDistribution == null;
-      cluster.addServerJvmFlags(
-          "-Xms" + serverHeapMebibytes + "m",
-          isThisBuild ? "-Dwayline.prefaultHeap=true" : "-XX:+AlwaysPreTouch");
+      cluster.addServerJvmFlags("-Xms" + serverHeapMebibytes + "m", "-XX:+AlwaysPreTouch");
     }
     if (!usesSimulator()) {
       checkWithoutSimulator(workload);
