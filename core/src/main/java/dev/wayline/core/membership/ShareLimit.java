@@ -36,8 +36,14 @@ final class ShareLimit {
   /** {@code peers} has the health of the other servers that own roots. */
   void countTick(Health own, List<Health> peers) {
     long unsaturatedCount = peers.stream().filter(ShareLimit::isUnsaturated).count();
+    long fasterCount =
+        peers.stream()
+            .filter(peer -> 2 * peer.getAdmissionDelayMs() < own.getAdmissionDelayMs())
+            .count();
     boolean shouldDecrease =
-        own.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS && 4 * unsaturatedCount > peers.size();
+        own.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS
+            && 2 * fasterCount > peers.size()
+            && 4 * unsaturatedCount > peers.size();
     long peerCpuPercent =
         LatencyMonitor.computeMedian(peers.stream().mapToLong(Health::getCpuPercent));
     boolean shouldIncrease =
