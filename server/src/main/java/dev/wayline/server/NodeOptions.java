@@ -44,7 +44,8 @@ final class NodeOptions {
 
   /** Parses the value of {@code flag}, and throws {@link IllegalArgumentException} if invalid. */
   static HostAndPort parseAddress(String flag, String value) {
-    HostAndPort address = HostAndPort.fromString(value.strip());
+    // A template such as "[$(POD_IP)]:7400" has brackets around an IPv4 address too.
+    HostAndPort address = HostAndPort.fromString(value.strip().replaceFirst("^\\[([^:]*)]", "$1"));
     checkArgument(
         !address.getHost().isEmpty() && address.getPortOrDefault(0) > 0,
         "%s must be HOST:PORT with a port above 0, not '%s'.",

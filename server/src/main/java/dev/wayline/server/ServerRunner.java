@@ -8,6 +8,7 @@ import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.Format;
 import dev.wayline.server.connection.ConnectionLimit;
+import dev.wayline.server.metrics.StoreMetrics;
 import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.store.DescriptorBudget;
 import dev.wayline.store.NettyTransport;
@@ -85,6 +86,7 @@ record ServerRunner(
       Semaphore connectionPermits)
       throws IOException, InterruptedException, UnusableBucketException {
     List<NettyLoop> loops = NettyLoop.wrapGroup(group);
+    StoreMetrics storeMetrics = new StoreMetrics();
     List<Node.LoopResources> resources = new ArrayList<>();
     PeerNetwork peers = new PeerNetwork(controlLoop.getEventLoop(), config.security());
     for (NettyLoop loop : Iterables.concat(loops, List.of(controlLoop))) {
@@ -93,7 +95,9 @@ record ServerRunner(
           hooks.decorateResources(
               resources.size(),
               new Node.LoopResources(
-                  loop, stores.createStore(eventLoop), peers.createTransport(eventLoop))));
+                  loop,
+                  stores.createStore(eventLoop, storeMetrics),
+                  peers.createTransport(eventLoop))));
     }
     // First, so that nothing is written to a mistyped prefix.
     Format format = formatOptions.readFormat(loops.getFirst(), resources.getFirst().store());
@@ -108,8 +112,9 @@ record ServerRunner(
         hooks.decorateNode(
             new WaylineNode(nodeConfig, resources, FeatureLevel.LATEST, config.memory()));
     peers.followStoreLatency(node::getStoreLatencyMicros);
-    return serveUntilSignal(
-        new WaylineServer(config, connectionPermits, group, loops, peers, node), nodeConfig);
+    WaylineServer server = new WaylineServer(config, connectionPermits, group, loops, peers, node);
+    server.getMetrics().addStoreMetrics(storeMetrics);
+    return serveUntilSignal(server, nodeConfig);
   }
 
   static void checkRouting(S3StoreFactory stores, NettyLoop loop)

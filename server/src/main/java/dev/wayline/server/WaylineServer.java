@@ -48,6 +48,7 @@ final class WaylineServer {
   private final Duration drainDelay;
   private final ImmutableMap<EventLoop, Gateway> gateways;
   private final EventLoopGroup group;
+  private final Metrics metrics;
   private final GrpcApi grpcApi;
   private final Listener listener;
   private @Nullable Channel serverChannel;
@@ -64,7 +65,7 @@ final class WaylineServer {
     this.node = node;
     this.drainDelay = config.drainDelay();
     this.group = group;
-    Metrics metrics = new Metrics(config.memory());
+    this.metrics = new Metrics(config.memory());
     ImmutableMap.Builder<EventLoop, Gateway> gatewaysByLoop = ImmutableMap.builder();
     for (int index = 0; index < loops.size(); index++) {
       NettyLoop loop = loops.get(index);
@@ -107,6 +108,10 @@ final class WaylineServer {
   void start(Runnable onReady, Consumer<String> onRefused) throws IOException {
     serverChannel = listener.bindPort(group);
     node.start(onReady, onRefused);
+  }
+
+  Metrics getMetrics() {
+    return metrics;
   }
 
   int getPort() {

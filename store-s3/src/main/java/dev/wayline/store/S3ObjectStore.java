@@ -53,6 +53,7 @@ final class S3ObjectStore implements ObjectStore {
   private final List<Header> encryptionHeaders;
   private final List<ConnectionPool> pools;
   private final boolean hasCustomEndpoint;
+  private RequestObserver observer = (_, _, _) -> {};
 
   S3ObjectStore(EventLoop loop, StoreConfig config, List<ConnectionPool> pools) {
     this.loop = loop;
@@ -60,6 +61,10 @@ final class S3ObjectStore implements ObjectStore {
     this.encryptionHeaders = config.encryption().listHeaders();
     this.pools = pools;
     this.hasCustomEndpoint = !config.endpoints().isEmpty();
+  }
+
+  void setObserver(RequestObserver observer) {
+    this.observer = observer;
   }
 
   @Override
@@ -211,7 +216,23 @@ final class S3ObjectStore implements ObjectStore {
   private void sendRequest(
       String name, S3Request request, Consumer<S3Response> onResponse, Consumer<Failed> onFailure) {
     checkState(loop.inEventLoop(), "an ObjectStore may only be called on its event loop");
-    getPool(name).submitExchange(new Exchange(request, onResponse, onFailure));
+    long startNanos = System.nanoTime();
+    getPool(name)
+        .submitExchange(
+            new Exchange(
+                request,
+                response -> {
+                  observer.onRequestEnded(
+                      request.method(), response.status(), System.nanoTime() - startNanos);
+                  onResponse.accept(response);
+                },
+                failure -> {
+                  observer.onRequestEnded(
+                      request.method(),
+                      RequestObserver.NO_RESPONSE,
+                      System.nanoTime() - startNanos);
+                  onFailure.accept(failure);
+                }));
   }
 
   private ConnectionPool getPool(String name) {

@@ -76,6 +76,12 @@ public final class S3StoreFactory implements AutoCloseable {
     return createS3Store(loop);
   }
 
+  public ObjectStore createStore(EventLoop loop, RequestObserver observer) {
+    S3ObjectStore store = createS3Store(loop);
+    store.setObserver(observer);
+    return store;
+  }
+
   S3ObjectStore createS3Store(EventLoop loop) {
     poolCount.addAndGet(connectors.size());
     return new S3ObjectStore(loop, config, createPools(loop));

@@ -106,6 +106,10 @@ public final class Metrics {
     outcomes.labelValues(operationLabel, outcome).inc();
   }
 
+  public void addStoreMetrics(StoreMetrics store) {
+    store.registerWith(registry);
+  }
+
   public void recordRefusal(FailureCode code) {
     refusals.labelValues(formatLabel(code)).inc();
   }

@@ -3,6 +3,8 @@ package dev.wayline.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.cluster.ClusterOptions;
+import dev.wayline.cluster.LocalCluster;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +68,19 @@ final class Shell implements AutoCloseable {
 
   void setEndpoints(List<String> endpoints) {
     setVariable("WAYLINE_ENDPOINTS", String.join(",", endpoints));
+  }
+
+  /** Lets later scripts use the store of {@code cluster}, and start small servers on it. */
+  void setStore(LocalCluster cluster) {
+    ClusterOptions.StoreAccess store = cluster.getStoreAccess();
+    setVariable("WAYLINE_STORE", store.url());
+    setVariable("WAYLINE_STORE_ENDPOINT", store.endpoints().getFirst());
+    setVariable("WAYLINE_THREADS", 2);
+    setVariable("WAYLINE_JAVA_OPTS", "-Xms256m -Xmx512m");
+    setVariable("AWS_ACCESS_KEY_ID", store.accessKeyId());
+    setVariable("AWS_SECRET_ACCESS_KEY", store.secretAccessKey());
+    setVariable("AWS_REGION", "us-east-1");
+    setVariable("AWS_EC2_METADATA_DISABLED", true);
   }
 
   Script startScript(String script) throws IOException {
