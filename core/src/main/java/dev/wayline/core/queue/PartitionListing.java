@@ -15,6 +15,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
+import dev.wayline.core.proto.Payload;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
@@ -35,6 +36,9 @@ final class PartitionListing {
 
   private static final int BLOCKS_PER_SCAN = 4;
 
+  /** After this many consecutive payloads in one object, the next ones share a read of it. */
+  private static final int MAX_RANGE_READS_PER_OBJECT = 8;
+
   /** Takes the position of a {@link LaneKind}, and sorts after all of them. */
   private static final int DELIVERY_MARKER = 0xFF;
 
@@ -51,6 +55,8 @@ final class PartitionListing {
   private final MessagePage.Builder page = MessagePage.newBuilder();
   private final List<ListedMessage.Builder> messages = new ArrayList<>();
   private long byteCount;
+  private long lastObjectNonce;
+  private int sameObjectCount;
 
   /** The scan, and each read. */
   private int pendingCount = 1;
@@ -219,19 +225,28 @@ final class PartitionListing {
             .toList();
     messages.addAll(added);
     pendingCount++;
-    // Each row of a page can be in another object, so none is read whole.
     root.getStorage()
         .reader()
         .readPayload(
             root.getId(),
             entry.getPayload(),
-            PayloadReader.Extent.RANGE,
+            selectExtent(entry.getPayload()),
             partition.scope.guardCallback(
                 payload -> {
                   ListingRules.addContents(entry, payload, first, added);
                   finishStep();
                 }),
             partition.scope.guardCallback(failure -> onReadFailure(added, failure)));
+  }
+
+  /** Each row of a page can be in another object, so most must not be read whole. */
+  private PayloadReader.Extent selectExtent(Payload payload) {
+    long nonce = payload.getObject().getNonce();
+    sameObjectCount = nonce == lastObjectNonce ? sameObjectCount + 1 : 1;
+    lastObjectNonce = nonce;
+    return sameObjectCount > MAX_RANGE_READS_PER_OBJECT
+        ? PayloadReader.Extent.ADAPTIVE
+        : PayloadReader.Extent.RANGE;
   }
 
   /** A damaged message is listed, because an operator needs its ID to delete it. */
