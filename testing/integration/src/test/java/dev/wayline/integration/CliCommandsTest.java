@@ -166,6 +166,7 @@ class CliCommandsTest extends CliFixture {
         wayline queue redrive single 0-1 --json | jq -e '.message_ids == ["0-1"]'
         wayline queue delete-messages single 0-2
         wayline queue messages single --json | jq -e '[.messages[].body | @base64d] == ["a"]'
+        curl -sS "${WAYLINE_ENDPOINTS%%,*}/v1/queues/single/messages?page_token=AAAA" | grep 'not a next_page_token'
         """);
     assertThat(shell.runScript("wayline queue messages single --state dead").lines().skip(1))
         .singleElement()

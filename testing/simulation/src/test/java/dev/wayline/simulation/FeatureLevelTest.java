@@ -3,7 +3,13 @@ package dev.wayline.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.ListMessagesRequest;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -48,6 +54,23 @@ final class FeatureLevelTest {
   }
 
   @Test
+  void newMessageFieldsAndOperationsWaitForTheLevel() {
+    List<Message.Builder> requests =
+        List.of(
+            createEnqueue(NewMessage.newBuilder().setPriority("high")),
+            createEnqueue(NewMessage.newBuilder().putAttributes("name", "value")),
+            ListMessagesRequest.newBuilder().setQueue("queue"),
+            RedriveQueueRequest.newBuilder().setQueue("queue").addMessageIds("0-1"),
+            DeleteMessagesRequest.newBuilder().setQueue("queue").addMessageIds("0-1"));
+    assertThat(requests)
+        .map(request -> simulation.clients.createCall(request).withRetries(false).awaitResponse())
+        .allMatch(response -> response.getFailure().getMessage().contains("needs feature level 2"));
+
+    cluster.getProcesses().forEach(this::upgradeServer);
+    requests.forEach(request -> simulation.clients.createCall(request).awaitSuccess());
+  }
+
+  @Test
   void resetMemberListDoesNotLowerTheLevel() throws Exception {
     cluster.getProcesses().forEach(this::upgradeServer);
     cluster.killAllServers();
@@ -82,6 +105,12 @@ final class FeatureLevelTest {
 
     assertThat(scheduler.runUntil(() -> !paused.isAlive(), 70_000)).isTrue();
     assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
+  }
+
+  private EnqueueRequest.Builder createEnqueue(NewMessage.Builder message) {
+    return EnqueueRequest.newBuilder()
+        .setQueue("queue")
+        .addMessages(message.setBody(simulation.clients.createPayload(8)));
   }
 
   private void upgradeServer(ServerProcess process) {

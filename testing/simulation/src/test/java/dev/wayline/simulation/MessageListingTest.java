@@ -9,6 +9,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
@@ -18,6 +19,7 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
@@ -69,6 +71,43 @@ final class MessageListingTest {
     GetQueueResponse counts = script.getStatistics();
     assertThat(List.of(counts.getReadyCount(), counts.getDelayedCount(), counts.getDeadCount()))
         .containsOnly(0L);
+  }
+
+  @Test
+  void interruptedScanFindsATaskThatHasEnteredALaneBehindIt() {
+    String taskId = enqueueMessages(List.of(script.createMessage("running"))).getFirst();
+    Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    script.configureQueue(QueueSettings.newBuilder());
+    enqueueMessages(
+        IntStream.range(0, 5_000)
+            .mapToObj(
+                index ->
+                    script.createMessage("").toBuilder().setDelayMs(HOUR_MILLIS + index).build())
+            .toList());
+    restartServers();
+    // This loads the key's root, which the nack needs while no segment can be read.
+    script.clients.createCall(GetLeaseRequest.newBuilder().setKey("running")).awaitSuccess();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> request.isWrite() || !request.names().getFirst().contains("/data/"));
+    List<Response> responses = new ArrayList<>();
+    script
+        .clients
+        .createCall(
+            DeleteMessagesRequest.newBuilder()
+                .setQueue(QUEUE)
+                .addMessageIds(taskId)
+                .addMessageIds("0-99999"))
+        .start(responses::add);
+    script.scheduler.runForMillis(12_000);
+
+    script.createNack(task, 0).awaitSuccess();
+    script.scheduler.runForMillis(1_000);
+    assertThat(responses).isEmpty();
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    script.measureMillisUntil(() -> !responses.isEmpty());
+
+    assertThat(responses.getFirst().getDeleteMessages().getMessageIdsList())
+        .containsExactly(taskId);
   }
 
   @Test
