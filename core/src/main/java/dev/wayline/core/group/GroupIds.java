@@ -9,6 +9,8 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The roots and row keys of groups and their members. */
 public final class GroupIds {
@@ -23,6 +25,12 @@ public final class GroupIds {
   /** Returns a root that is loaded after every change of owner, even if no client uses it. */
   public static RootId getHome(Format format, String group) {
     return getRoot(format, toMember(group));
+  }
+
+  public static List<RootId> listHomes(Format format) {
+    return format.getShardCount() == 0
+        ? List.of(RootId.CATALOG)
+        : IntStream.range(0, format.getShardCount()).mapToObj(RootId::forShard).toList();
   }
 
   /** Names a group as a member of the groups that its follow-ups join. */

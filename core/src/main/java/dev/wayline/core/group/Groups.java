@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups whose home is one root. A group is resident until it has ended, and then paged. */
 public final class Groups implements StateMachine {
+  private static final int GROUP_LIMIT_UNDER_PRESSURE = 32;
+
   private final Root root;
   private final Tallies tallies;
   private final RetainedRows retained;
@@ -126,8 +128,9 @@ public final class Groups implements StateMachine {
     if (command.hasCreateGroup()
         && ended == null
         && !machines.containsKey(command.getGroup())
-        && !tryAdmitGroup()) {
-      call.sendFailure(FailureCode.OVERLOADED, "exceeds the limit on groups that have not ended");
+        && !hasSpaceForGroup()) {
+      call.sendFailure(
+          FailureCode.OVERLOADED, "exceeds the count or the memory for groups that have not ended");
       return;
     }
     Supplier<Outcome> rule = () -> runRule(command, ended, admission);
@@ -203,9 +206,14 @@ public final class Groups implements StateMachine {
     return Outcomes.ACCEPTED;
   }
 
-  private boolean tryAdmitGroup() {
-    return machines.size() < Limits.MAX_ACTIVE_GROUP_COUNT
-        && root.getStorage().stateMemory().tryAdmitMessages(root.getLoop().getMonotonicMillis());
+  /**
+   * Groups can stay open for days, so they must leave part of the memory to leases and deliveries.
+   */
+  private boolean hasSpaceForGroup() {
+    return machines.size()
+        < (root.getStorage().stateMemory().isUnderPressure()
+            ? GROUP_LIMIT_UNDER_PRESSURE
+            : Limits.MAX_ACTIVE_GROUP_COUNT);
   }
 
   private void addMember(Call call, @Nullable GroupMachine machine, boolean isPaged) {

@@ -5,6 +5,8 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -37,6 +39,7 @@ final class RootScanner {
   private final Format format;
   private final Router router;
   private Cancellable timer = Cancellable.NONE;
+  private View previousView = View.EMPTY;
   private long scanNumber;
 
   RootScanner(Storage storage, Format format, Router router) {
@@ -47,6 +50,23 @@ final class RootScanner {
 
   void onViewChange() {
     scheduleScan(VIEW_CHANGE_DELAY_MILLIS);
+    // The router may get the new view in a task that is already queued.
+    storage.loop().execute(this::loadLostHomes);
+  }
+
+  /** Loads a lost server's homes of groups before the scan, which would delay their follow-ups. */
+  private void loadLostHomes() {
+    View view = router.getView();
+    for (RootId home : GroupIds.listHomes(format)) {
+      View.Owner previous = previousView.placement().findOwner(home);
+      if (previous != null
+          && !view.isOwning(previous.address())
+          && view.isOwner(storage.config().address(), home)) {
+        router.sendCommand(
+            home, Command.newBuilder().setConfirm(Empty.getDefaultInstance()), _ -> {});
+      }
+    }
+    previousView = view;
   }
 
   /** Ends the scan in progress, which stops at its next step. */
