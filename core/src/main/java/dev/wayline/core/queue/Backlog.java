@@ -250,6 +250,14 @@ final class Backlog {
     }
     lanes.addEntry(message);
     order.storeLock(message);
+    unlockUnlessOrdered(message);
+  }
+
+  /** Lets the key's next task proceed, unless that must wait for {@code task} to leave its lane. */
+  void unlockUnlessOrdered(Entry task) {
+    if (!order.hasLock(task)) {
+      blocked.unlockKey(task);
+    }
   }
 
   /** As {@link #replaceRow}, for messages that are deleted. */

@@ -282,9 +282,7 @@ final class Settlement {
     partition.unsent.recordEnd(delivery);
     partition.groups.endHolds(delivery);
     backlog.limit.onDeliveryEnded();
-    if (!backlog.order.hasLock(delivery)) {
-      backlog.blocked.unlockKey(delivery);
-    }
+    backlog.unlockUnlessOrdered(delivery);
     root.requestCommit();
   }
 }

@@ -4,6 +4,7 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.wayline.api.v1.CancelGroupRequest;
@@ -25,12 +26,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @ParameterizedClass
 @EnumSource(Layout.class)
@@ -49,6 +52,9 @@ final class GroupsTest {
             .setGroup(GROUP)
             .addFollowUps(createFollowUp("").setQueue(REPORTS).clearKey());
     sendCall(creation);
+  }
+
+  private void startReportConsumer() {
     script.startConsumer(
         newDequeue(REPORTS),
         reports -> {
@@ -130,17 +136,33 @@ final class GroupsTest {
     assertThat(dequeueTask().getBody()).isEqualTo(otherBody);
   }
 
-  /** Kills each server in turn, during each step from the last completion to the report. */
+  /** Kills or pauses each server, during each step from the last completion to the report. */
+  static Stream<Arguments> listFaults() {
+    return Lists.<Object>cartesianProduct(
+            List.of(false, true), List.of(0, 1, 2), List.of(0, 200, 350))
+        .stream()
+        .map(values -> Arguments.of(values.toArray()));
+  }
+
   @ParameterizedTest
-  @CsvSource({"0, 0", "1, 0", "2, 0", "0, 200", "1, 200", "2, 200", "0, 350", "1, 350", "2, 350"})
-  void followUpArrivesWithinTwoSecondsOfTheLastCompletionDespiteACrash(
-      int serverIndex, int delayMillis) {
+  @MethodSource("listFaults")
+  void followUpArrivesWithinTwoSecondsOfTheLastCompletionDespiteALostServer(
+      boolean isPause, int serverIndex, int delayMillis) {
     enqueueTasks(GROUP, 1);
     closeGroup(GROUP);
     completeTask(dequeueTask());
     long completionMillis = script.scheduler.getMillis();
     script.scheduler.runForMillis(delayMillis);
-    script.cluster.getProcesses().get(serverIndex).kill();
+    ServerProcess server = script.cluster.getProcesses().get(serverIndex);
+    if (isPause) {
+      server.pauseForMillis(60_000);
+    } else {
+      server.kill();
+    }
+    // A consumer whose call reaches the paused server waits in vain, so several start.
+    for (int index = 0; index < 8; index++) {
+      startReportConsumer();
+    }
     script.scheduler.runForMillis(10_000);
 
     assertThat(reportTimesMillis)
@@ -194,6 +216,7 @@ final class GroupsTest {
   /** Counts the reports first, because a read of the status could itself finish the group. */
   private void assertStatus(
       String state, int pendingCount, int doneCount, int deadCount, int removedCount) {
+    startReportConsumer();
     script.scheduler.runForMillis(2_000);
     assertThat(reportTimesMillis).hasSize(state.equals("finished") ? 1 : 0);
     assertThat(sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup())

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queue settings {@code ordered_by_key} and {@code max_in_flight}. */
 @ParameterizedClass
@@ -74,6 +75,20 @@ final class OrderAndLimitTest {
     consumeExpected(tasks.get(0).getBody());
     assertThat(script.scheduler.getMillis() - startMillis).isBetween(5_000L, 7_000L);
     consumeExpected(tasks.get(1).getBody());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedTaskIsDeliveredAfterTheOrderIsTurnedOff(boolean hasStoredLock) {
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+    NewMessage task = script.createMessage("a").toBuilder().setDelayMs(5_000).build();
+    script.createEnqueue(QUEUE, List.of(task)).awaitSuccess();
+    if (hasStoredLock) {
+      assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).isEmpty();
+    }
+    script.configureQueue(QueueSettings.newBuilder());
+
+    consumeExpected(task.getBody());
   }
 
   @ParameterizedTest
