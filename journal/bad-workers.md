@@ -43,3 +43,7 @@ validity that it was promised has ended, because an earlier one would break P1.
 
 Java interrupts the thread, and the CLI signals the session. Python has two partial means. A signal ends a blocking call, but only on the main thread. `PyThreadState_SetAsyncExc` reaches any
 thread, but only between bytecodes. It uses whichever applies. Neither reaches a call that holds the GIL, so the backup process gets the deadline too and stops renewing.
+
+## Draining in the libraries
+
+`wayline work` owns its process, so it drains on SIGTERM by default. A library does not, and a handler that it installed would replace the application's. So draining is explicit there: `grace_period` in Python, and `Worker.drain` in Java.
