@@ -64,7 +64,7 @@ for small timings, so each change's own effect is its share of the server's prof
 Its cost is handshakes. A renewal that overlaps a completion needs a second socket, and the slower the completions, the more overlap: handshakes took 12% of the servers in the full fleet after a cold start.
 Both libraries now postpone that renewal until half of the TTL. Its gain has not been measured.
 
-Fingerprints stay as they are. They take 1 to 2%, and a cheaper function would change stored values.
+Fingerprints take 1 to 2%, and a cheaper function would change stored values. [A later change](transport-cpu.md) computes the same values with less work.
 
 **What remains.** No frame above 3% is ours. Near the highest rate, the kernel takes 18% (`packed`) and 25% (`objects`), commits and flushes about 20%, rules 14%, the frontend and decoding 14%, and the collector and
 compiler 10 to 15%. A call costs one `recv` and one `send`, and a cycle in `objects` three store requests more; only fewer calls lower that.

@@ -111,6 +111,12 @@ class HttpTest {
         Arguments.of(ACQUIRE, "{} {}", 400, "not valid JSON"),
         Arguments.of(ACQUIRE, "{\"key\":" + "[".repeat(100_000), 400, "a single value"),
         Arguments.of(ACQUIRE, "[]", 400, "a JSON object"),
+        Arguments.of(ACQUIRE, "{\"ttl_ms\":5,\"key\":\"k\",\"ttlMs\":6}", 400, "set twice"),
+        Arguments.of(
+            "POST /v1/queues/q/complete",
+            "{\"staged_state\":\"a\",\"state\":\"eA\"}",
+            400,
+            "excludes"),
         Arguments.of(
             "POST /v1/queues/q/enqueue",
             "{\"messages\":[" + "{},".repeat(500_000) + "{}]}",

@@ -119,6 +119,8 @@ class OperatorEndpointsTest {
             "wayline_queue_oldest_age_seconds{queue=\"a\\\"\\nb\"} 1.5\n",
             "wayline_version{version=\"1.2.3\"} 1.0\n",
             "wayline_feature_level 2.0\n",
-            "wayline_heap_after_gc_bytes");
+            "wayline_heap_after_gc_bytes",
+            "process_cpu_seconds_total")
+        .containsPattern("(?m)^process_open_fds [1-9]");
   }
 }

@@ -5,21 +5,20 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import dev.wayline.api.v1.Request;
-import dev.wayline.core.objectstore.Digests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.BitSet;
+import java.util.zip.CRC32C;
 
 /** Checksums of public requests, by which a record detects a request ID that was used again. */
 final class RequestFingerprints {
   /** They may differ between attempts, or they hold a value, whose digest is covered instead. */
-  private static final ImmutableSet<String> IGNORED_FIELDS =
+  static final ImmutableSet<String> IGNORED_FIELDS =
       ImmutableSet.of(
           "request_id",
           "first_attempt",
@@ -34,34 +33,75 @@ final class RequestFingerprints {
           "state",
           "sha256");
 
-  private static final ImmutableMap<FieldDescriptor, List<FieldDescriptor>> IGNORED_BY_OPERATION =
-      Maps.toMap(
-          Request.getDescriptor().getRealOneofs().getFirst().getFields(),
-          operation ->
-              operation.getMessageType().getFields().stream()
-                  .filter(field -> IGNORED_FIELDS.contains(field.getName()))
-                  .toList());
+  private static final ImmutableMap<Request.OperationCase, BitSet> IGNORED_NUMBERS_BY_OPERATION =
+      Request.getDescriptor().getRealOneofs().getFirst().getFields().stream()
+          .collect(
+              Maps.toImmutableEnumMap(
+                  operation -> Request.OperationCase.forNumber(operation.getNumber()),
+                  RequestFingerprints::findIgnoredNumbers));
 
   private RequestFingerprints() {}
 
+  /**
+   * Returns the operation's field number plus the CRC32C of its encoding without the ignored
+   * fields. Records store it, so it must never change.
+   */
   static int computeFingerprint(Request request) {
-    FieldDescriptor operation =
-        Request.getDescriptor().findFieldByNumber(request.getOperationCase().getNumber());
-    Message.Builder covered = ((Message) request.getField(operation)).toBuilder();
-    requireNonNull(IGNORED_BY_OPERATION.get(operation)).forEach(covered::clearField);
-    return Digests.computeCrc32c(serializeInOrder(covered.build())) + operation.getNumber();
-  }
-
-  /** Sorts the entries of maps, whose order can differ between the attempts of a request. */
-  private static ByteString serializeInOrder(Message message) {
-    byte[] data = new byte[message.getSerializedSize()];
-    CodedOutputStream output = CodedOutputStream.newInstance(data);
-    output.useDeterministicSerialization();
     try {
-      message.writeTo(output);
+      byte[] encoding = serializeInOrder(removeValue(request));
+      return computeChecksum(encoding, request.getOperationCase())
+          + request.getOperationCase().getNumber();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return UnsafeByteOperations.unsafeWrap(data);
+  }
+
+  /** Spares {@link #serializeInOrder} a copy of the state, which is ignored anyway. */
+  private static Request removeValue(Request request) {
+    return switch (request.getOperationCase()) {
+      case COMPLETE ->
+          Request.newBuilder().setComplete(request.getComplete().toBuilder().clearState()).build();
+      case PUT_STATE ->
+          Request.newBuilder().setPutState(request.getPutState().toBuilder().clearData()).build();
+      default -> request;
+    };
+  }
+
+  /** Sorts the entries of maps, whose order can differ between the attempts of a request. */
+  private static byte[] serializeInOrder(Request request) throws IOException {
+    byte[] encoding = new byte[request.getSerializedSize()];
+    CodedOutputStream output = CodedOutputStream.newInstance(encoding);
+    output.useDeterministicSerialization();
+    request.writeTo(output);
+    return encoding;
+  }
+
+  /** Skips the ignored fields in {@code encoding}, because clearing them would need reflection. */
+  private static int computeChecksum(byte[] encoding, Request.OperationCase operation)
+      throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(encoding);
+    while (WireFormat.getTagFieldNumber(input.readTag()) != operation.getNumber()) {
+      input.skipField(input.getLastTag());
+    }
+    input.pushLimit(input.readRawVarint32());
+    BitSet ignoredNumbers = requireNonNull(IGNORED_NUMBERS_BY_OPERATION.get(operation));
+    CRC32C checksum = new CRC32C();
+    while (!input.isAtEnd()) {
+      int start = input.getTotalBytesRead();
+      int tag = input.readTag();
+      input.skipField(tag);
+      if (!ignoredNumbers.get(WireFormat.getTagFieldNumber(tag))) {
+        checksum.update(encoding, start, input.getTotalBytesRead() - start);
+      }
+    }
+    return (int) checksum.getValue();
+  }
+
+  private static BitSet findIgnoredNumbers(FieldDescriptor operation) {
+    BitSet numbers = new BitSet();
+    for (FieldDescriptor field : operation.getMessageType().getFields()) {
+      numbers.set(field.getNumber(), IGNORED_FIELDS.contains(field.getName()));
+    }
+    return numbers;
   }
 }

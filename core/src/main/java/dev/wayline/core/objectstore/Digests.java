@@ -15,6 +15,9 @@ import java.util.zip.CRC32C;
 
 /** Checksums and hashes that read a {@link ByteString} without copying it. */
 public final class Digests {
+  /** Never updated. A clone costs less than a search of the security providers. */
+  private static final MessageDigest EMPTY_SHA256 = createDigest("SHA-256");
+
   private Digests() {}
 
   /** The first 128 bits of a SHA-256. */
@@ -49,7 +52,11 @@ public final class Digests {
   }
 
   public static MessageDigest createSha256() {
-    return createDigest("SHA-256");
+    try {
+      return (MessageDigest) EMPTY_SHA256.clone();
+    } catch (CloneNotSupportedException e) {
+      return createDigest("SHA-256");
+    }
   }
 
   public static void updateDigest(MessageDigest digest, ByteString data) {

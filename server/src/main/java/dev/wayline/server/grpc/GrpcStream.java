@@ -12,6 +12,7 @@ import dev.wayline.server.gateway.SendBuffer;
 import dev.wayline.server.gateway.StallTimer;
 import dev.wayline.server.security.RefusedException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -124,13 +125,15 @@ final class GrpcStream {
     frame.writeByte(0).writeInt(byteCount);
     try {
       CodedOutputStream output =
-          CodedOutputStream.newInstance(frame.internalNioBuffer(frame.writerIndex(), byteCount));
+          CodedOutputStream.newInstance(
+              new ByteBufOutputStream(frame),
+              Math.min(byteCount, CodedOutputStream.DEFAULT_BUFFER_SIZE));
       writer.writeTo(output);
       output.flush();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return frame.writerIndex(frame.writerIndex() + byteCount);
+    return frame;
   }
 
   /** Sends a message, which counts as an unsent response until the socket has taken it. */

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.server.security.RefusedException;
@@ -40,16 +41,26 @@ final class FieldValues {
 
   private FieldValues() {}
 
-  /** Returns the field of {@code message} with this snake-case or camel-case {@code name}. */
-  static FieldDescriptor findUnsetField(Message.Builder message, String name)
-      throws InvalidFieldException {
-    Descriptor type = message.getDescriptorForType();
+  /** Returns the field of {@code type} with this snake-case or camel-case {@code name}. */
+  static FieldDescriptor findField(Descriptor type, String name) throws InvalidFieldException {
     FieldDescriptor field =
         FIELDS_BY_TYPE.computeIfAbsent(type, FieldValues::indexFields).get(name);
     if (field == null) {
       throw new InvalidFieldException(
           type.getName() + " has no field '" + RefusedException.abbreviateText(name) + "'");
     }
+    return field;
+  }
+
+  /** Returns one bit, which all fields of a oneof share. */
+  static long getConflictMask(FieldDescriptor field) {
+    OneofDescriptor oneof = field.getContainingOneof();
+    return 1L << (oneof == null ? field : oneof.getField(0)).getIndex();
+  }
+
+  /** Throws if {@code message} already has {@code field}, or another field of its oneof. */
+  static void checkUnset(Message.Builder message, FieldDescriptor field)
+      throws InvalidFieldException {
     if (field.isRepeated() ? message.getRepeatedFieldCount(field) > 0 : message.hasField(field)) {
       throw new InvalidFieldException("'" + field.getName() + "' is set twice");
     }
@@ -60,7 +71,6 @@ final class FieldValues {
                   field.getName(),
                   message.getOneofFieldDescriptor(field.getContainingOneof()).getName()));
     }
-    return field;
   }
 
   static Object parseScalar(FieldDescriptor field, String text) throws InvalidFieldException {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.wayline.api.Limits;
@@ -99,7 +100,8 @@ final class RequestParser {
   private static void mergeParameter(String name, String text, Message.Builder message)
       throws RefusedException {
     try {
-      FieldDescriptor field = FieldValues.findUnsetField(message, name);
+      FieldDescriptor field = FieldValues.findField(message.getDescriptorForType(), name);
+      FieldValues.checkUnset(message, field);
       if (field.isRepeated()) {
         throw new InvalidFieldException("it has several values, so it belongs in the body");
       }
@@ -146,8 +148,16 @@ final class RequestParser {
 
   private void readFields(Message.Builder message)
       throws IOException, InvalidFieldException, RefusedException {
+    Descriptor type = message.getDescriptorForType();
+    long seenMask = 0;
     for (String name = input.nextFieldName(); name != null; name = input.nextFieldName()) {
-      FieldDescriptor field = FieldValues.findUnsetField(message, name);
+      FieldDescriptor field = FieldValues.findField(type, name);
+      long conflictMask = FieldValues.getConflictMask(field);
+      // checkUnset uses reflection, which would be a fifth of the time of parsing.
+      if ((seenMask & conflictMask) != 0) {
+        FieldValues.checkUnset(message, field);
+      }
+      seenMask |= conflictMask;
       if (input.nextToken() == JsonToken.VALUE_NULL) {
         countField();
       } else if (field.isMapField()) {

@@ -4,9 +4,12 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.port.TransferMemory;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -15,7 +18,6 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
-import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
@@ -31,6 +33,7 @@ import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The metrics of one server. It is thread-safe. */
 public final class Metrics {
@@ -75,6 +78,14 @@ public final class Metrics {
           .withoutExemplars()
           .register(registry);
 
+  /**
+   * By twice the operation's index in Request, plus 1 if it waits. Labels are slower to look up.
+   */
+  private final @Nullable CallSeries[] callSeries =
+      new CallSeries[2 * Request.getDescriptor().getFields().size()];
+
+  private record CallSeries(DistributionDataPoint duration, CounterDataPoint successes) {}
+
   public Metrics(TransferMemory memory) {
     GaugeWithCallback.builder()
         .name("wayline_reserved_bytes")
@@ -90,7 +101,7 @@ public final class Metrics {
     JvmMemoryMetrics.builder().register(registry);
     JvmBufferPoolMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
-    ProcessMetrics.builder().register(registry);
+    ProcessCollector.registerMetrics(registry);
     GaugeWithCallback.builder()
         .name("wayline_heap_after_gc_bytes")
         .help("Heap in use after the most recent garbage collection.")
@@ -100,10 +111,22 @@ public final class Metrics {
 
   public void recordCall(
       FieldDescriptor operation, boolean waiting, Response response, long durationNanos) {
-    String operationLabel = operation.getName();
-    String outcome = response.hasFailure() ? formatLabel(response.getFailure().getCode()) : "ok";
-    durations.labelValues(operationLabel, Boolean.toString(waiting)).observe(durationNanos / 1e9);
-    outcomes.labelValues(operationLabel, outcome).inc();
+    int index = 2 * operation.getIndex() + (waiting ? 1 : 0);
+    CallSeries series = callSeries[index];
+    if (series == null) {
+      // Loops that race here get the same data points.
+      series =
+          new CallSeries(
+              durations.labelValues(operation.getName(), Boolean.toString(waiting)),
+              outcomes.labelValues(operation.getName(), "ok"));
+      callSeries[index] = series;
+    }
+    series.duration.observe(durationNanos / 1e9);
+    if (response.hasFailure()) {
+      outcomes.labelValues(operation.getName(), formatLabel(response.getFailure().getCode())).inc();
+    } else {
+      series.successes.inc();
+    }
   }
 
   public void addStoreMetrics(StoreMetrics store) {
