@@ -13,10 +13,10 @@ import java.util.function.BooleanSupplier;
  * loop that keeps up, the slices overlap and no call waits. See journal/admission.md.
  */
 public final class CallScheduler {
-  private static final long SLICE_MILLIS = 6;
+  private static final long SLICE_MILLIS = 20;
 
   /** The cost of the calls that start between two rounds of the loop's other tasks. */
-  private static final int STEP_COST = 64;
+  private static final int STEP_COST = 512;
 
   private final Loop loop;
   private final Counters counters;

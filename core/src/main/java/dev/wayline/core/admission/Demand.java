@@ -29,7 +29,7 @@ public record Demand(
    * A task's acquisition starts a whole job, whereas a waiting task costs nothing. A probe loads
    * and commits a key, which the task's completion makes unnecessary.
    */
-  private static final int JOB_COST = 12;
+  private static final int JOB_COST = 8;
 
   private static final int BYTES_PER_COST = 1024;
   private static final int MAX_DATA_COST = 1024;
