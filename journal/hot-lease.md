@@ -79,6 +79,6 @@ gets only 10 (`objects`) or 6.5 (`packed`) grants/s; `packed` then spends two wr
 ## A hold of 20 ms in a busy shard
 
 Beside the peak, `packed` gave 5.7 to 6.4 grants/s. The holder works for 20 ms, so its release always missed a linger of 10 ms, and a busy shard
-then starts a write at once: two writes a hand-off. `HandOffTimer` adds the last observed hold to the linger, if that was at most 60 ms and
+then starts a write at once: two writes a hand-off. `LingerTimer` adds the last observed hold to the linger, if that was at most 60 ms and
 shorter than a write. The shard's other calls pay for it with a longer commit interval.
 On three separate servers the rate rose from 6.3 to 9.9 grants/s with a limit of 40 ms, and to 10.5 with 60 ms. On 30 it is 7.3 to 7.7.

@@ -10,8 +10,6 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The deterministic simulation is only valid while the core gets everything through its ports. */
 class ArchitectureTest {
@@ -52,39 +50,23 @@ class ArchitectureTest {
     slices().matching("dev.wayline.core.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "async",
-        "clock",
-        "lane",
-        "memory",
-        "metrics",
-        "objectstore",
-        "rollback",
-        "table",
-        "gc"
-      })
-  void classesHaveNoCycles(String packageName) {
-    slices()
-        .assignedFrom(new TopLevelClasses("dev.wayline.core." + packageName))
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES);
+  @Test
+  void classesHaveNoCycles() {
+    slices().assignedFrom(new SourceFiles()).should().beFreeOfCycles().check(CLASSES);
   }
 
-  /** Makes a slice of each source file of a package. */
-  private record TopLevelClasses(String packageName) implements SliceAssignment {
+  /** Makes a slice of each source file that is not generated. */
+  private static final class SourceFiles implements SliceAssignment {
     @Override
     public SliceIdentifier getIdentifierOf(JavaClass javaClass) {
-      return javaClass.getPackageName().equals(packageName)
+      return CLASSES.contain(javaClass.getName()) && !javaClass.getPackageName().endsWith(".proto")
           ? SliceIdentifier.of(javaClass.getName().replaceFirst("\\$.*", ""))
           : SliceIdentifier.ignore();
     }
 
     @Override
     public String getDescription() {
-      return "the classes of " + packageName;
+      return "the source files of the core";
     }
   }
 }

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /** Connects a {@link Node} to a listening port, and shuts both down in order. */
 final class WaylineServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(WaylineServer.class);
-  private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(10);
 
   /** With the default drain delay and {@link #CLOSE_TIMEOUT}, it fits a grace period of 60 s. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(52);
@@ -123,10 +123,10 @@ final class WaylineServer {
     stopping = true;
     Thread.sleep(drainDelay);
     Stopwatch stopwatch = Stopwatch.createStarted();
-    CountDownLatch handOver = new CountDownLatch(1);
-    node.handOver(handOver::countDown);
-    if (!handOver.await(HAND_OVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-      LOGGER.warn("The hand-over did not finish within {} s", HAND_OVER_TIMEOUT.toSeconds());
+    CountDownLatch departure = new CountDownLatch(1);
+    node.leaveCluster(departure::countDown);
+    if (!departure.await(LEAVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+      LOGGER.warn("Leaving the cluster did not finish within {} s", LEAVE_TIMEOUT.toSeconds());
     }
     gateways.forEach((eventLoop, gateway) -> eventLoop.execute(gateway::startDrain));
     // Open streams, HTTP connections and peers continue.

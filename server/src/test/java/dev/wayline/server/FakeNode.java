@@ -126,7 +126,7 @@ final class FakeNode implements Node, Service {
   public void addStatusSample(Function<ServerStatus, StatusSample> sampler) {}
 
   @Override
-  public void handOver(Runnable onDone) {
+  public void leaveCluster(Runnable onDone) {
     handedOver = true;
     onDone.run();
   }

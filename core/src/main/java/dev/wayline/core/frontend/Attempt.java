@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a public request: the identity and the deadline that all its commands share. */
-final class Attempt implements Cancellable {
+final class Attempt implements Cancellable, Validation.FeatureGate {
   /** The part of a short timeout that is kept for the commit after a wait. */
   private static final int COMMIT_RESERVE_MILLIS = 1000;
 
@@ -95,7 +95,8 @@ final class Attempt implements Cancellable {
    * Refuses a request that uses {@code feature} during a rolling upgrade. The failure is transient,
    * because another server may know the new level already, and may have applied an earlier attempt.
    */
-  void requireLatestLevel(String feature) {
+  @Override
+  public void requireLatestLevel(String feature) {
     if (!featureLevel.isActive(FeatureLevel.LATEST)) {
       throw new InvalidRequestException(
           FailureCode.UNAVAILABLE,

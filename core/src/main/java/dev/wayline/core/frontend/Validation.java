@@ -22,6 +22,11 @@ import java.util.Map;
 final class Validation {
   private Validation() {}
 
+  /** Refuses a request for a feature that the bucket's feature level does not have. */
+  interface FeatureGate {
+    void requireLatestLevel(String feature);
+  }
+
   static String checkKey(String key) {
     return checkText("key", checkPresent("key", key), Limits.MAX_KEY_BYTES);
   }
@@ -98,7 +103,7 @@ final class Validation {
     checkSize("number of " + field, count, Limits.MAX_BATCH_COUNT);
   }
 
-  static void checkMessages(Attempt attempt, String field, Collection<NewMessage> messages) {
+  static void checkMessages(FeatureGate gate, String field, Collection<NewMessage> messages) {
     checkBatchCount(field, messages.size());
     long byteCount = 0;
     for (NewMessage message : messages) {
@@ -109,12 +114,12 @@ final class Validation {
               + Utf8.encodedLength(checkText("key", message.getKey(), Limits.MAX_KEY_BYTES));
       if (message.getAttributesCount() > 0) {
         byteCount += checkAttributes(message.getAttributesMap());
-        attempt.requireLatestLevel("attributes");
+        gate.requireLatestLevel("attributes");
       }
       if (!message.getPriority().isEmpty()
           && checkChoice("priority", message.getPriority(), MessageTraits.PRIORITIES_BY_NAME)
               != MessagePriority.NORMAL) {
-        attempt.requireLatestLevel("priority");
+        gate.requireLatestLevel("priority");
       }
     }
     checkSize("byte count of the batch", byteCount, Limits.MAX_BATCH_BYTES);
@@ -145,19 +150,19 @@ final class Validation {
     return byteCount;
   }
 
-  static String checkGroup(Attempt attempt, String group) {
+  static String checkGroup(FeatureGate gate, String group) {
     checkName("group", checkPresent("group", group));
-    attempt.requireLatestLevel("groups");
+    gate.requireLatestLevel("groups");
     return group;
   }
 
   /** Returns the group of each of {@code messages} that has one. */
-  static Multiset<String> checkGroups(Attempt attempt, Collection<NewMessage> messages) {
+  static Multiset<String> checkGroups(FeatureGate gate, Collection<NewMessage> messages) {
     Multiset<String> groups = ImmutableMultiset.of();
     for (NewMessage message : messages) {
       if (!message.getGroup().isEmpty()) {
         groups = groups.isEmpty() ? LinkedHashMultiset.create(1) : groups;
-        groups.add(checkGroup(attempt, message.getGroup()));
+        groups.add(checkGroup(gate, message.getGroup()));
         checkSize(
             "number of distinct groups", groups.elementSet().size(), Limits.MAX_GROUPS_PER_REQUEST);
       }
@@ -165,7 +170,7 @@ final class Validation {
     return groups;
   }
 
-  static List<Command.UniqueId> checkUniqueIds(Attempt attempt, List<NewMessage> messages) {
+  static List<Command.UniqueId> checkUniqueIds(FeatureGate gate, List<NewMessage> messages) {
     List<Command.UniqueId> ids = new ArrayList<>(0);
     for (int index = 0; index < messages.size(); index++) {
       NewMessage message = messages.get(index);
@@ -175,7 +180,7 @@ final class Validation {
         Digest digest =
             Digests.hashText(
                 checkName("unique_id", checkPresent("unique_id", message.getUniqueId())));
-        attempt.requireLatestLevel("unique_id");
+        gate.requireLatestLevel("unique_id");
         ids.add(
             Command.UniqueId.newBuilder()
                 .setMessageIndex(index)

@@ -1,7 +1,7 @@
 package dev.wayline.core.gc;
 
 import dev.wayline.core.async.Pipeline;
-import dev.wayline.core.membership.View;
+import dev.wayline.core.membership.Owner;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
 import dev.wayline.core.objectstore.RootId;
@@ -49,7 +49,7 @@ public final class Sweeper {
   }
 
   private void sweepPage(int prefixIndex, @Nullable String pageToken, Runnable onDone) {
-    View.Owner owner = router.getView().placement().findOwner(prefixIndex);
+    Owner owner = router.getView().placement().findOwner(prefixIndex);
     if (owner == null || !owner.address().equals(storage.config().address())) {
       onDone.run();
       return;

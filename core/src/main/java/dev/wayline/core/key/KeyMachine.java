@@ -259,7 +259,10 @@ public final class KeyMachine {
                 call.getCommand().getTimeoutMs()
                     - call.getMillisUntil(root.getLoop().getMonotonicMillis());
             long delayMillis =
-                Math.clamp(remainingMillis / 2, 0, waiters.allocateRefusalDelayMillis());
+                Math.clamp(
+                    remainingMillis / 2,
+                    0,
+                    waiters.refusals.allocateDelayMillis(root.getClockMillis()));
             root.getLoop().schedule(delayMillis, () -> call.sendReply(refusal));
           });
     } else {

@@ -45,7 +45,8 @@ final class WaiterQueue {
   private static final long TASK_TIMEOUT_MILLIS = 500;
 
   private static final long MIN_SILENCE_MILLIS = 2_000;
-  private static final long MAX_REFUSAL_DELAY_MILLIS = 2_000;
+
+  final RefusalPacer refusals = new RefusalPacer();
 
   private final Map<String, Position> positions = new HashMap<>();
 
@@ -64,7 +65,6 @@ final class WaiterQueue {
   private final Consumer<WaiterQueue> onEmpty;
   private int waiterCount;
   private long arrivalCount;
-  private long lastRefusalMillis;
   private @Nullable Position reservedPosition;
   private @Nullable PartitionRef reservedPartition;
   private Cancellable taskTimer = Cancellable.NONE;
@@ -112,16 +112,6 @@ final class WaiterQueue {
     List<Call> calls = List.copyOf(deferredCalls);
     deferredCalls.clear();
     return calls;
-  }
-
-  /** Returns the delay that sends a poller's refusal after the linger, and 1 ms after the last. */
-  long allocateRefusalDelayMillis() {
-    long nowMillis = root.getClockMillis();
-    long delayMillis =
-        Math.clamp(
-            lastRefusalMillis + 1 - nowMillis, Root.MAX_LINGER_MILLIS, MAX_REFUSAL_DELAY_MILLIS);
-    lastRefusalMillis = nowMillis + delayMillis;
-    return delayMillis;
   }
 
   boolean tryAdd(Call call) {

@@ -90,10 +90,10 @@ final class HeartbeatExchange {
     peers.values().forEach(peer -> peer.countTick(isOverloaded));
   }
 
-  /** With {@code hasNews}, it does not wait for the response to a peer's previous heartbeat. */
-  void sendHeartbeats(boolean hasNews) {
+  /** With {@code hasChanged}, it does not wait for the response to a peer's previous heartbeat. */
+  void sendHeartbeats(boolean hasChanged) {
     for (Peer peer : peers.values()) {
-      if (peer.isHeartbeatDue() || (hasNews && peer.isReachable())) {
+      if (peer.isHeartbeatDue() || (hasChanged && peer.isReachable())) {
         sendHeartbeat(peer);
       }
     }
@@ -199,7 +199,7 @@ final class HeartbeatExchange {
   private void recordResponseGap(Peer peer, Heartbeat heartbeat) {
     long nowMillis = loop.getMonotonicMillis();
     if (heartbeat.getProcessId() == peer.heartbeat.getProcessId()) {
-      storage.stalls().recordTick(peer.lastResponseMillis, Membership.TICK_MILLIS, nowMillis);
+      storage.stalls().recordTick(peer.lastResponseMillis, LatencyMonitor.TICK_MILLIS, nowMillis);
     }
     peer.lastResponseMillis = nowMillis;
   }

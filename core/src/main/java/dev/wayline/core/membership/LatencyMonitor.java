@@ -8,10 +8,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 
 /** Measures this server's {@link Health} once a tick. */
 final class LatencyMonitor {
+  /** The interval of health samples and heartbeats. */
+  static final long TICK_MILLIS = 200;
+
   private static final int SAMPLE_COUNT = 5;
 
   /** Fewer writes in a tick say too little about the store's latency. */
@@ -45,13 +47,7 @@ final class LatencyMonitor {
     this.controlLoop = controlLoop;
     this.probes = loops.stream().map(LagProbe::new).toList();
     this.counters = counters;
-    this.tickDueMillis = controlLoop.getMonotonicMillis() + Membership.TICK_MILLIS;
-  }
-
-  /** Returns the lower median, or 0 if there are no values. */
-  static long computeMedian(LongStream values) {
-    long[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    this.tickDueMillis = controlLoop.getMonotonicMillis() + TICK_MILLIS;
   }
 
   Health getHealth() {
@@ -88,7 +84,7 @@ final class LatencyMonitor {
     long newAdmissionMillis = counters.getTotal(Counter.ADMISSION_CPU_DELAY_MILLISECONDS);
     long newFailureCount = counters.getTotal(Counter.STORE_FAILURES);
     long newCpuMillis = controlLoop.getCpuMillisPerCore();
-    long elapsedMillis = Membership.TICK_MILLIS + Math.max(0, nowMillis - tickDueMillis);
+    long elapsedMillis = TICK_MILLIS + Math.max(0, nowMillis - tickDueMillis);
     Health.Builder sample =
         Health.newBuilder()
             .setLoopLagMs(
@@ -118,7 +114,7 @@ final class LatencyMonitor {
     addSample(sample.build());
     // The lag counts from when the tick was due, so that it includes the pauses of a CPU limit.
     probes.forEach(probe -> probe.sendProbe(tickDueMillis));
-    tickDueMillis = nowMillis + Membership.TICK_MILLIS;
+    tickDueMillis = nowMillis + TICK_MILLIS;
   }
 
   private void addSample(Health sample) {
@@ -139,7 +135,7 @@ final class LatencyMonitor {
   }
 
   private long getRecentMedian(ToLongFunction<Health> field) {
-    return computeMedian(samples.stream().mapToLong(field));
+    return Medians.computeMedian(samples.stream().mapToLong(field));
   }
 
   /** Measures how long a task waits for one loop. At most one such task is queued. */

@@ -1,5 +1,7 @@
 package dev.wayline.core.membership;
 
+import static dev.wayline.core.membership.LatencyMonitor.TICK_MILLIS;
+
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
@@ -25,7 +27,6 @@ import org.slf4j.LoggerFactory;
 
 /** Takes a server into and out of the cluster, and derives its {@link View} from heartbeats. */
 public final class Membership {
-  public static final long TICK_MILLIS = 200;
 
   public static final long MEMBERS_REFRESH_MILLIS = MemberRegistry.REFRESH_MILLIS;
 
@@ -142,7 +143,7 @@ public final class Membership {
 
   public void leaveCluster(Runnable onLeft) {
     phase = phase == Phase.SERVING ? Phase.LEAVING : Phase.LEFT;
-    heartbeats.sendHeartbeats(/* hasNews= */ true);
+    heartbeats.sendHeartbeats(/* hasChanged= */ true);
     clockRecorder.saveReadings();
     loop.schedule(
         TICK_MILLIS / 10,
@@ -181,7 +182,7 @@ public final class Membership {
     updateView();
     updateTable();
     if (phase != Phase.REGISTERING) {
-      heartbeats.sendHeartbeats(/* hasNews= */ shares.getShare() != previousShare);
+      heartbeats.sendHeartbeats(/* hasChanged= */ shares.getShare() != previousShare);
     }
     clockRecorder.countTick(view.isOwner(address, RootId.CATALOG), peers);
   }
@@ -238,7 +239,7 @@ public final class Membership {
     ServerStatus.Builder health =
         ServerStatus.newBuilder().addAllLoopLagsMs(latencyMonitor.listLoopLagsMillis());
     latencyMonitor.takeSample(
-        LatencyMonitor.computeMedian(
+        Medians.computeMedian(
             peers.stream().filter(Peer::isReachable).mapToLong(peer -> peer.roundTripMillis)));
     absentTickCount = canOwn() ? 0 : absentTickCount + 1;
     if (phase == Phase.SERVING && absentTickCount > MAX_BRIEF_ABSENCE_TICK_COUNT) {
@@ -252,7 +253,7 @@ public final class Membership {
           "{} takes {}/{} of its roots, because {}",
           address,
           loggedShare,
-          View.Owner.FULL_SHARE,
+          Owner.FULL_SHARE,
           shares.getChangeReason());
     }
     peers.stream()
@@ -297,10 +298,10 @@ public final class Membership {
 
   private void updateView() {
     publishOutage();
-    List<View.Owner> owners = new ArrayList<>();
+    List<Owner> owners = new ArrayList<>();
     Map<String, Long> processIds = new LinkedHashMap<>();
     if ((phase == Phase.SERVING || phase == Phase.LEAVING) && canOwn()) {
-      owners.add(new View.Owner(address, address, shares.getShare(), loopCount));
+      owners.add(new Owner(address, address, shares.getShare(), loopCount));
     }
     for (Peer peer : peers) {
       if (peer.isReachable()) {
@@ -308,7 +309,7 @@ public final class Membership {
       }
       peer.findRoute(peers).ifPresent(owners::add);
     }
-    owners.sort(Comparator.comparing(View.Owner::address));
+    owners.sort(Comparator.comparing(Owner::address));
     View newView =
         new View(owners, planner.planPlacement(owners), processIds, storeMonitor.isDown());
     if (!newView.equals(view)) {
@@ -369,7 +370,7 @@ public final class Membership {
         phase = Phase.SERVING;
         shares.countTick(latencyMonitor.getHealth(), listOwningPeers());
         updateView();
-        heartbeats.sendHeartbeats(/* hasNews= */ true);
+        heartbeats.sendHeartbeats(/* hasChanged= */ true);
       }
       long reachableProcessId = peer.isReachable() ? heartbeat.getProcessId() : 0;
       if (planner.acceptTable(heartbeat.getTable())

@@ -58,10 +58,10 @@ final class Peer {
   }
 
   /** Routes around a broken link, so that the servers at its ends do not compete for roots. */
-  Optional<View.Owner> findRoute(Collection<Peer> relays) {
+  Optional<Owner> findRoute(Collection<Peer> relays) {
     if (isOwning()) {
       return Optional.of(
-          new View.Owner(address, address, heartbeat.getShare(), heartbeat.getLoopCount()));
+          new Owner(address, address, heartbeat.getShare(), heartbeat.getLoopCount()));
     }
     // Until the others have had time to notice a failure too, their reports are out of date.
     if (unreachableTickCount <= UNREACHABLE_TICK_COUNT + 1) {
@@ -71,7 +71,7 @@ final class Peer {
       for (Heartbeat.Owner owner : relay.reportedOwners) {
         if (relay.isReachable && owner.getAddress().equals(address)) {
           return Optional.of(
-              new View.Owner(address, relay.address, owner.getShare(), owner.getLoopCount()));
+              new Owner(address, relay.address, owner.getShare(), owner.getLoopCount()));
         }
       }
     }

@@ -25,11 +25,11 @@ public final class Placement {
   /** The slots of a bucket without shards. They divide evenly enough among 100 servers. */
   private static final int DEFAULT_SLOT_COUNT = 512;
 
-  private final List<View.Owner> owners;
+  private final List<Owner> owners;
   private final int[] ownerIndexes;
   private final int[] loopIndexes;
 
-  private Placement(List<View.Owner> owners, int[] ownerIndexes, int[] loopIndexes) {
+  private Placement(List<Owner> owners, int[] ownerIndexes, int[] loopIndexes) {
     this.owners = owners;
     this.ownerIndexes = ownerIndexes;
     this.loopIndexes = loopIndexes;
@@ -40,18 +40,18 @@ public final class Placement {
   }
 
   /** Balances {@code table}, which may be empty, over the sorted {@code owners}. */
-  static Placement fromTable(SlotTable table, int slotCount, List<View.Owner> owners) {
+  static Placement fromTable(SlotTable table, int slotCount, List<Owner> owners) {
     if (owners.isEmpty()) {
       return EMPTY;
     }
-    List<String> addresses = owners.stream().map(View.Owner::address).toList();
+    List<String> addresses = owners.stream().map(Owner::address).toList();
     int[] newIndexes = table.getAddressesList().stream().mapToInt(addresses::indexOf).toArray();
     int[] tableOwners = fillArray(slotCount, SlotBalancer.UNASSIGNED);
     if (table.getAddressIndexesCount() == slotCount) {
       Arrays.setAll(tableOwners, slot -> newIndexes[table.getAddressIndexes(slot)]);
     }
     int[] ownerIndexes = tableOwners.clone();
-    int[] shares = owners.stream().mapToInt(View.Owner::share).toArray();
+    int[] shares = owners.stream().mapToInt(Owner::share).toArray();
     SlotBalancer.balanceSlots(
         ownerIndexes, IntStream.of(shares).sum() > 0 ? shares : fillArray(shares.length, 1));
     int[] loopIndexes = new int[slotCount];
@@ -90,7 +90,7 @@ public final class Placement {
    * @param cpuPercents what each owner uses for its present load, which shows its capacity
    */
   Placement balanceLoads(int[] slotLoads, long[] cpuPercents) {
-    int stride = owners.stream().mapToInt(View.Owner::loopCount).max().orElseThrow();
+    int stride = owners.stream().mapToInt(Owner::loopCount).max().orElseThrow();
     int[] holders = new int[ownerIndexes.length];
     double[] weights = new double[stride * owners.size()];
     for (int slot = 0; slot < holders.length; slot++) {
@@ -112,7 +112,7 @@ public final class Placement {
   SlotTable toTable(long version) {
     return SlotTable.newBuilder()
         .setVersion(version)
-        .addAllAddresses(Lists.transform(owners, View.Owner::address))
+        .addAllAddresses(Lists.transform(owners, Owner::address))
         .addAllAddressIndexes(Ints.asList(ownerIndexes))
         .addAllLoopIndexes(Ints.asList(loopIndexes))
         .build();
@@ -128,17 +128,17 @@ public final class Placement {
         .build();
   }
 
-  List<View.Owner> getOwners() {
+  List<Owner> getOwners() {
     return owners;
   }
 
-  public View.@Nullable Owner findOwner(long hash) {
+  public @Nullable Owner findOwner(long hash) {
     return owners.isEmpty()
         ? null
         : owners.get(ownerIndexes[Math.floorMod(hash, ownerIndexes.length)]);
   }
 
-  public View.@Nullable Owner findOwner(RootId root) {
+  public @Nullable Owner findOwner(RootId root) {
     return findOwner(getSlotHash(root));
   }
 
@@ -152,8 +152,8 @@ public final class Placement {
 
   /** Returns whether a root is on another server or loop than in {@code previous}. */
   public boolean hasMoved(RootId root, Placement previous) {
-    View.Owner owner = findOwner(root);
-    View.Owner previousOwner = previous.findOwner(root);
+    Owner owner = findOwner(root);
+    Owner previousOwner = previous.findOwner(root);
     return owner == null
         || previousOwner == null
         || !owner.address().equals(previousOwner.address())

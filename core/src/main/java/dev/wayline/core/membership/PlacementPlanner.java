@@ -59,7 +59,7 @@ final class PlacementPlanner {
     return true;
   }
 
-  Placement planPlacement(List<View.Owner> owners) {
+  Placement planPlacement(List<Owner> owners) {
     if (hasNewTable || !owners.equals(placement.getOwners())) {
       placement = Placement.fromTable(table, slotCount, owners);
       hasNewTable = false;
@@ -77,7 +77,7 @@ final class PlacementPlanner {
 
   /** {@code heartbeats} supplies those of all owners. */
   void countTick(RandomGenerator random, Supplier<List<Heartbeat>> heartbeats) {
-    List<View.Owner> owners = placement.getOwners();
+    List<Owner> owners = placement.getOwners();
     stableTickCount++;
     hasMovedSlots = false;
     if (owners.isEmpty() || !owners.getFirst().address().equals(address)) {

@@ -1,6 +1,6 @@
 package dev.wayline.core.membership;
 
-import static dev.wayline.core.membership.View.Owner.FULL_SHARE;
+import static dev.wayline.core.membership.Owner.FULL_SHARE;
 
 import com.google.common.collect.Lists;
 import dev.wayline.core.proto.Health;
@@ -198,6 +198,6 @@ final class ShareController {
   }
 
   private static long computeMedian(List<Heartbeat> peers, ToLongFunction<Health> field) {
-    return LatencyMonitor.computeMedian(peers.stream().map(Heartbeat::getHealth).mapToLong(field));
+    return Medians.computeMedian(peers.stream().map(Heartbeat::getHealth).mapToLong(field));
   }
 }

@@ -1,6 +1,6 @@
 package dev.wayline.core.membership;
 
-import static dev.wayline.core.membership.View.Owner.FULL_SHARE;
+import static dev.wayline.core.membership.Owner.FULL_SHARE;
 
 import dev.wayline.core.proto.Health;
 import java.util.List;
@@ -44,8 +44,7 @@ final class ShareLimit {
         own.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS
             && 2 * fasterCount > peers.size()
             && 4 * unsaturatedCount > peers.size();
-    long peerCpuPercent =
-        LatencyMonitor.computeMedian(peers.stream().mapToLong(Health::getCpuPercent));
+    long peerCpuPercent = Medians.computeMedian(peers.stream().mapToLong(Health::getCpuPercent));
     boolean shouldIncrease =
         isUnsaturated(own)
             && own.getCpuPercent() * (maxShare + 1) / maxShare

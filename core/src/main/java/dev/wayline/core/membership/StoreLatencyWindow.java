@@ -33,6 +33,6 @@ final class StoreLatencyWindow {
   long getMedianMicros() {
     return samples.size() < SAMPLE_COUNT
         ? 0
-        : LatencyMonitor.computeMedian(samples.stream().mapToLong(Sample::meanMicros));
+        : Medians.computeMedian(samples.stream().mapToLong(Sample::meanMicros));
   }
 }

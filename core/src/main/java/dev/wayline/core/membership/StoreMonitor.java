@@ -42,7 +42,7 @@ final class StoreMonitor {
   /** Returns for how long the store has not answered, or 0 unless it counts as silent. */
   long getSilentMillis() {
     return getStatus() == StoreStatus.SILENT
-        ? (unansweredTickCount + 1) * Membership.TICK_MILLIS
+        ? (unansweredTickCount + 1) * LatencyMonitor.TICK_MILLIS
         : 0;
   }
 
@@ -77,7 +77,7 @@ final class StoreMonitor {
       storage
           .store()
           .putObject(ObjectNames.PING, PING_BODY, new IfAbsent(), Priority.CONTROL, (_, _) -> true)
-          .setTimeout(Membership.TICK_MILLIS, () -> {});
+          .setTimeout(LatencyMonitor.TICK_MILLIS, () -> {});
     }
   }
 

@@ -17,19 +17,6 @@ public record View(
     List<Owner> owners, Placement placement, Map<String, Long> processIds, boolean isStoreDown) {
   public static final View EMPTY = new View(List.of(), Placement.EMPTY, Map.of(), false);
 
-  /** An owning server. Calls for it go to {@code nextHop}, which differs if it is unreachable. */
-  public record Owner(String address, String nextHop, int share, int loopCount) {
-    /** The share of a server that is neither new nor slow. */
-    static final int FULL_SHARE = 8;
-
-    @Override
-    public String toString() {
-      return address
-          + (nextHop.equals(address) ? "" : " through " + nextHop)
-          + (share == FULL_SHARE ? "" : " at " + share + "/" + FULL_SHARE);
-    }
-  }
-
   public Set<String> reachableAddresses() {
     return processIds.keySet();
   }
@@ -41,7 +28,7 @@ public record View(
 
   public boolean isOwner(String address, RootId root) {
     Owner owner = placement.findOwner(root);
-    return owner != null && owner.address.equals(address);
+    return owner != null && owner.address().equals(address);
   }
 
   public boolean isServing(String address) {
@@ -49,19 +36,19 @@ public record View(
   }
 
   public boolean isOwning(String address) {
-    return owners.stream().anyMatch(owner -> owner.address.equals(address));
+    return owners.stream().anyMatch(owner -> owner.address().equals(address));
   }
 
   /** Returns the owners that need no relay. */
   List<Heartbeat.Owner> listDirectOwners() {
     return owners.stream()
-        .filter(owner -> owner.nextHop.equals(owner.address))
+        .filter(owner -> owner.nextHop().equals(owner.address()))
         .map(
             owner ->
                 Heartbeat.Owner.newBuilder()
-                    .setAddress(owner.address)
-                    .setShare(owner.share)
-                    .setLoopCount(owner.loopCount)
+                    .setAddress(owner.address())
+                    .setShare(owner.share())
+                    .setLoopCount(owner.loopCount())
                     .build())
         .toList();
   }

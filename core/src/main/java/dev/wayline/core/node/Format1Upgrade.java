@@ -17,7 +17,7 @@ import dev.wayline.core.proto.TaskResult;
 import dev.wayline.core.queue.PartitionImporter;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
-import dev.wayline.core.task.TaskKeys;
+import dev.wayline.core.task.TaskResults;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -103,7 +103,7 @@ final class Format1Upgrade {
         TaskResult result = stored.getTaskResult();
         root.getTable()
             .putResident(
-                TaskKeys.toResultKey(
+                TaskResults.toResultKey(
                     KeyRow.toRowKey(Digests.hashText(result.getKey())), result.getTask()),
                 entry.build());
       }

@@ -18,6 +18,7 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.MachineFactory;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.RowKey;
@@ -27,7 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Assembles the state machines that each kind of root has, for one loop. */
-final class RootMachines implements StateMachine.Factory {
+final class RootMachines implements MachineFactory {
   private static final StateMachine UNSUPPORTED =
       call -> call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by its owner");
 

@@ -6,6 +6,7 @@ import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.membership.Owner;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -58,7 +59,7 @@ final class RootScanner {
   private void loadLostHomes() {
     View view = router.getView();
     for (RootId home : GroupIds.listHomes(format)) {
-      View.Owner previous = previousView.placement().findOwner(home);
+      Owner previous = previousView.placement().findOwner(home);
       if (previous != null
           && !view.isOwning(previous.address())
           && view.isOwner(storage.config().address(), home)) {

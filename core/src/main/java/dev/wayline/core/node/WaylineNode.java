@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WaylineNode implements Node {
   /** Lets the last writes finish, and their waiting calls reach the new owners. */
-  private static final long HAND_OVER_MILLIS = 600;
+  private static final long LEAVE_DELAY_MILLIS = 600;
 
   /** The smallest supported heap, 1 GiB, in chunks. */
   private static final long MIN_HEAP_CHUNK_COUNT = 256;
@@ -194,14 +194,14 @@ public final class WaylineNode implements Node {
   }
 
   @Override
-  public void handOver(Runnable onDone) {
+  public void leaveCluster(Runnable onDone) {
     isLeaving = true;
     controlLoop.execute(
         () -> {
           if (membership == null) {
             onDone.run();
           } else {
-            membership.leaveCluster(() -> controlLoop.schedule(HAND_OVER_MILLIS, onDone));
+            membership.leaveCluster(() -> controlLoop.schedule(LEAVE_DELAY_MILLIS, onDone));
           }
         });
   }
@@ -214,7 +214,7 @@ public final class WaylineNode implements Node {
           .loop()
           .execute(() -> service.refuseCalls(RollbackDetector.ALARM_MESSAGE));
     }
-    handOver(() -> {});
+    leaveCluster(() -> {});
   }
 
   public Counters getCounters() {
@@ -294,7 +294,7 @@ public final class WaylineNode implements Node {
 
               @Override
               public void onRefused(String reason) {
-                handOver(() -> onRefused.accept(reason));
+                leaveCluster(() -> onRefused.accept(reason));
               }
             });
     services.getLast().setHeartbeatHandler(membership::answerHeartbeat);

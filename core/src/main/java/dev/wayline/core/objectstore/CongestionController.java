@@ -105,13 +105,15 @@ final class CongestionController {
     double acceptedRate = sentRate * successCount / resultCount;
     boolean isThrottled = throttledCount > Math.max(1, MAX_THROTTLED_FRACTION * resultCount);
     boolean wasDegraded = isDegraded;
-    boolean hasHalvedInVain = isThrottled && sentRate < seriesRate / 2;
-    if (hasHalvedInVain) {
-      // The factors end a wrong guess, which would make the other loops guess the same.
+    boolean isRateIndependent = isThrottled && sentRate < seriesRate / 2;
+    if (isRateIndependent) {
+      // Half the rate is still throttled, so the cause is probably no rate limit. The loop returns
+      // to less than its best rate: if there is a limit, exceeding it would mislead the other
+      // loops.
       healthyRate = Math.max(0.9 * healthyRate, 0.7 * seriesRate);
     }
     boolean isFailing =
-        hasHalvedInVain
+        isRateIndependent
             || successCount == 0
             || errorCount > Math.max(MIN_RESULT_COUNT, MAX_ERROR_FRACTION * resultCount);
     if (isFailing) {

@@ -44,10 +44,10 @@ public interface Node {
   void addStatusSample(Function<ServerStatus, StatusSample> sampler);
 
   /**
-   * Hands every root over to the other servers. The services keep forwarding calls, so the host
-   * drains its client connections afterwards.
+   * Gives every root to the other servers. The services keep forwarding calls, so the host drains
+   * its client connections afterwards.
    */
-  void handOver(Runnable onDone);
+  void leaveCluster(Runnable onDone);
 
   /** What the host supplies for each loop. */
   record LoopResources(Loop loop, ObjectStore store, PeerTransport peers) {}

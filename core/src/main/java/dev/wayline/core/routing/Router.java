@@ -6,6 +6,7 @@ import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.core.admission.CallScheduler;
 import dev.wayline.core.admission.Demand;
 import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.membership.Owner;
 import dev.wayline.core.membership.SlotLoads;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.metrics.Counters.Counter;
@@ -24,8 +25,8 @@ import dev.wayline.core.proto.QualifiedReceiver;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.MachineFactory;
 import dev.wayline.core.runtime.RootHost;
-import dev.wayline.core.runtime.StateMachine;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +61,7 @@ public final class Router implements CommandSender {
       PeerTransport transport,
       List<Router> routers,
       SlotLoads slotLoads,
-      BiFunction<CommandSender, QueueDirectory, StateMachine.Factory> machines,
+      BiFunction<CommandSender, QueueDirectory, MachineFactory> machines,
       Consumer<String> onUnreachable) {
     this.loop = storage.loop();
     this.storage = storage;
@@ -117,7 +118,7 @@ public final class Router implements CommandSender {
 
   @Override
   public int getLoopCount() {
-    return view.owners().stream().mapToInt(View.Owner::loopCount).sum();
+    return view.owners().stream().mapToInt(Owner::loopCount).sum();
   }
 
   @Override
@@ -127,7 +128,7 @@ public final class Router implements CommandSender {
 
   @Override
   public String getOwnerAddress(RootId root) {
-    View.Owner owner = view.placement().findOwner(root);
+    Owner owner = view.placement().findOwner(root);
     return owner == null ? "" : owner.address();
   }
 
@@ -167,7 +168,7 @@ public final class Router implements CommandSender {
 
   // A local call always passes through a task, so a state machine is never entered recursively.
   private void routeCall(Call call) {
-    View.Owner owner = view.placement().findOwner(call.getRootId());
+    Owner owner = view.placement().findOwner(call.getRootId());
     if (!call.isLive()) {
       call.startDeadlineTimer();
     } else if (owner != null && owner.address().equals(address)) {

@@ -49,6 +49,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
 
   private final RootId id;
   private final LoopContext context;
+  private final MachineFactory machines;
   private final BiConsumer<Committer, List<Call>> onClosed;
   private final Storage storage;
   private final Loop loop;
@@ -58,8 +59,11 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   /** The calls without a confirmed reply, in order of arrival. */
   private final Set<Call> openCalls = new LinkedHashSet<>(4);
 
-  /** The batch being written, after those whose tags were only predicted. */
-  private final List<Batch> unconfirmedBatches = new ArrayList<>();
+  /**
+   * The waiters of the version being written, after those of versions whose tags were only
+   * predicted.
+   */
+  private final List<CommitWaiters> unconfirmedWaiters = new ArrayList<>();
 
   private @Nullable Root root;
   private @Nullable Root discardedRoot;
@@ -67,7 +71,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private Phase phase = Phase.LOADING;
   private Cancellable activity = Cancellable.NONE;
   private Cancellable retirementTimer = Cancellable.NONE;
-  private @Nullable HandOffTimer handOffs;
+  private @Nullable LingerTimer lingerTimer;
   private @Nullable MemoryWait memoryWait;
   private boolean isCommitRequested;
   private boolean isRetiring;
@@ -90,9 +94,14 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   }
 
   /** Creates a committer that passes its unanswered calls to {@code onClosed} at its end. */
-  Committer(RootId id, LoopContext context, BiConsumer<Committer, List<Call>> onClosed) {
+  Committer(
+      RootId id,
+      LoopContext context,
+      MachineFactory machines,
+      BiConsumer<Committer, List<Call>> onClosed) {
     this.id = id;
     this.context = context;
+    this.machines = machines;
     this.onClosed = onClosed;
     this.storage = context.storage();
     this.loop = storage.loop();
@@ -118,7 +127,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     if (root != null) {
       root.applyCall(call);
     }
-    if (handOffs != null && handOffs.recordCall(call) && phase == Phase.LINGERING) {
+    if (lingerTimer != null && lingerTimer.recordCall(call) && phase == Phase.LINGERING) {
       activity.cancel();
       becomeReady();
     }
@@ -160,7 +169,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     isCommitRequested = true;
     if (phase == Phase.READY) {
       phase = Phase.SCHEDULED;
-      loop.execute(this::commitBatch);
+      loop.execute(this::startCommit);
     }
   }
 
@@ -266,6 +275,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
         new RootLoader(
             id,
             storage,
+            machines,
             version -> new Root(id, context, this, stalls, version),
             this::onLoaded,
             this::onLoadFailure);
@@ -278,7 +288,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     root = loaded;
     precondition = loadedPrecondition;
     recordSequence(loaded.getTerm() - 1);
-    loaded.start(discardedRoot);
+    loaded.start(discardedRoot, machines::createMachine);
     discardedRoot = null;
     // Only the state machines know the memory that batches of deliveries reserve.
     if (!storage.hasMemoryFor(id, 0)) {
@@ -332,7 +342,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     }
   }
 
-  private void commitBatch() {
+  private void startCommit() {
     if (phase != Phase.SCHEDULED) {
       return;
     }
@@ -354,7 +364,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     isCommitRequested = false;
     uncommittedBytes = 0;
     rootBytes = commit.body().size();
-    unconfirmedBatches.add(commit.batch());
+    unconfirmedWaiters.add(commit.waiters());
 
     long startMillis = loop.getMonotonicMillis();
     stalls.recordCommitStart(startMillis);
@@ -382,7 +392,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     activity = writer;
     // Shared roots are few, and a renewal that arrives during a write must wait for it.
     writer.start(
-        precondition, id.isSingleKey() ? getPriority(commit.batch().calls) : Priority.RENEWAL);
+        precondition, id.isSingleKey() ? getPriority(commit.waiters().calls) : Priority.RENEWAL);
     current.getCompactor().onCommit(rootBytes);
   }
 
@@ -393,26 +403,26 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     Root current = requireNonNull(root);
     current.markConfirmed();
     String expectedReleaseKey = null;
-    List<Batch> batches = List.copyOf(unconfirmedBatches);
-    unconfirmedBatches.clear();
-    for (Batch batch : batches) {
-      if (!batch.calls.isEmpty()) {
+    List<CommitWaiters> confirmedWaiters = List.copyOf(unconfirmedWaiters);
+    unconfirmedWaiters.clear();
+    for (CommitWaiters waiters : confirmedWaiters) {
+      if (!waiters.calls.isEmpty()) {
         eviction.recordReply();
       }
-      if (batch.expectedReleaseKey != null) {
-        expectedReleaseKey = batch.expectedReleaseKey;
+      if (waiters.expectedReleaseKey != null) {
+        expectedReleaseKey = waiters.expectedReleaseKey;
       }
-      batch.calls.forEach(openCalls::remove);
-      batch.actions.forEach(current.getScope()::runTask);
+      waiters.calls.forEach(openCalls::remove);
+      waiters.actions.forEach(current.getScope()::runTask);
     }
     if (current.getScope().isClosed()) {
       return;
     }
-    if (handOffs == null && expectedReleaseKey != null) {
-      handOffs = new HandOffTimer(loop);
+    if (lingerTimer == null && expectedReleaseKey != null) {
+      lingerTimer = new LingerTimer(loop);
     }
     long lingerMillis =
-        handOffs == null ? 0 : handOffs.startLinger(expectedReleaseKey, writeMillis);
+        lingerTimer == null ? 0 : lingerTimer.startLinger(expectedReleaseKey, writeMillis);
     if (id.kind() == RootRef.Kind.QUEUE) {
       // Partitions would otherwise take the writes that a throttling store leaves for keys.
       lingerMillis = storage.store().getBatchDelayMillis();
@@ -465,7 +475,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
       root = null;
     }
     isCommitRequested = false;
-    unconfirmedBatches.clear();
+    unconfirmedWaiters.clear();
     openCalls.forEach(call -> call.markReturned(true));
   }
 

@@ -8,7 +8,6 @@ import dev.wayline.core.table.BlockCache;
 record LoopContext(
     Storage storage,
     Format format,
-    StateMachine.Factory machines,
     ServiceClock serviceClock,
     KnownVersions knownVersions,
     BlockCache blockCache,

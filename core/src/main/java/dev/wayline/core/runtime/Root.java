@@ -25,6 +25,7 @@ import dev.wayline.core.table.RootContent;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.Table;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ public final class Root {
   private final ExpiryTimer expiryTimer;
   private final long term;
   private StateMachine machine = _ -> {};
-  private Batch batch = new Batch();
+  private CommitWaiters waiters = new CommitWaiters();
   private long committedChangeCount;
   private long confirmedChangeCount;
   private boolean isStarted;
@@ -70,7 +71,7 @@ public final class Root {
   }
 
   /** A version that is ready to be written. */
-  record Commit(long sequence, ByteString body, Batch batch) {}
+  record Commit(long sequence, ByteString body, CommitWaiters waiters) {}
 
   Root(RootId id, LoopContext context, Writer writer, RootStalls stalls, RootVersion version) {
     Storage storage = context.storage();
@@ -174,8 +175,8 @@ public final class Root {
   public void confirmReply(Call call, Runnable finishCall) {
     call.clearWaitListener();
     call.markInFlight();
-    batch.calls.add(call);
-    batch.actions.add(finishCall);
+    waiters.calls.add(call);
+    waiters.actions.add(finishCall);
     requestCommit();
   }
 
@@ -190,7 +191,7 @@ public final class Root {
 
   /** Commits the present content, and then runs {@code action}. */
   public void afterCommit(Runnable action) {
-    batch.actions.add(action);
+    waiters.actions.add(action);
     requestCommit();
   }
 
@@ -212,7 +213,7 @@ public final class Root {
    * Delays the commit after the next one briefly, so that it can include a release of {@code key}.
    */
   public void expectRelease(String key) {
-    batch.expectedReleaseKey = key;
+    waiters.expectedReleaseKey = key;
   }
 
   /** Stores a lease under a new revision, and returns the monotonic time at which it ends. */
@@ -228,15 +229,10 @@ public final class Root {
     content.readPayload(payload, Extent.ADAPTIVE, onData, onFailure);
   }
 
-  /** Reads what {@code version} needs besides the root object. */
-  void loadParts(RootVersion version, Runnable onLoaded, Consumer<Failure> onFailure) {
-    Runnable onHalfLoaded = Join.afterTwoCalls(() -> scope.runTask(onLoaded));
-    Consumer<Failure> guarded = scope.guardCallback(onFailure);
-    scope.runTask(
-        () ->
-            new ContentLoader(content, getStorage(), scope, guarded, writer::awaitMemory)
-                .start(version.getRecordLogsList(), onHalfLoaded));
-    scope.runTask(() -> context.machines().upgradeRoot(this, version, onHalfLoaded, guarded));
+  /** Reads the resident rows and the request records of {@code version}. */
+  void loadContent(RootVersion version, Runnable onLoaded, Consumer<Failure> onFailure) {
+    new ContentLoader(content, getStorage(), scope, onFailure, writer::awaitMemory)
+        .start(version.getRecordLogsList(), onLoaded);
   }
 
   /** Moves the inline rows of a root that is being upgraded to a segment, if the store allows. */
@@ -250,7 +246,7 @@ public final class Root {
     }
   }
 
-  void start(@Nullable Root previous) {
+  void start(@Nullable Root previous, Function<Root, StateMachine> createMachine) {
     isStarted = true;
     if (previous != null) {
       getTable().inheritExpiries(previous.getTable(), clock.getLeadMillis(previous.clock));
@@ -258,11 +254,7 @@ public final class Root {
     expiryTimer.start();
     committedChangeCount = getTable().getChangeCount();
     confirmedChangeCount = committedChangeCount;
-    machine = context.machines().createMachine(this);
-  }
-
-  RootContent getContent() {
-    return content;
+    machine = createMachine.apply(this);
   }
 
   StateMachine getMachine() {
@@ -289,10 +281,10 @@ public final class Root {
     clock.stampVersion(next.version().setCommitId(getLoop().getRandom().nextLong()));
     committedChangeCount = getTable().getChangeCount();
     next.unreferenced()
-        .forEach(object -> batch.actions.add(() -> getStager().deleteObject(object)));
+        .forEach(object -> waiters.actions.add(() -> getStager().deleteObject(object)));
     ByteString body = Envelope.encodeObject(Envelope.Kind.ROOT, next.version().build());
-    Commit commit = new Commit(content.getSequence(), body, batch);
-    batch = new Batch();
+    Commit commit = new Commit(content.getSequence(), body, waiters);
+    waiters = new CommitWaiters();
     return commit;
   }
 

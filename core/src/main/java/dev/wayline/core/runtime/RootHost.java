@@ -41,6 +41,7 @@ public final class RootHost {
 
   private final Storage storage;
   private final LoopContext context;
+  private final MachineFactory machines;
   private final Consumer<Call> rerouter;
 
   private final Map<RootId, Committer> committers = new HashMap<>();
@@ -56,16 +57,16 @@ public final class RootHost {
 
   /** Creates a host that passes the calls of a root that it has given up to {@code rerouter}. */
   public RootHost(
-      Storage storage, Format format, StateMachine.Factory machines, Consumer<Call> rerouter) {
+      Storage storage, Format format, MachineFactory machines, Consumer<Call> rerouter) {
     this.storage = storage;
 
+    this.machines = machines;
     this.rerouter = rerouter;
     long cacheBytes = storage.cacheBytes();
     this.context =
         new LoopContext(
             storage,
             format,
-            machines,
             new ServiceClock(storage.loop(), storage.stalls()),
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
             new BlockCache(cacheBytes / 2),
@@ -84,7 +85,8 @@ public final class RootHost {
     }
     if (committer == null) {
       RootId id = call.getRootId();
-      committer = new Committer(id, context, (closed, calls) -> onClosed(id, closed, calls));
+      committer =
+          new Committer(id, context, machines, (closed, calls) -> onClosed(id, closed, calls));
       committers.put(call.getRootId(), committer);
       committer.start(call.getPriority(), findMoveMillis(id));
     }

@@ -3,7 +3,9 @@ package dev.wayline.core.runtime;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -36,6 +38,7 @@ final class RootLoader implements Cancellable {
 
   private final RootId id;
   private final Storage storage;
+  private final MachineFactory machines;
   private final Function<RootVersion, Root> rootFactory;
   private final BiConsumer<Root, Precondition> onLoaded;
   private final Consumer<Failure> onFailure;
@@ -47,11 +50,13 @@ final class RootLoader implements Cancellable {
   RootLoader(
       RootId id,
       Storage storage,
+      MachineFactory machines,
       Function<RootVersion, Root> rootFactory,
       BiConsumer<Root, Precondition> onLoaded,
       Consumer<Failure> onFailure) {
     this.id = id;
     this.storage = storage;
+    this.machines = machines;
     this.rootFactory = rootFactory;
     this.onLoaded = onLoaded;
     this.onFailure = onFailure;
@@ -124,14 +129,17 @@ final class RootLoader implements Cancellable {
     discardRoot();
     Root root = rootFactory.apply(version);
     loadingRoot = root;
-    root.loadParts(
-        version,
+    Runnable finishLoad =
         () -> {
           loadingRoot = null;
           cancel();
           onLoaded.accept(root, precondition);
-        },
-        this::failLoad);
+        };
+    TaskScope scope = root.getScope();
+    Runnable onHalfLoaded = Join.afterTwoCalls(() -> scope.runTask(finishLoad));
+    Consumer<Failure> fail = scope.guardCallback(this::failLoad);
+    scope.runTask(() -> root.loadContent(version, onHalfLoaded, fail));
+    scope.runTask(() -> machines.upgradeRoot(root, version, onHalfLoaded, fail));
   }
 
   private void failLoad(Failure failure) {

@@ -1,12 +1,9 @@
 package dev.wayline.core.runtime;
 
-import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.RowKey;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -37,12 +34,4 @@ public interface StateMachine {
   }
 
   default void addStatus(ServerStatus.Builder status) {}
-
-  /** Supplies the logic for one loop's roots. */
-  interface Factory {
-    /** Adds the entries of a format 1 {@code version} to the root's table. */
-    void upgradeRoot(Root root, RootVersion version, Runnable onDone, Consumer<Failure> onFailure);
-
-    StateMachine createMachine(Root root);
-  }
 }

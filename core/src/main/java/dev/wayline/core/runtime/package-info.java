@@ -1,4 +1,4 @@
-/** The log-structured root object and its committer, shared by every kind of entity. */
+/** Loads, commits and evicts roots, and runs their state machines, for every kind of entity. */
 @NullMarked
 package dev.wayline.core.runtime;
 

@@ -153,7 +153,7 @@ final class Flush {
 
   /** Returns the payload, unless it stays in its row. */
   private ByteString getMovedData(Row row) {
-    // Such a payload is not much larger than a reference.
+    // A payload of up to 128 bytes, by default, is not much larger than a reference to it.
     int maxKeptBytes = limits.blockBytes() / 256;
     if (row.getSize() <= maxKeptBytes) {
       return ByteString.EMPTY;

@@ -15,9 +15,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
-import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.proto.TaskResult;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
@@ -53,16 +51,6 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
     if (!root.getId().isSingleKey()) {
       verifier.verifyLeases(_ -> true);
     }
-  }
-
-  /** The key is included because an uncommitted task's ID can be reused for another key. */
-  public static RowKey toResultKey(RowKey keyRow, TaskId task) {
-    PartitionRef partition = task.getPartition();
-    return RowKind.TASK_RESULT
-        .toKey()
-        .withDigest(keyRow.getDigest())
-        .withLong(partition.getHigh() + partition.getIndex())
-        .withLong(task.getSequence());
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.proto.TaskResult;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The results of tasks whose leases have ended. Each is committed with its key, handed over to the
  * task's partition, and removed only after the partition has committed it.
  */
-final class TaskResults {
+public final class TaskResults {
   /** A smaller result can wait for the key's next write to be removed. */
   private static final int PROMPT_REMOVAL_BYTES = 32 << 10;
 
@@ -39,6 +40,16 @@ final class TaskResults {
     this.root = root;
     this.sender = sender;
     this.localPartitions = localPartitions;
+  }
+
+  /** The key is included because an uncommitted task's ID can be reused for another key. */
+  public static RowKey toResultKey(RowKey keyRow, TaskId task) {
+    PartitionRef partition = task.getPartition();
+    return RowKind.TASK_RESULT
+        .toKey()
+        .withDigest(keyRow.getDigest())
+        .withLong(partition.getHigh() + partition.getIndex())
+        .withLong(task.getSequence());
   }
 
   void resendAll() {
@@ -54,8 +65,7 @@ final class TaskResults {
 
   /** Returns the entry of a task's result, or the default entry. */
   Entry findResult(RowKey keyRow, TaskId task) {
-    Entry entry =
-        isEmpty() ? null : root.getTable().getResident(TaskKeys.toResultKey(keyRow, task));
+    Entry entry = isEmpty() ? null : root.getTable().getResident(toResultKey(keyRow, task));
     return requireNonNullElse(entry, Entry.getDefaultInstance());
   }
 
@@ -69,7 +79,7 @@ final class TaskResults {
     }
     Entry existing = findResult(keyRow, result.getTask());
     if (TaskRules.replacesResult(existing.getTaskResult(), command == null)) {
-      RowKey rowKey = TaskKeys.toResultKey(keyRow, result.getTask());
+      RowKey rowKey = toResultKey(keyRow, result.getTask());
       pendingCount += existing.hasTaskResult() ? 0 : 1;
       root.getTable()
           .putResident(

@@ -29,7 +29,7 @@ class LatencyMonitorTest {
       counters.addToCounter(Counter.STORE_TIMED_WRITES, 3);
       counters.addToCounter(Counter.STORE_TIMED_WRITE_MILLIS, 3L * latencyMillis);
       counters.addToCounter(Counter.STORE_FAILURES, failureCount);
-      loop.runForMillis(Membership.TICK_MILLIS);
+      loop.runForMillis(LatencyMonitor.TICK_MILLIS);
       monitor.takeSample(0);
     }
   }

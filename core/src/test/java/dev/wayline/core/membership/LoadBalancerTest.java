@@ -16,9 +16,9 @@ class LoadBalancerTest {
   private static final int SLOT_COUNT = 192;
   private static final int LOOP_COUNT = 48;
 
-  private final List<View.Owner> owners =
+  private final List<Owner> owners =
       IntStream.range(10, 22)
-          .mapToObj(index -> new View.Owner("s" + index, "s" + index, View.Owner.FULL_SHARE, 4))
+          .mapToObj(index -> new Owner("s" + index, "s" + index, Owner.FULL_SHARE, 4))
           .toList();
   private final Placement initial =
       Placement.fromTable(SlotTable.getDefaultInstance(), SLOT_COUNT, owners);

@@ -23,14 +23,14 @@ class PlacementTest {
           .mapToObj(index -> new RootId(RootRef.Kind.SHARD, 0, 0, index))
           .toList();
 
-  private final List<View.Owner> owners = new ArrayList<>();
+  private final List<Owner> owners = new ArrayList<>();
   private Placement placement = Placement.EMPTY;
   private int slotCount = SHARDS.size();
 
   @Test
   void onlyTheChangedServersShardsMoveAndServersAndLoopsStayEven() {
     SplittableRandom random = new SplittableRandom(1);
-    setShare(LOCAL_ADDRESS, View.Owner.FULL_SHARE);
+    setShare(LOCAL_ADDRESS, Owner.FULL_SHARE);
     for (int step = 0; step < 2000; step++) {
       Placement before = placement;
       String address = "server-" + random.nextInt(1 + step / 100);
@@ -38,7 +38,7 @@ class PlacementTest {
       if (isLost) {
         reassignSlots();
       } else {
-        setShare(address, View.Owner.FULL_SHARE);
+        setShare(address, Owner.FULL_SHARE);
       }
 
       for (RootId shard : SHARDS) {
@@ -64,7 +64,7 @@ class PlacementTest {
   void partitionsOfOneQueueAreSpreadOut() {
     slotCount = 512;
     for (String address : List.of("a", "b", "c")) {
-      IntStream.rangeClosed(1, View.Owner.FULL_SHARE).forEach(share -> setShare(address, share));
+      IntStream.rangeClosed(1, Owner.FULL_SHARE).forEach(share -> setShare(address, share));
     }
 
     for (int queue = 0; queue < 512; queue++) {
@@ -90,8 +90,8 @@ class PlacementTest {
 
   private void setShare(String address, int share) {
     owners.removeIf(owner -> owner.address().equals(address));
-    owners.add(new View.Owner(address, address, share, LOOP_COUNT));
-    owners.sort(Comparator.comparing(View.Owner::address));
+    owners.add(new Owner(address, address, share, LOOP_COUNT));
+    owners.sort(Comparator.comparing(Owner::address));
     reassignSlots();
   }
 

@@ -1,6 +1,6 @@
 package dev.wayline.core.membership;
 
-import static dev.wayline.core.membership.View.Owner.FULL_SHARE;
+import static dev.wayline.core.membership.Owner.FULL_SHARE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.core.proto.Health;

@@ -33,7 +33,7 @@ import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
-import dev.wayline.core.task.TaskKeys;
+import dev.wayline.core.task.TaskResults;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -357,7 +357,9 @@ final class LayoutConversion {
         root.readFormat1Entries(),
         entry ->
             new Row(
-                entry.hasKey() ? key : TaskKeys.toResultKey(key, entry.getTaskResult().getTask()),
+                entry.hasKey()
+                    ? key
+                    : TaskResults.toResultKey(key, entry.getTaskResult().getTask()),
                 entry));
   }
 

@@ -21,7 +21,7 @@ final class FaultInjector {
     CRASH,
     HOST_FAILURE,
     RULE_EXCEPTION,
-    HAND_OVER,
+    GRACEFUL_STOP,
     PAUSE,
     PAUSE_INSIDE_TASK,
     LOOP_STALL,
@@ -109,7 +109,7 @@ final class FaultInjector {
     verify(
         scheduler.runUntil(
             () -> stoppingProcesses.stream().noneMatch(ServerProcess::isAlive), 60_000),
-        "No progress: a hand-over did not finish");
+        "No progress: a graceful stop did not finish");
     cluster.startAllServers();
   }
 
@@ -127,10 +127,12 @@ final class FaultInjector {
         restartServer(process, durationMillis / 4);
       }
       case RULE_EXCEPTION -> TaskFaults.injectException(process, random);
-      case HAND_OVER -> {
+      case GRACEFUL_STOP -> {
         if (stoppingProcesses.add(process)) {
           Runnable exit = () -> restartServer(process, durationMillis / 4);
-          process.getNode().handOver(() -> scheduler.scheduleMillis(random.nextInt(1000), exit));
+          process
+              .getNode()
+              .leaveCluster(() -> scheduler.scheduleMillis(random.nextInt(1000), exit));
         }
       }
       case PAUSE -> process.pauseForMillis(durationMillis);

@@ -149,7 +149,7 @@ final class FairSchedulingTest {
     assertEmptyDequeueWithinTimeout();
   }
 
-  /** With two keys, no batch has a common key, so every task is set aside by itself. */
+  /** With two keys, no batch has a common key, so every task is blocked by itself. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void freeTaskOvertakesManyTasksOfFewHeldKeys(int keyCount, TestReporter reporter) {

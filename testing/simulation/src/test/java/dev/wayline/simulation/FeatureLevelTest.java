@@ -114,7 +114,7 @@ final class FeatureLevelTest {
   }
 
   private void upgradeServer(ServerProcess process) {
-    process.getNode().handOver(process::kill);
+    process.getNode().leaveCluster(process::kill);
     scheduler.runForMillis(5_000);
     cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.RELEASE_0_3);
     cluster.startAllServers();

@@ -100,8 +100,8 @@ final class OutageTest {
 
   /** After the outage, a write that was sent during it still waits for its timeout. */
   @ParameterizedTest
-  @MethodSource("listHandOvers")
-  void jobsResumeIfTheirRootsMoveWhileWritesAreStalled(int serverIndex, int handOverMillis) {
+  @MethodSource("listGracefulStops")
+  void jobsResumeIfTheirRootsMoveWhileWritesAreStalled(int serverIndex, int stopMillis) {
     ServerProcess server = script.cluster.getProcesses().get(serverIndex);
     List<SuspendingJob> jobs = new ArrayList<>();
     for (String key : KEYS.subList(0, 6)) {
@@ -111,7 +111,7 @@ final class OutageTest {
       script.enqueueMessage(key);
       jobs.add(SuspendingJob.dequeueMessage(script.simulation, QUEUE, 4_000));
     }
-    script.scheduler.scheduleMillis(handOverMillis, () -> server.getNode().handOver(server::kill));
+    script.scheduler.scheduleMillis(stopMillis, () -> server.getNode().leaveCluster(server::kill));
 
     run.injectOutage(Outage.ROOT_WRITES, OUTAGE_MILLIS);
     script.scheduler.runForMillis(8_000);
@@ -204,7 +204,7 @@ final class OutageTest {
                     .map(millis -> Arguments.of(outage, millis)));
   }
 
-  static Stream<Arguments> listHandOvers() {
+  static Stream<Arguments> listGracefulStops() {
     return Stream.of(OUTAGE_MILLIS / 2, OUTAGE_MILLIS - 200, OUTAGE_MILLIS + 50)
         .flatMap(millis -> Stream.of(0, 1, 2).map(index -> Arguments.of(index, millis)));
   }

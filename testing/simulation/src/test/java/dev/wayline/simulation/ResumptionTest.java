@@ -43,7 +43,7 @@ final class ResumptionTest {
 
   enum Stop {
     CRASH,
-    HAND_OVER,
+    GRACEFUL_STOP,
     CRASH_AND_IMMEDIATE_RESTART
   }
 
@@ -149,7 +149,7 @@ final class ResumptionTest {
   private void stopServer(ServerProcess server, Stop stop) {
     switch (stop) {
       case CRASH -> server.kill();
-      case HAND_OVER -> server.getNode().handOver(server::kill);
+      case GRACEFUL_STOP -> server.getNode().leaveCluster(server::kill);
       case CRASH_AND_IMMEDIATE_RESTART -> {
         server.kill();
         script.cluster.startAllServers();

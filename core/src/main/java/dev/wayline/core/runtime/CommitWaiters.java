@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What waits for one version of a root to be committed. */
-final class Batch {
+final class CommitWaiters {
   final List<Call> calls = new ArrayList<>();
   final List<Runnable> actions = new ArrayList<>();
 

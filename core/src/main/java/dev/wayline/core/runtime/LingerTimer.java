@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how long a root's next write waits for the release of a contended key. A release that
- * just misses a write halves the rate at which the key changes hands.
+ * just misses a write halves the rate at which the key is granted.
  */
-final class HandOffTimer {
+final class LingerTimer {
   private static final long MAX_HOLD_MILLIS = 60;
 
   private final Loop loop;
@@ -18,7 +18,7 @@ final class HandOffTimer {
   /** From the last grant to its release, if that came before the next write had ended. */
   private long holdMillis;
 
-  HandOffTimer(Loop loop) {
+  LingerTimer(Loop loop) {
     this.loop = loop;
   }
 
