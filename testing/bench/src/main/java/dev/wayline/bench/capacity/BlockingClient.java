@@ -1,6 +1,7 @@
 package dev.wayline.bench.capacity;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
@@ -31,6 +32,10 @@ import java.util.stream.Stream;
 final class BlockingClient implements AutoCloseable {
   private static final long REFUSAL_TIMEOUT_MILLIS = 1000;
   private static final long SEND_MILLIS = 100;
+
+  /** A refused call ends as UNAVAILABLE if its last attempt has too little time. */
+  private static final ImmutableSet<FailureCode> NOT_APPLIED =
+      ImmutableSet.of(FailureCode.OVERLOADED, FailureCode.UNAVAILABLE);
 
   private final List<ExchangeClient> clients;
   private final LongAdder overloadedCount = new LongAdder();
@@ -141,7 +146,7 @@ final class BlockingClient implements AutoCloseable {
     Reply reply;
     do {
       reply = selectClient().send(newAcquire(key, ttlMillis).build()).join();
-    } while (isOverloaded(reply.response())
+    } while (NOT_APPLIED.contains(reply.response().getFailure().getCode())
         && stopwatch.elapsed().toMillis() < 2L * Limits.DEDUPLICATION_WINDOW_MILLIS);
     return reply.toOutcome().getOrThrow().getAcquire().getToken();
   }
