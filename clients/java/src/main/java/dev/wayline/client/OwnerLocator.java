@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class OwnerLocator {
   private static final int MAX_RECEIPT_COUNT = 16_384;
 
+  /** With fewer partitions for each server, their loads would differ too much. */
+  private static final int MIN_PARTITIONS_PER_SERVER = 2;
+
   /** Receipts are opaque, so each one's position is recorded at its delivery. Oldest first. */
   private final Map<String, Long> receiptPositions = new LinkedHashMap<>();
 
@@ -37,11 +41,34 @@ final class OwnerLocator {
         table.getSlotOwnersCount() == 0 || isForFirstPartition(request)
             ? null
             : findPosition(request);
-    if (position == null) {
-      return 0;
+    return position == null ? 0 : getOwnerId(position);
+  }
+
+  /**
+   * Returns a {@code partition_count} that puts a single task into a partition on its key's server,
+   * which saves the task's every forward. A server takes the key's hash modulo the stated count, so
+   * some higher count usually selects such a partition among the queue's {@code partitionCount}.
+   * Unlike a {@code partition}, the count is pinned by the request ID in every library.
+   */
+  int localizeCount(EnqueueRequest request, int partitionCount) {
+    String key = findSingleKey(request);
+    if (key.isEmpty()
+        || table.getPacked()
+        || table.getSlotOwnersCount() == 0
+        || partitionCount < MIN_PARTITIONS_PER_SERVER * table.getOwnerIdsCount()) {
+      return partitionCount;
     }
-    int slot = Math.floorMod(position >> getHashShift(), table.getSlotOwnersCount());
-    return table.getOwnerIds(table.getSlotOwners(slot));
+    ByteBuffer keyDigest = digestName(key);
+    long keyOwnerId = getOwnerId(keyDigest.getLong(0));
+    long firstPosition = hashName(request.getQueue());
+    for (int count = partitionCount; count <= Limits.MAX_PARTITION_COUNT; count++) {
+      long index = selectPartition(keyDigest, count);
+      if (index < partitionCount
+          && getOwnerId(firstPosition + (index << getHashShift())) == keyOwnerId) {
+        return count;
+      }
+    }
+    return partitionCount;
   }
 
   /** Every client of a new queue starts there, and one server cannot take all their calls. */
@@ -96,13 +123,34 @@ final class OwnerLocator {
     if (request.hasPartition()) {
       return findPartitionPosition(request.getQueue(), request.getPartition());
     }
-    boolean isSingleTask =
-        request.getMessagesCount() == 1 && !request.getMessages(0).getKey().isEmpty();
-    return isSingleTask
-            && table.getPacked()
-            && request.getPartitionCount() == table.getSlotOwnersCount()
-        ? hashName(request.getMessages(0).getKey())
-        : null;
+    String key = findSingleKey(request);
+    if (key.isEmpty() || request.getPartitionCount() <= 0) {
+      return null;
+    }
+    if (table.getPacked()) {
+      return request.getPartitionCount() == table.getSlotOwnersCount() ? hashName(key) : null;
+    }
+    return findPartitionPosition(
+        request.getQueue(), selectPartition(digestName(key), request.getPartitionCount()));
+  }
+
+  /** Returns the key of a request with one task whose partition that key decides, or "". */
+  private static String findSingleKey(EnqueueRequest request) {
+    return request.getMessagesCount() == 1
+            && !request.hasPartition()
+            && request.getMessages(0).getUniqueId().isEmpty()
+        ? request.getMessages(0).getKey()
+        : "";
+  }
+
+  /** The servers' function from a key to its first partition in {@code objects}. */
+  private static int selectPartition(ByteBuffer keyDigest, int partitionCount) {
+    return Math.floorMod(keyDigest.getInt(Long.BYTES), partitionCount);
+  }
+
+  private long getOwnerId(long position) {
+    int slot = Math.floorMod(position >> getHashShift(), table.getSlotOwnersCount());
+    return table.getOwnerIds(table.getSlotOwners(slot));
   }
 
   private long findPartitionPosition(String queue, int partition) {
@@ -124,7 +172,11 @@ final class OwnerLocator {
   }
 
   private static long hashName(String name) {
+    return digestName(name).getLong();
+  }
+
+  private static ByteBuffer digestName(String name) {
     byte[] digest = StateTransfers.createDigest().digest(name.getBytes(StandardCharsets.UTF_8));
-    return ByteBuffer.wrap(digest).getLong();
+    return ByteBuffer.wrap(digest);
   }
 }

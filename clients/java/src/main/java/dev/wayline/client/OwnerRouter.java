@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetRoutingTableRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
@@ -54,6 +55,13 @@ final class OwnerRouter {
       }
     }
     return fallback;
+  }
+
+  /** As {@link OwnerLocator#localizeCount}, while this client routes its calls. */
+  int localizeCount(EnqueueRequest request, int partitionCount) {
+    return remainingActiveTicks == 0 || request.getPartitionCount() != 0
+        ? partitionCount
+        : locator.localizeCount(request, partitionCount);
   }
 
   void recordResponse(Request request, Response response) {

@@ -145,7 +145,9 @@ final class RetryingCall implements Call {
               .build();
     }
     if (request.hasEnqueue()) {
-      int partitionCount = dispatcher.partitionCounts.selectCount(originalEnqueue);
+      int partitionCount =
+          dispatcher.router.localizeCount(
+              originalEnqueue, dispatcher.partitionCounts.selectCount(originalEnqueue));
       requestId = PartitionCounts.appendCount(requestId, partitionCount);
       setPartitionCount(partitionCount);
     }

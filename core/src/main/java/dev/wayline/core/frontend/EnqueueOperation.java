@@ -62,6 +62,7 @@ final class EnqueueOperation {
               .setSelector(request.hasPartition() ? request.getPartition() : requestHash)
               .addAllUniqueIds(uniqueIds)
               .setIsUnpinned(!isPinned)
+              .setStatedPartitionCount(request.getPartitionCount())
               .setCommonKey(isPinned ? "" : Runs.findCommonKey(request.getMessagesList()))
               .build();
     }

@@ -36,6 +36,9 @@ final class Claimer {
   /** Bounds the time for which the acquisitions of a {@code next} delay its call's reply. */
   private static final long NEXT_TIMEOUT_MILLIS = 300;
 
+  /** The reserve is the acquisition window divided by this, which lasts about 150 ms. */
+  private static final int RESERVE_DIVISOR = 4;
+
   private final Partition partition;
   private final Root root;
   private final KeyClient keys;
@@ -50,6 +53,7 @@ final class Claimer {
 
   private int openPrefetchCount;
   private int delayedRetryCount;
+  private boolean isReserving;
 
   /** Is told how an attempt has ended. */
   interface Listener extends Lane.Listener {
@@ -93,11 +97,6 @@ final class Claimer {
     return acquirer.isThrottled() && backlog.getReturnedCount() == 0;
   }
 
-  /** Returns how many waiting consumers the partition can start to serve at once. */
-  int getMaxConcurrency() {
-    return acquirer.isThrottled() ? acquirer.getWindowSize() : Integer.MAX_VALUE;
-  }
-
   boolean isIdle() {
     return acquirer.isIdle() && openPrefetchCount == 0;
   }
@@ -118,7 +117,40 @@ final class Claimer {
    * once a dequeue can claim it without a store request.
    */
   void prefetchTasks() {
-    int depth = prefetchDepth.computeDepth(root.getLoop().getMonotonicMillis());
+    prefetchUpTo(prefetchDepth.computeDepth(root.getLoop().getMonotonicMillis()));
+  }
+
+  /**
+   * Starts to keep prefetched tasks for {@code next} calls like this one. On saturated servers,
+   * each worker would otherwise get an empty {@code next}, and need a second call for each task.
+   */
+  void startReserving(Command.Dequeue next) {
+    isReserving = true;
+    setExpectedDequeue(next);
+  }
+
+  void stopReserving() {
+    isReserving = false;
+  }
+
+  boolean isReserving() {
+    return isReserving;
+  }
+
+  /** Returns whether a dequeue that is not a {@code next} must leave the prefetched tasks. */
+  boolean needsReserve() {
+    return isReserving && backlog.getReturnedCount() <= acquirer.getWindowSize() / RESERVE_DIVISOR;
+  }
+
+  /** Uses the whole acquisition window for the reserve, which ends unless that fills the window. */
+  void refillReserve() {
+    if (isReserving) {
+      prefetchUpTo(AcquisitionWindow.MAX_SIZE);
+      isReserving = acquirer.isThrottled();
+    }
+  }
+
+  private void prefetchUpTo(int depth) {
     // An open prefetch counts as half, so the lead grows while a busy cluster answers slowly.
     while (Math.ceilDiv(openPrefetchCount, 2) + backlog.getReturnedCount() < depth
         && !acquirer.isThrottled()
@@ -318,8 +350,11 @@ final class Claimer {
   private void recordDemand(Command.Dequeue dequeue, List<Entry> claimedRows) {
     if (dequeue.getIsNext() && MessageRules.isTask(claimedRows.getFirst())) {
       prefetchDepth.recordTasks(claimedRows.size(), root.getLoop().getMonotonicMillis());
-      expectedDequeue =
-          Command.Dequeue.newBuilder().setVisibilityMs(dequeue.getVisibilityMs()).build();
+      setExpectedDequeue(dequeue);
     }
+  }
+
+  private void setExpectedDequeue(Command.Dequeue next) {
+    expectedDequeue = Command.Dequeue.newBuilder().setVisibilityMs(next.getVisibilityMs()).build();
   }
 }

@@ -36,6 +36,9 @@ final class ConsumerQueue implements Claimer.Listener {
 
   private static final long PAUSE_MILLIS = 20;
 
+  /** A consumer that waits this long for the acquisition window shows a sustained overload. */
+  private static final long SATURATION_MILLIS = 2000;
+
   final Backlog backlog;
   final Claimer claimer;
   private final DequeueResponder responder;
@@ -56,6 +59,10 @@ final class ConsumerQueue implements Claimer.Listener {
 
   private final ForcedTransfers forcedTransfers = new ForcedTransfers();
   private long lastClaimMillis = Long.MIN_VALUE;
+
+  /** Since when consumers have waited for the acquisition window, or {@link Long#MAX_VALUE}. */
+  private long throttleStartMillis = Long.MAX_VALUE;
+
   private boolean isDispatchScheduled;
 
   private boolean isPaused;
@@ -96,6 +103,11 @@ final class ConsumerQueue implements Claimer.Listener {
     } else {
       root.afterCommit(() -> reportAvailableCount(call));
     }
+  }
+
+  /** Returns whether consumers wait for key acquisitions to start, and not for messages. */
+  boolean isThrottled() {
+    return throttleStartMillis != Long.MAX_VALUE && !waiters.isEmpty();
   }
 
   int getWaiterCount() {
@@ -165,6 +177,9 @@ final class ConsumerQueue implements Claimer.Listener {
     if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
       responder.refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     } else if (isNextWithoutMessages(call)) {
+      if (isSaturated()) {
+        claimer.startReserving(call.getCommand().getDequeue());
+      }
       endNext(call, mayDeliver());
     } else if (replaceEarlierAttempt(call)) {
       addWaiter(call);
@@ -266,6 +281,16 @@ final class ConsumerQueue implements Claimer.Listener {
         && !waiters.containsKey(getRequestHash(call));
   }
 
+  /** A consumer that was idle before the throttling began shows only a burst. */
+  private boolean isSaturated() {
+    if (!isThrottled()) {
+      return false;
+    }
+    long nowMillis = root.getLoop().getMonotonicMillis();
+    int waitMillis = getFirstWaiter().getMillisUntil(nowMillis);
+    return waitMillis > SATURATION_MILLIS && waitMillis < nowMillis - throttleStartMillis;
+  }
+
   /** Returns false if {@code call} is itself the earlier attempt. */
   private boolean replaceEarlierAttempt(Call call) {
     Call other = waiters.get(getRequestHash(call));
@@ -281,9 +306,10 @@ final class ConsumerQueue implements Claimer.Listener {
 
   private void addWaiter(Call call) {
     Command command = call.getCommand();
-    // A `next` that shares its call's commit goes first, which saves its consumer a dequeue call.
-    // Any other goes last, so that it does not delay its call while an idle consumer waits.
-    if (command.getDequeue().hasAfterRequest()) {
+    // A `next` that shares its call's commit, or has a reserved task, goes first, which saves a
+    // dequeue call. Any other goes last, so that it delays no call while an idle consumer waits.
+    if (command.getDequeue().hasAfterRequest()
+        || (command.getDequeue().getIsNext() && claimer.isReserving())) {
       waiters.putFirst(getRequestHash(call), call);
     } else {
       waiters.put(getRequestHash(call), call);
@@ -371,7 +397,7 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   private void endNext(Call call, boolean mayDeliver) {
-    if (speculations.tryDeferCall(call, backlog.blocked, () -> queueOrAnswerCall(call))) {
+    if (speculations.tryDeferCall(call, backlog, () -> queueOrAnswerCall(call))) {
       return;
     }
     if (mayDeliver || partition.getQueue().getPartitionCount() <= 1) {
@@ -413,6 +439,7 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   private void serveWaiters() {
+    claimer.refillReserve();
     while (!waiters.isEmpty()) {
       Call call = getFirstWaiter();
       if (!call.isLive()) {
@@ -425,16 +452,22 @@ final class ConsumerQueue implements Claimer.Listener {
         responder.refuseCall(pollWaiter(), "the server's memory limit for deliveries");
         continue;
       }
-      if (claimer.isThrottled()) {
+      if (claimer.isThrottled()
+          || (!call.getCommand().getDequeue().getIsNext() && claimer.needsReserve())) {
+        throttleStartMillis = Math.min(throttleStartMillis, root.getLoop().getMonotonicMillis());
         pauseDispatch();
         return;
       }
       List<TakenMessage> messages =
           backlog.takeMessages(call.getCommand().getDequeue().getMaxMessages());
       if (messages.isEmpty()) {
-        return;
+        break;
       }
       claimer.startDelivery(pollWaiter(), messages).run();
+    }
+    claimer.stopReserving();
+    if (waiters.isEmpty() || !backlog.isLoading()) {
+      throttleStartMillis = Long.MAX_VALUE;
     }
   }
 

@@ -43,11 +43,14 @@ final class Coordinator {
     long pollNumber;
     boolean isPolled;
 
-    /** Consumers have been sent to it since it reported {@code load}. */
-    boolean isSupplied;
+    /** The consumers that were sent to it, and that {@code load} may not include yet. */
+    int arrivingCount;
+
+    /** When those consumers should have arrived. */
+    long arrivalMillis;
 
     PartitionLoad getLoadToMatch() {
-      return isSupplied ? PartitionLoad.getDefaultInstance() : load;
+      return arrivingCount > 0 ? MatchingRules.UNMATCHED_LOAD : load;
     }
   }
 
@@ -77,6 +80,7 @@ final class Coordinator {
     if (isRunning() || sizer.isOversized()) {
       members.forEach(member -> member.isPolled = false);
       wakeFor(0);
+      scheduleMatch();
     }
   }
 
@@ -116,6 +120,7 @@ final class Coordinator {
     applyMoves(moves);
     isTicking =
         sizer.isOversized()
+            || sizer.isUndersized()
             || !moves.isEmpty()
             || loads.stream()
                 .anyMatch(load -> load.getWorkPerSecond() + load.getDequeuesPerSecond() != 0);
@@ -161,18 +166,22 @@ final class Coordinator {
         partition.getRoutes().getRoot(index),
         Command.newBuilder()
             .setAwaitLoad(poll)
-            .setWaitMs(member.isSupplied ? 0 : Limits.MAX_WAIT_MILLIS),
+            .setWaitMs(member.arrivingCount > 0 ? 0 : Limits.MAX_WAIT_MILLIS),
         reply -> {
           if (pollNumber == member.pollNumber) {
             member.isPolled = false;
             member.load = reply.getLoad();
-            member.isSupplied = false;
+            if (root.getClockMillis() >= member.arrivalMillis) {
+              member.arrivingCount = 0;
+            }
 
             if (member.load.getHasDeliveries() && member.load.getDequeuesPerSecond() > 0) {
               member.lastDeliveryMillis = root.getClockMillis();
             }
             if (reply.hasFailure()) {
               pollLater(index, member, LoadReporter.WINDOW_MILLIS);
+            } else if (member.arrivingCount > 0) {
+              pollLater(index, member, TRANSFER_MILLIS);
             }
             scheduleMatch();
           }
@@ -214,6 +223,7 @@ final class Coordinator {
       applyMoves(
           MatchingRules.moveIdleConsumers(
               PriorityMatchingRules.hideLowerPriorities(loads),
+              members.stream().mapToInt(member -> member.arrivingCount).sum(),
               partition.getQueue().getPartitionCount()));
       pollMembers();
     }
@@ -230,7 +240,9 @@ final class Coordinator {
         Member target = members.get(transfer.getTargetPartition());
         int idleCount = source.load.getIdleConsumerCount() - transfer.getConsumerCount();
         source.load = source.load.toBuilder().setIdleConsumerCount(idleCount).build();
-        target.isSupplied = true;
+        target.arrivingCount += transfer.getConsumerCount();
+        // A saturated partition accepts about one consumer a millisecond.
+        target.arrivalMillis = root.getClockMillis() + target.arrivingCount;
         pollLater(transfer.getTargetPartition(), target, TRANSFER_MILLIS);
       }
     }

@@ -34,7 +34,10 @@ final class EnqueueRules {
       Command.Enqueue enqueue) {
     QueueEntry queue = routes.entry();
     // A request that was routed by an old partition count would add to the overload.
-    boolean isMovable = enqueue.getIsUnpinned() || !enqueue.getCommonKey().isEmpty();
+    boolean isMovable =
+        enqueue.getCommonKey().isEmpty()
+            ? enqueue.getIsUnpinned()
+            : enqueue.getStatedPartitionCount() < queue.getPartitionCount();
     if (isRetired(queue, partitionIndex) || (isMovable && isOverloaded)) {
       int targetIndex =
           routes.selectIndex(

@@ -45,6 +45,7 @@ final class LoadReporter {
   private long nextWakeMillis;
 
   private int batchSize;
+  private boolean consumersStay;
   private boolean isCheckScheduled;
 
   LoadReporter(Partition partition, ConsumerQueue consumers, QueueSizer sizer) {
@@ -86,7 +87,8 @@ final class LoadReporter {
     dequeueCount++;
     batchSize = dequeue.getMaxMessages();
     // A consumer that names no partition does not return here.
-    if (!dequeue.getFollowsRedirects()) {
+    consumersStay = !dequeue.getFollowsRedirects();
+    if (consumersStay) {
       lastDequeueMillis = root.getClockMillis();
     }
   }
@@ -192,6 +194,7 @@ final class LoadReporter {
     PartitionLoad.Builder load =
         rates.toBuilder()
             .setBatchSize(batchSize)
+            .setConsumersStay(consumersStay)
             .setHasDeliveries(consumers.hasDeliveriesSince(nowMillis - WINDOW_MILLIS))
             .setBacklogCount(lanes.countWaiting())
             .setHasTaskBacklog(lanes.hasTasks());
@@ -204,12 +207,11 @@ final class LoadReporter {
           .setTopPriorityCount(
               Math.clamp(lanes.countReady(top) - servedCount, 0, Integer.MAX_VALUE));
     }
+    if (consumers.isThrottled()) {
+      return load.setIsThrottled(true).setIdleConsumerCount(consumers.getWaiterCount()).build();
+    }
     long deliverableCount = consumers.backlog.countDeliverable();
     long neededCount = Math.ceilDiv(deliverableCount, Math.max(1, batchSize));
-    // Consumers that wait for key acquisitions would be served sooner by another partition.
-    if (consumers.getWaiterCount() > consumers.claimer.getMaxConcurrency()) {
-      neededCount = Math.min(neededCount, consumers.claimer.getMaxConcurrency());
-    }
     long expectedCount =
         nowMillis - lastDequeueMillis < RETURN_MILLIS
             ? rates.getDequeuesPerSecond() * RETURN_MILLIS / 1000

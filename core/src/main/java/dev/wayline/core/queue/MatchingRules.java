@@ -22,6 +22,10 @@ final class MatchingRules {
   /** A transfer of busy consumers takes the source's dequeues of this fraction of a second. */
   private static final int FORCED_DIVISOR = 16;
 
+  /** The load of a partition that is neither a source nor a target. */
+  static final PartitionLoad UNMATCHED_LOAD =
+      PartitionLoad.newBuilder().setIsThrottled(true).build();
+
   private MatchingRules() {}
 
   /** A transfer, and the partition that performs it. */
@@ -40,28 +44,37 @@ final class MatchingRules {
 
   /**
    * Sends idle consumers to the partitions with unserved messages or, if there are none, to those
-   * that are about to run out of consumers. Each gets at least an even share of the idle consumers
-   * over {@code activeCount} partitions. A source keeps such a share or half of its own, since the
-   * loads are already outdated.
+   * that are about to run out of consumers, or would in a burst. Each gets at least an even share
+   * of the idle consumers over {@code activeCount} partitions. A source keeps such a share or half
+   * of its own, since the loads are already outdated.
+   *
+   * @param arrivingCount the idle consumers that are between two partitions
    */
-  static List<Move> moveIdleConsumers(List<PartitionLoad> loads, int activeCount) {
+  static List<Move> moveIdleConsumers(
+      List<PartitionLoad> loads, int arrivingCount, int activeCount) {
     int evenCount =
-        loads.stream().mapToInt(PartitionLoad::getIdleConsumerCount).sum() / activeCount;
+        (arrivingCount + loads.stream().mapToInt(PartitionLoad::getIdleConsumerCount).sum())
+            / activeCount;
     int batchSize = getBatchSize(loads);
     boolean isAllServed = loads.stream().allMatch(load -> load.getUnservedCount() == 0);
+    boolean isLargeFleet =
+        evenCount >= AcquisitionWindow.MAX_SIZE / 2
+            && loads.stream().anyMatch(PartitionLoad::getConsumersStay);
     int[] neededCounts = new int[loads.size()];
     int[] spareCounts = new int[loads.size()];
     for (int index = 0; index < loads.size(); index++) {
       PartitionLoad load = loads.get(index);
       int idleCount = load.getIdleConsumerCount();
-      if (load.getUnservedCount() > 0) {
+      if (load.getIsThrottled()) {
+        spareCounts[index] = Math.max(0, idleCount - evenCount);
+      } else if (load.getUnservedCount() > 0) {
         // More consumers than a partition serves at once would only have to move again.
         int usefulCount =
             Math.min(Math.ceilDiv(load.getUnservedCount(), batchSize), AcquisitionWindow.MAX_SIZE);
         neededCounts[index] = Math.max(evenCount, usefulCount);
       } else if (isAllServed
           && index < activeCount
-          && load.getWorkPerSecond() > 0
+          && (load.getWorkPerSecond() > 0 || isLargeFleet)
           && idleCount < evenCount / 2) {
         neededCounts[index] = evenCount - idleCount;
       } else {

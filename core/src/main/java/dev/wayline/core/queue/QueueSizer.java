@@ -56,6 +56,12 @@ final class QueueSizer {
     return queue.getSpan() > (queue.getDeleted() ? 0 : partition.getRoutes().getMinCount());
   }
 
+  /** Returns whether the last tick has asked for growth, which the next one must confirm. */
+  boolean isUndersized() {
+    return !partition.getQueue().getDeleted()
+        && previousNeededCount > partition.getQueue().getPartitionCount();
+  }
+
   void onQueueChanged() {
     nextCloseMillis = 0;
     closeDelayMillis = MIN_CLOSE_DELAY_MILLIS;

@@ -84,7 +84,15 @@ final class SizingRules {
         Math.max(
             countForBacklog,
             arrivalCount > count ? countForArrivals : Math.min(count, countForArrivals));
-    long usefulCount = Math.min(neededCount, (long) PARTITIONS_PER_LOOP * loopCount);
+    // An idle fleet spreads ahead of its next burst, in which each move would cost scarce CPU time.
+    double stayingCount =
+        sum.applyAsDouble(load -> load.getConsumersStay() ? load.getIdleConsumerCount() : 0);
+    long countForConsumers =
+        routes.isPacked()
+            ? 0
+            : Math.min(loopCount, (long) stayingCount / AcquisitionWindow.MAX_SIZE);
+    long usefulCount =
+        Math.min(Math.max(neededCount, countForConsumers), (long) PARTITIONS_PER_LOOP * loopCount);
     // A partition that is retired with a backlog would get no new consumers.
     return Math.clamp(
         countForBacklog > 1 ? Math.max(count, usefulCount) : usefulCount,

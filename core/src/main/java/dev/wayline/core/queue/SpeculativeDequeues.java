@@ -91,9 +91,9 @@ final class SpeculativeDequeues {
 
   /**
    * Returns whether the completion that {@code call} accompanies will unblock another task of its
-   * key. If so, {@code retry} runs once it has.
+   * key, or one beyond {@code max_in_flight}. If so, {@code retry} runs once it has.
    */
-  boolean tryDeferCall(Call call, BlockedTasks blocked, Runnable retry) {
+  boolean tryDeferCall(Call call, Backlog backlog, Runnable retry) {
     Command.ConcurrentCompletion completion =
         call.getCommand().getDequeue().getConcurrentCompletion();
     Speculation speculation = speculationsByRequestHash.get(completion.getRequestHash());
@@ -101,7 +101,8 @@ final class SpeculativeDequeues {
       return false;
     }
     Entry task = findEndingTask(completion);
-    if (task == null || !blocked.hasTasks(task.getMessage().getKey())) {
+    if (task == null
+        || !(backlog.limit.isEnabled() || backlog.blocked.hasTasks(task.getMessage().getKey()))) {
       return false;
     }
     speculation.onConfirmed = retry;

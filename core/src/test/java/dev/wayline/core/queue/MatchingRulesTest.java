@@ -20,7 +20,7 @@ class MatchingRulesTest {
             .build();
     PartitionLoad behind = PartitionLoad.newBuilder().setUnservedCount(50_000).build();
 
-    assertThat(MatchingRules.moveIdleConsumers(List.of(busy, busy, behind), 3))
+    assertThat(MatchingRules.moveIdleConsumers(List.of(busy, busy, behind), 0, 3))
         .hasSize(2)
         .allMatch(move -> move.transfer().getConsumerCount() <= 175);
   }
@@ -51,6 +51,22 @@ class MatchingRulesTest {
     assertThat(moveIdleConsumers(createIdle(20), createIdle(0))).isEmpty();
     assertThat(moveIdleConsumers(createIdle(20), createUnserved(1)))
         .containsExactly("10 from 0 to 1");
+  }
+
+  @Test
+  void throttledPartitionGetsNoConsumersAndKeepsAnEvenShare() {
+    assertThat(moveIdleConsumers(createThrottled(900), createThrottled(0))).isEmpty();
+    assertThat(moveIdleConsumers(createThrottled(500), createThrottled(400), createUnserved(5000)))
+        .containsExactly("200 from 0 to 2", "100 from 1 to 2");
+  }
+
+  @Test
+  void consumersInTransitCountTowardTheEvenShare() {
+    List<PartitionLoad> loads =
+        List.of(createThrottled(600), MatchingRules.UNMATCHED_LOAD, createUnserved(5000));
+
+    assertThat(describeMoves(MatchingRules.moveIdleConsumers(loads, 900, 3)))
+        .containsExactly("100 from 0 to 2");
   }
 
   @Test
@@ -105,12 +121,19 @@ class MatchingRulesTest {
     return PartitionLoad.newBuilder().setIdleConsumerCount(consumerCount).setBatchSize(1).build();
   }
 
+  private static PartitionLoad createThrottled(int consumerCount) {
+    return createIdle(consumerCount).toBuilder()
+        .setIsThrottled(true)
+        .setWorkPerSecond(5000)
+        .build();
+  }
+
   private static PartitionLoad createUnserved(int messageCount) {
     return PartitionLoad.newBuilder().setUnservedCount(messageCount).build();
   }
 
   private static List<String> moveIdleConsumers(PartitionLoad... loads) {
-    return describeMoves(MatchingRules.moveIdleConsumers(List.of(loads), loads.length));
+    return describeMoves(MatchingRules.moveIdleConsumers(List.of(loads), 0, loads.length));
   }
 
   private static List<String> describeMoves(List<Move> moves) {

@@ -3,17 +3,22 @@ package dev.wayline.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.ExtendRequest;
+import dev.wayline.api.v1.GetRoutingTableRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.client.ClientOptions;
 import dev.wayline.client.WaylineClient;
 import dev.wayline.client.WorkQueue;
 import dev.wayline.cluster.LocalCluster;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.port.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -27,9 +32,7 @@ class OwnerRoutingTest {
   void callsOnKeysAndReceiptsAreNotForwarded(Layout layout) throws Exception {
     try (LocalCluster cluster =
             LocalCluster.newBuilder().setServerCount(3).setLayout(layout).start();
-        WaylineClient client =
-            new WaylineClient(
-                ClientOptions.newBuilder(cluster.getEndpoints()).connectToAllEndpoints().build())) {
+        WaylineClient client = createRoutingClient(cluster)) {
       WorkQueue queue = client.getQueue("jobs");
       List<Delivery> tasks = new ArrayList<>();
       for (int index = 0; index < KEY_COUNT; index++) {
@@ -54,6 +57,58 @@ class OwnerRoutingTest {
 
       assertThat(forwardCount).isZero();
     }
+  }
+
+  @Test
+  void singleTasksGoToPartitionsOnTheServersOfTheirKeys() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.newBuilder().setServerCount(2).setLayout(Layout.OBJECTS).start();
+        WaylineClient client = createRoutingClient(cluster)) {
+      var configure = ConfigureQueueRequest.newBuilder().setQueue("jobs");
+      configure.getSettingsBuilder().setPartitions(32);
+      client.call(Request.newBuilder().setConfigureQueue(configure).build()).getOrThrow();
+
+      // The table takes some ticks to arrive, and changes while the servers' shares rise.
+      long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+      int remoteCount;
+      do {
+        remoteCount = enqueueAndCountRemoteTasks(client);
+      } while (remoteCount > 0 && System.nanoTime() - deadlineNanos < 0);
+
+      assertThat(remoteCount).isZero();
+    }
+  }
+
+  private static int enqueueAndCountRemoteTasks(WaylineClient client) throws InterruptedException {
+    Request tableRequest =
+        Request.newBuilder()
+            .setGetRoutingTable(GetRoutingTableRequest.getDefaultInstance())
+            .build();
+    List<Integer> slotOwners =
+        client.call(tableRequest).getOrThrow().getGetRoutingTable().getSlotOwnersList();
+    int remoteCount = slotOwners.contains(1) ? 0 : KEY_COUNT;
+    for (int index = 0; index < KEY_COUNT; index++) {
+      String key = "key-" + index;
+      var enqueue = EnqueueRequest.newBuilder().setQueue("jobs");
+      enqueue.addMessagesBuilder().setKey(key);
+      String messageId =
+          client
+              .call(Request.newBuilder().setEnqueue(enqueue).build())
+              .getOrThrow()
+              .getEnqueue()
+              .getMessageIds(0);
+      int partitionIndex = Integer.parseInt(messageId.substring(0, messageId.indexOf('-')));
+      int partitionSlot =
+          Math.floorMod((Digests.hashText("jobs").high() >> 1) + partitionIndex, slotOwners.size());
+      int keySlot = Math.floorMod(Digests.hashText(key).high() >> 1, slotOwners.size());
+      remoteCount += slotOwners.get(partitionSlot).equals(slotOwners.get(keySlot)) ? 0 : 1;
+    }
+    return remoteCount;
+  }
+
+  private static WaylineClient createRoutingClient(LocalCluster cluster) {
+    return new WaylineClient(
+        ClientOptions.newBuilder(cluster.getEndpoints()).connectToAllEndpoints().build());
   }
 
   private static long countForwards(WaylineClient client) throws InterruptedException {

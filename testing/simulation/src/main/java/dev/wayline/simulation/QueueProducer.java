@@ -20,7 +20,11 @@ final class QueueProducer {
     EnqueueRequest.Builder request = EnqueueRequest.newBuilder().setQueue(queue);
     switch (random.nextInt(5)) {
       case 0 -> request.setPartition(workload.drawPartition());
-      case 1, 2 -> request.setPartitionCount(partitionCountsByQueue.getOrDefault(queue, 1));
+      // The Java client raises the count, to select a partition on the server of a task's key.
+      case 1, 2 ->
+          request.setPartitionCount(
+              partitionCountsByQueue.getOrDefault(queue, 1)
+                  + (random.drawBoolean(0.25) ? random.nextInt(4) : 0));
       default -> {}
     }
     // Only messages with equal delays and priorities share a run.

@@ -81,6 +81,20 @@ final class JobCycleModelTest {
   }
 
   @Test
+  void idleFleetSpreadsBeforeItsFirstTask() {
+    JobCycleModel model = startModel(Layout.OBJECTS, "--rate 1200 --rate-factor 0");
+    model.measureFigures(5);
+    long redirectCount = model.simulation.cluster.sumCounter(Counter.DEQUEUE_REDIRECTS);
+
+    Map<String, Double> figures = model.measureFigures(20);
+
+    assertThat(figures.get("partitions")).isEqualTo(4);
+    assertThat(redirectCount).isGreaterThan(3000);
+    assertThat(model.simulation.cluster.sumCounter(Counter.DEQUEUE_REDIRECTS))
+        .isEqualTo(redirectCount);
+  }
+
+  @Test
   void batchesMeetTheirKeysAndTheirWorkersOnOneServer() {
     JobCycleModel model =
         startModel(Layout.OBJECTS, "--rate 400 --partition-work 300 --enqueue-batch 50");

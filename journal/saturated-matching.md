@@ -1,0 +1,42 @@
+# Matching on saturated servers
+
+## Problem
+
+Cold servers in `objects` finished 3,000 to 4,000 cycles/s while they answered 12,000 to 18,000 dequeues a second with a hint, in `burst.json` and after a total crash. Each
+transfer is a client's call, so the coordinator used up the CPU time that it was trying to distribute.
+
+It had two causes. A partition whose consumers waited for the acquisition window still reported unserved messages, and asked for more. And transferred consumers took seconds to arrive,
+where the coordinator assumed 200 ms, so it sent them again.
+
+## Attempts
+
+| A throttled partition reports | Result |
+|---|---|
+| Unserved messages, if they outnumber its consumers (before) | Up to 16,000 new workers stay at partition 0 until its backlog ends. Wait p99 of 8 to 14 s for the first 20 s of `stored-night.json` |
+| Consumers beyond one window as idle (5061123) | They circulate: up to 2.0 dequeues a task on the virtual clock, and a fifth less goodput |
+| Those beyond four windows, and no unserved messages while the window is full | No better on real servers. A lagging loop refills its window only every few hundred ms, so it was rarely full when it was measured |
+| **That it is throttled, from the first wait until its last waiter is served** | Chosen. It is no target, and gives up only what exceeds an even share |
+
+A target now takes no part for a millisecond for each consumer that it was sent, and those count toward the even share. In the model of a burst on servers 2.5 times slower, transfers
+end 3.5 s after its start.
+
+I repeated the mistake of [the first top-up](consumer-matching.md): a supplied partition was represented by an empty load, which a new rule took for a shortage. A trace of the
+transfers in the model showed that at once, after a run on real servers had shown only a p99 of 10.7 s.
+
+## Spreading an idle fleet
+
+30,000 idle workers waited at partition 0. A burst then grew the queue to 5, 13 and 24 partitions, and moved most workers twice, on cold servers. Idle consumers now count in the size: a partition for each 1,024,
+up to one for each loop. More would cost the peak about $0.45 per million cycles in writes (calculated). Only consumers that name a partition count, because the others return to partition 0 with each poll, and their transfers cost writes.
+
+## A reserve for `next`
+
+When the servers cannot keep every worker busy, the workers queue, each `next` is empty, and each task takes a second call. After 2 s of that, a partition now uses its window for
+a reserve of tasks that only `next` may take. Waiting dequeues get the excess, in order.
+
+| Virtual clock, three saturated cores, 3,000 workers, seconds 15 to 25 | Cycles/s | Dequeues a task | Wait p50, ms | Gap p99 |
+|---|---|---|---|---|
+| First in, first out | 712, 691 | 0.78, 0.84 | 2,409, 2,580 | 3.5 s |
+| **Reserve after 2 s** | 748, 739 | 0.49, 0.52 | 810, 823 | Up to 20 s |
+| Reserve after 0.3 s | 730, 740 | 0.55, 0.56 | 1,047, 1,106 | Up to 20 s |
+
+The price is that surplus workers stay idle for longer. The delay of 2 s keeps a short burst fair.
