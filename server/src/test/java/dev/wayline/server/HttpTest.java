@@ -7,12 +7,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.AcquireResponse;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
@@ -105,6 +107,25 @@ class HttpTest {
         .isEqualTo(DequeueRequest.newBuilder().setQueue("é+").setOwner("é;/").build());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"+/8=\"", "\"+/8\"", "\"-_8=\"", "\"+\\/8\\u003d\"", " \r\n\t\"+/8=\" "})
+  void acceptsEachFormOfBase64AtAnyPosition(String value) throws Exception {
+    String message = "{\"key\":\"é鍵\",\"body\":" + value + "}";
+    server.callHttp(
+        "POST /v1/queues/q/enqueue",
+        "\uFEFF{\"messages\":[{\"body\":\"\"},"
+            + message
+            + ","
+            + message
+            + ",{\"body\":\"+/8=\"}]}");
+
+    ByteString expected = ByteString.fromHex("fbff");
+    assertThat(node.requests.remove().getEnqueue().getMessagesList())
+        .<Object>extracting(NewMessage::getBody)
+        .containsExactly(ByteString.EMPTY, expected, expected, expected);
+  }
+
   static Stream<Arguments> listInvalidRequests() {
     return Stream.of(
         Arguments.of(ACQUIRE, "{\"key\":", 400, "not valid JSON at line 1"),
@@ -137,6 +158,10 @@ class HttpTest {
             "POST /v1/queues/q/enqueue", "{\"messages\":[{\"body\":\"a b!\"}]}", 400, "base64"),
         Arguments.of("POST /v1/queues/q/complete", "{\"state\":\"hello\"}", 400, "must be base64"),
         Arguments.of("POST /v1/queues/q/purge", "{\"queue\":\"r\"}", 400, "differs"),
+        Arguments.of(
+            "POST /v1/queues/q/complete", "{\"state\":\"eHl6\\\"\"}", 400, "must be base64"),
+        Arguments.of("POST /v1/queues/q/complete", "{\"state\":\"eHl6", 400, "not valid JSON"),
+        Arguments.of("POST /v1/queues/q/complete", "{\"state\":\"", 400, "not valid JSON"),
         Arguments.of("POST /v1/queues/a/b/purge", "", 400, "%2F"),
         Arguments.of("GET /v1/leases/acquire", "", 400, "Use POST"),
         Arguments.of("GET /v1/leases?key=%FF", "", 400, "UTF-8"),

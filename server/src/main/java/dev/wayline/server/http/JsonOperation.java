@@ -56,8 +56,9 @@ final class JsonOperation implements Upload {
   @Override
   public void finish(long arrivalMillis) {
     try {
-      Request request = RequestParser.parseRequest(operation, target, body, memory);
+      byte[] json = body.toByteArray();
       body = ByteString.EMPTY;
+      Request request = RequestParser.parseRequest(operation, target, json, memory);
       call.cancelOnDisconnect(
           call.getGateway()
               .handleRequest(

@@ -9,10 +9,12 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
@@ -20,8 +22,13 @@ import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.http.FieldValues.InvalidFieldException;
 import dev.wayline.server.security.RefusedException;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns an HTTP request's body, query and path into a {@link Request}. It reads JSON in one pass,
@@ -46,25 +53,29 @@ final class RequestParser {
           .build();
 
   private final JsonParser input;
+  private final byte[] body;
   private final RequestMemory memory;
   private final int reservedBytes;
   private int fieldCount;
+  private boolean hasOnlyPlainBase64 = true;
 
-  private RequestParser(JsonParser input, RequestMemory memory, int bodyBytes) {
+  private RequestParser(JsonParser input, byte[] body, RequestMemory memory) {
     this.input = input;
+    this.body = body;
     this.memory = memory;
     // The string that is being read also exists as UTF-16.
-    this.reservedBytes = bodyBytes + Math.min(bodyBytes, MAX_STRING_LENGTH);
+    this.reservedBytes = body.length + Math.min(body.length, MAX_STRING_LENGTH);
   }
 
   /** Combines the fields of {@code body}, which may be empty, with those of the URI. */
   static Request parseRequest(
-      Operation operation, RequestTarget target, ByteString body, RequestMemory memory)
+      Operation operation, RequestTarget target, byte[] body, RequestMemory memory)
       throws RefusedException {
     Message.Builder message = operation.requestPrototype().newBuilderForType();
-    if (!body.isEmpty()) {
+    if (body.length > 0) {
+      boolean hasMark = UnsafeByteOperations.unsafeWrap(body).startsWith(BYTE_ORDER_MARK);
       mergeBody(
-          body.startsWith(BYTE_ORDER_MARK) ? body.substring(BYTE_ORDER_MARK.size()) : body,
+          hasMark ? Arrays.copyOfRange(body, BYTE_ORDER_MARK.size(), body.length) : body,
           message,
           memory);
     }
@@ -114,17 +125,17 @@ final class RequestParser {
     }
   }
 
-  private static void mergeBody(ByteString body, Message.Builder message, RequestMemory memory)
+  private static void mergeBody(byte[] body, Message.Builder message, RequestMemory memory)
       throws RefusedException {
     // Jackson accepts overlong encodings.
-    if (!body.isValidUtf8()) {
+    if (!Utf8.isWellFormed(body)) {
       throw new RefusedException(FailureCode.INVALID_ARGUMENT, "The body is not valid UTF-8.");
     }
-    try (JsonParser input = FACTORY.createParser(body.newInput())) {
+    try (JsonParser input = FACTORY.createParser(body)) {
       if (input.nextToken() != JsonToken.START_OBJECT) {
         throw new InvalidFieldException("it must be a JSON object");
       }
-      new RequestParser(input, memory, body.size()).readFields(message);
+      new RequestParser(input, body, memory).readFields(message);
       if (input.nextToken() != null) {
         throw new JsonParseException(input, "text follows the object");
       }
@@ -199,7 +210,31 @@ final class RequestParser {
     if (!input.currentToken().isScalarValue() || input.hasToken(JsonToken.VALUE_NULL)) {
       throw new InvalidFieldException(field, "a single value", input.getText());
     }
-    return FieldValues.parseScalar(field, input.getText());
+    ByteString data = field.getType() == FieldDescriptor.Type.BYTES ? tryDecodeBase64() : null;
+    return data != null ? data : FieldValues.parseScalar(field, input.getText());
+  }
+
+  /**
+   * Decodes the current string straight from {@link #body}, which saves four copies of it. Returns
+   * null unless it is standard base64 without escapes.
+   */
+  private @Nullable ByteString tryDecodeBase64() {
+    if (!hasOnlyPlainBase64 || !input.hasToken(JsonToken.VALUE_STRING)) {
+      return null;
+    }
+    int start = (int) input.currentTokenLocation().getByteOffset() + 1;
+    int length = Unpooled.wrappedBuffer(body).indexOf(start, body.length, (byte) '"') - start;
+    if (length < 0 || length > MAX_STRING_LENGTH) {
+      return null;
+    }
+    try {
+      return UnsafeByteOperations.unsafeWrap(
+          Base64.getDecoder().decode(ByteBuffer.wrap(body, start, length)));
+    } catch (IllegalArgumentException exception) {
+      // An exception for each of a batch's values would cost more than the copies.
+      hasOnlyPlainBase64 = false;
+      return null;
+    }
   }
 
   private void checkToken(FieldDescriptor field, JsonToken expectedToken, String description)
