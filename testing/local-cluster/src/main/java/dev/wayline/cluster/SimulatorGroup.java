@@ -25,6 +25,9 @@ final class SimulatorGroup {
       jvmFlags.add("-XX:MaxDirectMemorySize=1t");
       // While objects are created, G1's pauses exceed the simulated latency.
       jvmFlags.add("-XX:+UseZGC");
+      // Otherwise each process fills a fifth of the machine's memory before it collects. See
+      // journal/load-generator.md.
+      jvmFlags.add("-XX:ZCollectionIntervalMinor=3");
       jvmFlags.addAll(options.storeJvmFlags);
       processes.add(
           new ChildProcess(
