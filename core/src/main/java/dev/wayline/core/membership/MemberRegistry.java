@@ -1,6 +1,7 @@
 package dev.wayline.core.membership;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.CorruptObjectException;
@@ -40,6 +41,12 @@ final class MemberRegistry {
   private boolean isRegistered;
   private int featureLevel = 1;
 
+  /**
+   * Whether the list was last read in format 1. A paused server of release 0.1.0 may then resume,
+   * and it would keep replacing a list that it cannot read or that lacks its address.
+   */
+  private boolean isFormat1;
+
   MemberRegistry(
       Storage storage,
       Member self,
@@ -74,6 +81,7 @@ final class MemberRegistry {
   }
 
   private boolean acceptRead(GetResult result, int readCount, int conflictCount) {
+    isFormat1 = false;
     if (result instanceof NotFound) {
       updateMembers(Members.getDefaultInstance(), new IfAbsent(), conflictCount);
       return true;
@@ -84,6 +92,7 @@ final class MemberRegistry {
     Members listed;
     try {
       listed = Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser());
+      isFormat1 = Envelope.decodeObject(found.body()).formatVersion() == 1;
     } catch (CorruptObjectException e) {
       if (readCount < MAX_READ_COUNT) {
         return false;
@@ -118,10 +127,12 @@ final class MemberRegistry {
             : 0;
     Members.Builder updated =
         listed.toBuilder()
-            .clearLegacyAddresses()
             .clearMembers()
             .addAllMembers(members.values())
             .setFeatureLevel(Math.max(featureLevel, commonLevel));
+    if (!isFormat1) {
+      updated.clearLegacyAddresses();
+    }
     if (updated.build().equals(listed)) {
       scheduleRefresh();
     } else {
@@ -132,11 +143,12 @@ final class MemberRegistry {
 
   private void writeMembers(
       Members previous, Members members, Precondition precondition, int conflictCount) {
+    ByteString body = Envelope.encodeObject(Envelope.Kind.MEMBERS, members);
     storage
         .store()
         .putObject(
             ObjectNames.MEMBERS,
-            Envelope.encodeObject(Envelope.Kind.MEMBERS, members),
+            isFormat1 ? Envelope.withFormatVersion(body, 1) : body,
             precondition,
             Priority.URGENT,
             (result, _) -> {

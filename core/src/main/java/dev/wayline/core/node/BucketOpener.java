@@ -90,7 +90,9 @@ record BucketOpener(
                 .sendRequest(storage.loop(), transport, address, request, PROBE_MILLIS),
         () -> {
           if (runningAddresses.isEmpty()) {
-            bucket.replaceFormat(format, this::acceptFormat);
+            new Format1Fence(storage, format.getShardCount())
+                .fenceRoots(
+                    () -> bucket.replaceFormat(format, this::acceptFormat), this::openBucket);
             return;
           }
           logger.warn(

@@ -27,6 +27,7 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
   public static final int HEADER_BYTES = 14;
 
   private static final int MAGIC = 0x5741594c;
+  private static final int VERSION_OFFSET = 4;
   private static final int CHECKSUM_OFFSET = 5;
   private static final int CHECKED_OFFSET = 9;
 
@@ -77,6 +78,13 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
     ByteString body = UnsafeByteOperations.unsafeWrap(bytes);
     buffer.putInt(CHECKSUM_OFFSET, Digests.computeCrc32c(body.substring(CHECKED_OFFSET)));
     return body;
+  }
+
+  /** Returns {@code body} with another format version, which its checksum does not cover. */
+  public static ByteString withFormatVersion(ByteString body, int formatVersion) {
+    byte[] bytes = body.toByteArray();
+    bytes[VERSION_OFFSET] = (byte) formatVersion;
+    return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
   public static Envelope decodeObject(ByteString body) throws CorruptObjectException {

@@ -55,8 +55,6 @@ class LargeSegmentTest extends ClusterFixture {
   /** A flush holds 16 MiB of rows, and these tests leave few request records. */
   private static final int MAX_OBJECT_BYTES = 24 << 20;
 
-  private static final int FORMAT_VERSION_OFFSET = 4;
-
   @ParameterizedTest
   @EnumSource
   void blockedTasksAreStoredInBoundedObjects(Layout layout) {
@@ -123,11 +121,8 @@ class LargeSegmentTest extends ClusterFixture {
         cluster.getStoreAccess());
   }
 
-  /** The envelope's checksum does not cover its format version. */
   private static byte[] convertToFormat1(ByteString envelope) {
-    byte[] bytes = envelope.toByteArray();
-    bytes[FORMAT_VERSION_OFFSET] = 1;
-    return bytes;
+    return Envelope.withFormatVersion(envelope, 1).toByteArray();
   }
 
   private void acknowledgeFreeTask() {

@@ -66,8 +66,11 @@ class StoredBucketTest extends ClusterFixture {
     startCluster(
         createOptions(layout).setServerCount(0).addServerFlags("--cleanup-interval-ms=1000"));
     BucketArchive.restoreBucket(archive, cluster.getStoreAccess());
-    // Without the catalog, no scan loads a root before the sweep does.
-    WriteRule catalogRule = WriteRule.of(WriteRule.Action.HOLD_REQUEST, "/catalog/");
+    // Without the catalog, no scan loads a root before the sweep does. The write that fences a
+    // catalog of format 1 converts nothing, and the server does not start without it.
+    int fenceCount = RELEASE_DIRECTORY.equals(archive.getParent()) ? 1 : 0;
+    WriteRule catalogRule =
+        WriteRule.of(WriteRule.Action.HOLD_REQUEST, "/catalog/").withSkipCount(fenceCount);
     cluster.getStore().addWriteRule(catalogRule);
     cluster.addServer();
     waitForSweeps();
