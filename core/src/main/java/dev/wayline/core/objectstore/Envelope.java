@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The frame of every stored object: a header, raw payload bytes, and then one protobuf message.
@@ -61,6 +62,12 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
   }
 
   public static ByteString encodeObject(Kind kind, List<ByteString> payloads, MessageLite message) {
+    return encodeObject(kind, payloads, message, _ -> {});
+  }
+
+  /** {@code finishBytes} may change the encoded object before its checksum is computed. */
+  public static ByteString encodeObject(
+      Kind kind, List<ByteString> payloads, MessageLite message, Consumer<byte[]> finishBytes) {
     int messageBytes = message.getSerializedSize();
     int messageOffset = HEADER_BYTES;
     for (ByteString payload : payloads) {
@@ -75,9 +82,17 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    finishBytes.accept(bytes);
     ByteString body = UnsafeByteOperations.unsafeWrap(bytes);
     buffer.putInt(CHECKSUM_OFFSET, Digests.computeCrc32c(body.substring(CHECKED_OFFSET)));
     return body;
+  }
+
+  /**
+   * Returns whether {@code body}, which may fail its checksum, has this release's format version.
+   */
+  public static boolean hasCurrentVersion(ByteString body) {
+    return body.size() >= HEADER_BYTES && body.byteAt(VERSION_OFFSET) == FORMAT_VERSION;
   }
 
   /** Returns {@code body} with another format version, which its checksum does not cover. */

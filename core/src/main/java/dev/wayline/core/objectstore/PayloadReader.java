@@ -52,6 +52,11 @@ public final class PayloadReader {
       Extent extent,
       Consumer<ByteString> onData,
       Consumer<Failure> onFailure) {
+    if (payload.getIsDamaged()) {
+      onFailure.accept(
+          store.reportCorruption(ObjectNames.getRootName(root), "it had a damaged value"));
+      return;
+    }
     if (!payload.hasObject()) {
       onData.accept(payload.getData());
       return;

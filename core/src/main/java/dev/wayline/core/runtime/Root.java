@@ -7,7 +7,6 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.memory.StateMemory;
-import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -21,6 +20,7 @@ import dev.wayline.core.table.Compactor;
 import dev.wayline.core.table.ContentLoader;
 import dev.wayline.core.table.MemoryAccount;
 import dev.wayline.core.table.ObjectStager;
+import dev.wayline.core.table.RootCodec;
 import dev.wayline.core.table.RootContent;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.Table;
@@ -282,7 +282,7 @@ public final class Root {
     committedChangeCount = getTable().getChangeCount();
     next.unreferenced()
         .forEach(object -> waiters.actions.add(() -> getStager().deleteObject(object)));
-    ByteString body = Envelope.encodeObject(Envelope.Kind.ROOT, next.version().build());
+    ByteString body = RootCodec.encodeRoot(next.version());
     Commit commit = new Commit(content.getSequence(), body, waiters);
     waiters = new CommitWaiters();
     return commit;

@@ -20,6 +20,7 @@ import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.RootCodec;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +37,9 @@ final class RootLoader implements Cancellable {
   /** Lets the load end although another server keeps writing the root. */
   private static final int MAX_VERSION_READ_COUNT = 5;
 
+  /** The next commit drops a damaged value, so damage in transit must be ruled out first. */
+  private static final int MIN_DAMAGED_READ_COUNT = 8;
+
   private final RootId id;
   private final Storage storage;
   private final MachineFactory machines;
@@ -45,6 +49,7 @@ final class RootLoader implements Cancellable {
   private Cancellable rootRead = Cancellable.NONE;
   private @Nullable Root loadingRoot;
   private int versionReadCount;
+  private int damagedReadCount;
   private boolean isFinished;
 
   RootLoader(
@@ -106,15 +111,23 @@ final class RootLoader implements Cancellable {
     discardRoot();
   }
 
-  /** Returns null after it has failed the load. */
+  /** Returns null if the read must be repeated, or after it has failed the load. */
   private @Nullable RootVersion decodeVersion(GetResult result) {
     try {
       return result instanceof Found found
           ? Envelope.decodeObject(found.body(), Envelope.Kind.ROOT, RootVersion.parser())
           : RootVersion.getDefaultInstance();
     } catch (CorruptObjectException e) {
-      failLoad(storage.store().reportCorruption(ObjectNames.getRootName(id), e.getMessage()));
-      return null;
+      RootVersion salvaged = RootCodec.salvageRoot(((Found) result).body());
+      if (salvaged != null && ++damagedReadCount < MIN_DAMAGED_READ_COUNT) {
+        return null;
+      }
+      Failure failure =
+          storage.store().reportCorruption(ObjectNames.getRootName(id), e.getMessage());
+      if (salvaged == null) {
+        failLoad(failure);
+      }
+      return salvaged;
     }
   }
 

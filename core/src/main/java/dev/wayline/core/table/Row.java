@@ -84,8 +84,7 @@ public final class Row {
     }
   }
 
-  private static boolean tryEnterMessage(CodedInputStream input, int fieldNumber)
-      throws IOException {
+  static boolean tryEnterMessage(CodedInputStream input, int fieldNumber) throws IOException {
     boolean isFound = trySeekField(input, fieldNumber);
     if (isFound) {
       var _ = input.pushLimit(input.readRawVarint32());

@@ -1,6 +1,5 @@
 package dev.wayline.store.backup;
 
-import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
@@ -9,6 +8,7 @@ import dev.wayline.core.proto.RecordLog;
 import dev.wayline.core.proto.RetentionTotals;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.retention.RetainedRows;
+import dev.wayline.core.table.RootCodec;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.TableBuilder;
 import java.util.SplittableRandom;
@@ -72,15 +72,13 @@ final class NewRoot {
           new Row(RetainedRows.TOTALS_KEY, Entry.newBuilder().setRetentionTotals(totals).build()),
           true);
     }
-    RootVersion version =
+    RootVersion.Builder version =
         table
             .buildVersion(id)
             .setSequence(sequence + 1)
             .setRequestHorizonMs(requestHorizonMillis)
             .setClusterTimeMs(clusterTimeMillis)
-            .setFeatureLevel(format.getFeatureLevel())
-            .build();
-    transfer.writeObject(
-        ObjectNames.getRootName(id), Envelope.encodeObject(Envelope.Kind.ROOT, version));
+            .setFeatureLevel(format.getFeatureLevel());
+    transfer.writeObject(ObjectNames.getRootName(id), RootCodec.encodeRoot(version));
   }
 }

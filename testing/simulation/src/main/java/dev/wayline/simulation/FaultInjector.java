@@ -62,6 +62,11 @@ final class FaultInjector {
     return scheduler.getCounters().contains(FREQUENT_DAMAGE_COUNTER);
   }
 
+  /** Lets servers report an object as corrupted, for the rest of the run. */
+  static void expectCorruptionReports(VirtualScheduler scheduler) {
+    scheduler.incrementCounter(FREQUENT_DAMAGE_COUNTER);
+  }
+
   /** Runs with faults for {@code durationMillis}, not counting downtime of the whole cluster. */
   void runWithFaults(long durationMillis) {
     cluster.getStore().setFaults(drawStoreFaults());
@@ -230,7 +235,7 @@ final class FaultInjector {
             ? Faults.NONE.withUnboundedReadLag(staleFraction)
             : Faults.NONE.withStaleReads(staleFraction, random.drawLogUniform(100, 30_000));
     if (random.drawBoolean(0.1)) {
-      scheduler.incrementCounter(FREQUENT_DAMAGE_COUNTER);
+      expectCorruptionReports(scheduler);
       faults = faults.withDamagedReads(random.nextDouble(0.2));
     } else {
       faults = faults.withDamagedReads(random.drawOptionalFraction(0.01));

@@ -132,6 +132,12 @@ final class Simulation {
     }
     workload.getPipelines().finishGroups(audit);
     finishAudit(workload.getKeys(), workload.getQueues());
+    // Last, because servers may report corruption from here on. It needs the newest feature level.
+    if (!isUpgrade
+        && random.drawBoolean(0.1)
+        && new DamagedValueRun(scheduler, cluster, clients).tryDamageAndReplace()) {
+      clients.checkFinalHistory();
+    }
   }
 
   void finishAudit(List<String> keys, List<String> queues) {

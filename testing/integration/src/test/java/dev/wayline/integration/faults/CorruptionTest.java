@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class CorruptionTest extends ClusterFixture {
@@ -61,14 +62,14 @@ class CorruptionTest extends ClusterFixture {
 
   @ParameterizedTest
   @EnumSource
-  void corruptedRootIsReportedAndNeverServedOrOverwritten(Layout layout) {
+  void corruptedRootMetadataIsReportedAndNeverServedOrOverwritten(Layout layout) {
     startCluster(createOptions(layout));
     ByteString value = createRandomBytes(200, 1);
     long token = client.acquireToken(KEY);
     client.runRequest(createPutState(KEY, token, value));
 
-    String name = corruptStoredCopy(value);
-
+    ByteString sha256 = ByteString.fromHex(client.readState(KEY).getSha256());
+    String name = corruptStoredCopy(sha256);
     assertThat(ObjectNames.parseRootName(name)).isNotNull();
     byte[] corruptedRoot = cluster.getStore().readObject(name);
     for (int index = 0; index < SERVER_COUNT; index++) {
@@ -86,17 +87,17 @@ class CorruptionTest extends ClusterFixture {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void corruptedCheckpointCanBeAcquiredAndReplaced(Layout layout) {
+  @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+  void corruptedCheckpointCanBeAcquiredAndReplaced(Layout layout, boolean isInline) {
     startCluster(createOptions(layout).setServerCount(1));
-    ByteString value = createRandomBytes(30_000, 1);
+    ByteString value = createRandomBytes(isInline ? 200 : 30_000, 1);
     client.runRequest(createPutState(KEY, client.acquireToken(KEY), value));
-    // These commits move the value from the root to a segment.
+    // These commits move a large value from the root to a segment.
     Waits.pollUntil(
         () -> client.runRequest(createRenew(KEY, 1)),
         _ ->
             findStoredCopies(value).keySet().stream()
-                .allMatch(name -> ObjectNames.parseRootName(name) == null));
+                .allMatch(name -> ObjectNames.isRootName(name) == isInline));
     client.runRequest(createRelease(KEY, 1));
     client.runRequest(createEnqueue("tasks", NewMessage.newBuilder().setKey(KEY)));
     corruptStoredCopy(value);

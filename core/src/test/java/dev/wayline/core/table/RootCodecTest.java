@@ -1,0 +1,85 @@
+package dev.wayline.core.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.RootVersion;
+import org.junit.jupiter.api.Test;
+
+class RootCodecTest {
+  private static final ByteString HELD_VALUE = ByteString.copyFromUtf8("value of the held key");
+  private static final ByteString FREE_VALUE = ByteString.copyFromUtf8("value of the free key");
+
+  @Test
+  void salvagesExactlyTheRootsWhoseDamageIsInAValue() {
+    byte[] body = RootCodec.encodeRoot(createRoot(false, false)).toByteArray();
+    for (int bitIndex = Byte.SIZE * Envelope.HEADER_BYTES;
+        bitIndex < Byte.SIZE * body.length;
+        bitIndex++) {
+      int offset = bitIndex / Byte.SIZE;
+      byte[] damaged = body.clone();
+      damaged[offset] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      boolean isInHeld = isInValue(body, offset, HELD_VALUE);
+      boolean isInFree = isInValue(body, offset, FREE_VALUE);
+
+      RootVersion salvaged = RootCodec.salvageRoot(ByteString.copyFrom(damaged));
+
+      assertThat(salvaged == null ? null : salvaged.toBuilder().clearMetadataCrc32C().build())
+          .as("bit %d", bitIndex)
+          .isEqualTo(isInHeld || isInFree ? createRoot(isInHeld, isInFree).build() : null);
+    }
+  }
+
+  @Test
+  void doesNotSalvageANewerFormat() {
+    ByteString body = RootCodec.encodeRoot(createRoot(false, false));
+
+    assertThat(RootCodec.salvageRoot(Envelope.withFormatVersion(body, Envelope.FORMAT_VERSION + 1)))
+        .isNull();
+  }
+
+  @Test
+  void addsNoFieldThatThePreviousReleaseWouldRefuse() throws CorruptObjectException {
+    ByteString body = RootCodec.encodeRoot(createRoot(false, false).clearFeatureLevel());
+
+    assertThat(
+            Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser())
+                .hasMetadataCrc32C())
+        .isFalse();
+  }
+
+  private static boolean isInValue(byte[] body, int offset, ByteString value) {
+    int start = Bytes.indexOf(body, value.toByteArray());
+    return offset >= start && offset < start + value.size();
+  }
+
+  private static RootVersion.Builder createRoot(boolean isHeldDamaged, boolean isFreeDamaged) {
+    RootVersion.Builder root =
+        RootVersion.newBuilder().setSequence(9).setFeatureLevel(FeatureLevel.LATEST);
+    root.getResidentBuilder().addRows(encodeRow(HELD_VALUE, isHeldDamaged));
+    root.getPagedBuilder().addRows(encodeRow(FREE_VALUE, isFreeDamaged));
+    return root;
+  }
+
+  private static ByteString encodeRow(ByteString value, boolean isDamaged) {
+    Entry.Builder entry = Entry.newBuilder();
+    entry.setPayload(
+        isDamaged ? Payload.newBuilder().setIsDamaged(true).build() : Payloads.createInline(value));
+    entry
+        .getKeyBuilder()
+        .setToken(7)
+        .setVersion(5)
+        .getValueBuilder()
+        .setSha256(ByteString.copyFrom(Hashing.sha256().hashBytes(value.toByteArray()).asBytes()));
+    return ByteString.copyFrom(new byte[] {0, 1, RowKind.KEY.code})
+        .concat(entry.build().toByteString());
+  }
+}
