@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyRules {
   private static final int MAX_STAGED_COUNT = 8;
+  private static final int MIN_USABLE_MILLIS = 1000;
 
   private KeyRules() {}
 
@@ -60,6 +61,16 @@ public final class KeyRules {
         .setKey(granted.setToken(Math.max(key.getToken(), floor) + 1).setLease(lease))
         .setDeadlineMs(clockMillis + lease.getTtlMs())
         .build();
+  }
+
+  /**
+   * Starts a delivery's {@code ttlMillis} again if too little is left for the consumer that is
+   * about to receive it. The consumer would drop it, and the message would lose an attempt.
+   */
+  public static Entry renewIfDue(Entry entry, int ttlMillis, long clockMillis) {
+    return entry.getDeadlineMs() - clockMillis < Math.min(ttlMillis / 2, MIN_USABLE_MILLIS)
+        ? renewLease(entry, ttlMillis, clockMillis)
+        : entry;
   }
 
   static Entry endLease(Entry entry) {

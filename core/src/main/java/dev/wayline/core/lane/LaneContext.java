@@ -58,9 +58,9 @@ public abstract class LaneContext {
     return getRowPrefix(RowKind.LANE).withInt(state.getPurgeCount());
   }
 
-  /** Returns a positive wall time, because row keys sort it as an unsigned number. */
+  /** Returns the cluster time. It is positive, because row keys sort it as an unsigned number. */
   public long getWallMillis() {
-    return Math.max(1, root.getLoop().getWallMillis());
+    return Math.max(1, root.getStorage().clusterClock().getTimeMillis(root.getLoop()));
   }
 
   public CoreLimits getLimits() {

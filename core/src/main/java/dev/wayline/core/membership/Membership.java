@@ -4,6 +4,7 @@ import static dev.wayline.core.membership.LatencyMonitor.TICK_MILLIS;
 
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
@@ -43,6 +44,7 @@ public final class Membership {
   /** Servers notice the start and the end of a shared outage up to this far apart. */
   private static final int MAX_BRIEF_ABSENCE_TICK_COUNT = 10;
 
+  private final Storage storage;
   private final Loop loop;
   private final String address;
   private final int loopCount;
@@ -105,6 +107,7 @@ public final class Membership {
       PeerTransport transport,
       SlotLoads slotLoads,
       Listener listener) {
+    this.storage = storage;
     this.loop = storage.loop();
     this.address = storage.config().address();
     this.listener = listener;
@@ -211,6 +214,9 @@ public final class Membership {
         && (tickCount > MAX_STARTUP_TICK_COUNT
             || peers.stream().noneMatch(Peer::isHandshakePending))) {
       phase = Phase.SERVING;
+      storage
+          .clusterClock()
+          .adoptWallTime(loop, !storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3));
     }
   }
 

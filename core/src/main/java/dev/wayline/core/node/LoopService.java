@@ -105,7 +105,9 @@ final class LoopService implements Service {
 
   @Override
   public Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback) {
-    if (handlers == null || (isRefusing && !request.hasGetClusterStatus())) {
+    if (handlers == null
+        || (isRefusing && !request.hasGetClusterStatus())
+        || (request.hasGetClusterTime() && !handlers.storage.clusterClock().isSet())) {
       callback.accept(refusal);
     } else if (request.hasGetRoutingTable()) {
       callback.accept(

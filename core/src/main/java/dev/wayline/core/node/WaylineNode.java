@@ -101,7 +101,6 @@ public final class WaylineNode implements Node {
     this.controlLoop = resources.getLast().loop();
     Counters counters = new Counters();
     ClusterClock clusterClock = new ClusterClock();
-    clusterClock.advanceTo(controlLoop, Math.max(1, controlLoop.getWallMillis()));
     ProcessClocks processClocks = new ProcessClocks(controlLoop.getRandom().nextLong());
     ServerStalls stalls = new ServerStalls();
     StateMemory stateMemory = new StateMemory(config.limits().stateBytes());

@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.key.KeyRules;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
@@ -46,6 +47,21 @@ final class DequeueReplayer {
         partition.scope.guardCallback(call::sendFailure));
   }
 
+  /** A delivery that is known to be unsent is left to expire, since that costs no attempt. */
+  private boolean usesAttempt(Entry delivery) {
+    return !partition.unsent.containsDelivery(delivery);
+  }
+
+  private Entry renewPlainDelivery(Entry row, Call call) {
+    if (MessageRules.isTask(row) || !usesAttempt(row)) {
+      return row;
+    }
+    int visibilityMillis = call.getCommand().getDequeue().getVisibilityMs();
+    Entry renewed = KeyRules.renewIfDue(row, visibilityMillis, partition.root.getClockMillis());
+    partition.replaceDelivery(row, renewed);
+    return renewed;
+  }
+
   private void checkLease(
       Entry delivery, Consumer<CheckedDelivery> onChecked, Consumer<Failure> onFailure) {
     if (!MessageRules.isTask(delivery)) {
@@ -54,7 +70,9 @@ final class DequeueReplayer {
     }
     keys.queryKey(
         delivery.getMessage().getKey(),
-        Command.newBuilder().setCheckTask(partition.getHolder(delivery)),
+        Command.newBuilder()
+            .setCheckTask(partition.getHolder(delivery))
+            .setRenewsIfDue(usesAttempt(delivery)),
         lease -> {
           if (lease.reply().hasFailure()) {
             onFailure.accept(lease.reply().getFailure());
@@ -75,13 +93,12 @@ final class DequeueReplayer {
       QueuedMessage message = checked.entry.getMessage();
       Entry row = partition.findInFlight(message.getSequence(), message.getAttempt());
       if (row != null && (!MessageRules.isTask(row) || checked.lease.reply().getToken() != 0)) {
-        reply.addDelivery(row, null, checked.lease);
+        reply.addDelivery(renewPlainDelivery(row, call), null, checked.lease);
         isEmpty = false;
       }
     }
     // If a server has repeated this attempt, the client may know of no earlier one, and would take
-    // an
-    // empty reply for a call without effect.
+    // an empty reply for a call without effect.
     if (isEmpty && (call.isRepeated() || call.getCommand().getRequest().getFirstAttempt())) {
       call.sendFailure(
           FailureCode.OUTCOME_UNKNOWN, "took messages whose visibility ended before the reply");

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles the reply to a dequeue. Bodies and states are read while the commit is in flight. */
 final class DequeueReply {
+  /** A shorter visibility timeout can end during a normal commit, so it is judged as this one. */
+  private static final int MIN_CHECKED_VISIBILITY_MILLIS = 1000;
+
   /** The objects of one decoded attribute. */
   private static final long ATTRIBUTE_MEMORY_BYTES = 150;
 
@@ -50,9 +53,7 @@ final class DequeueReply {
 
   /** As {@link #addDelivery}, for a delivery that this call has just claimed. */
   void addClaimed(Entry entry, @Nullable ByteString body, KeyReply grant) {
-    if (checksValidity()) {
-      partition.unsent.recordClaim(entry);
-    }
+    partition.unsent.recordClaim(entry);
     addDelivery(entry, body, grant);
   }
 
@@ -173,14 +174,13 @@ final class DequeueReply {
     return call.getMillisUntil(endMillis);
   }
 
-  private boolean checksValidity() {
-    return UnsentDeliveries.isTracked(call.getCommand().getDequeue());
-  }
-
   /** Returns whether the consumer has gone, or would drop a delivery as expired. */
   private boolean isLate() {
     long remainingMillis = validityEndMillis - partition.root.getLoop().getMonotonicMillis();
-    return !call.isLive() || (checksValidity() && remainingMillis < Limits.MIN_TTL_MILLIS);
+    int toleranceMillis =
+        Math.max(
+            0, MIN_CHECKED_VISIBILITY_MILLIS - call.getCommand().getDequeue().getVisibilityMs());
+    return !call.isLive() || remainingMillis + toleranceMillis < Limits.MIN_TTL_MILLIS;
   }
 
   /** Returns whether a delivery may have ended as unsent, after which nobody may receive it. */

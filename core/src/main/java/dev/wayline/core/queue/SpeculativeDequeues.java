@@ -62,7 +62,7 @@ final class SpeculativeDequeues {
       call.sendFailure(FailureCode.OUTCOME_UNKNOWN, "may have taken messages in another copy");
       return false;
     }
-    if (findEndingTask(completion) == null || !UnsentDeliveries.isTracked(dequeue)) {
+    if (findEndingTask(completion) == null) {
       DequeueResponder.refuseAsEarly(call);
       return false;
     }

@@ -4,7 +4,6 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.wayline.core.lane.MessageRules;
-import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 
 /**
@@ -13,15 +12,9 @@ import dev.wayline.core.proto.Entry;
  * every delivery.
  */
 final class UnsentDeliveries {
-  /** A shorter visibility timeout can end during a normal commit, and is delivered regardless. */
-  private static final int MIN_TRACKED_VISIBILITY_MILLIS = 1000;
 
   private final RangeSet<Long> sequences = TreeRangeSet.create();
   private long endedCount;
-
-  static boolean isTracked(Command.Dequeue dequeue) {
-    return dequeue.getVisibilityMs() >= MIN_TRACKED_VISIBILITY_MILLIS;
-  }
 
   void recordClaim(Entry delivery) {
     sequences.add(getSequences(delivery));

@@ -189,6 +189,10 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
   private void checkTask(KeyRow key, Call call, Holder holder) {
     Entry result = results.findResult(key.getRowKey(), holder.getTask());
     KeyAnswer answer = TaskRules.answerCheck(key.getState(), result.getTaskResult(), holder);
+    if (call.getCommand().getRenewsIfDue() && KeyRules.isHolder(key.getState(), holder, false)) {
+      int ttlMillis = key.getState().getLease().getTtlMs();
+      key.putEntry(KeyRules.renewIfDue(key.getEntry(), ttlMillis, root.getClockMillis()));
+    }
     if (answer == KeyAnswer.LEASE && call.getCommand().hasProbeTask() && root.isConfirmed()) {
       int remainingMillis =
           (int) Math.max(0, key.getEntry().getDeadlineMs() - root.getClockMillis());

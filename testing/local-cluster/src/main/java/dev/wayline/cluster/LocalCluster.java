@@ -316,6 +316,20 @@ public final class LocalCluster implements AutoCloseable {
     servers.get(index).sendLine(ServerFaults.SET_CLOCK_OFFSET + " " + offset.toMillis());
   }
 
+  /**
+   * Moves the cluster time ahead, which follows a wall clock only after all servers have stopped.
+   */
+  public void restartWithClockOffset(Duration offset) {
+    killServers();
+    for (int index = 0; index < getServerCount(); index++) {
+      spawnServer(index);
+      setClockOffset(index, offset);
+    }
+    for (int index = 0; index < getServerCount(); index++) {
+      waitUntilReady(index);
+    }
+  }
+
   /** Sends SIGKILL to the simulator. Without a data directory, its objects are lost. */
   public void killStore() {
     faultsBeforeKill = getStore().getFaults();

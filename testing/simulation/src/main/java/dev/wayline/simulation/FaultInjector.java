@@ -170,9 +170,7 @@ final class FaultInjector {
             random.nextInt(MAX_FAULT_MILLIS), cluster.startServerOnCopy()::kill);
       }
       case WALL_CLOCK_JUMP -> {
-        // A message's delay is in wall time, and the audit has to wait for it.
-        int maxMillis =
-            workload.hasDelayedMessages() ? 60_000 : random.drawLogUniform(60_000, 1 << 30);
+        int maxMillis = random.drawLogUniform(60_000, 1 << 30);
         cluster.setWallOffsetMillis(address, random.nextLong(-maxMillis, maxMillis));
       }
       case CLUSTER_DOWNTIME -> {

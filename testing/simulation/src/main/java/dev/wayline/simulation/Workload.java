@@ -98,10 +98,6 @@ final class Workload {
     idleEndMillis = endMillis;
   }
 
-  boolean hasDelayedMessages() {
-    return delayFraction > 0;
-  }
-
   private void startClients(int count, Runnable client) {
     for (int index = 0; index < count; index++) {
       scheduler.scheduleMillis(random.nextInt(3_000), client);

@@ -49,7 +49,9 @@ final class UndeliveredAttemptTest {
     "key, false, 30000, 6000",
     "key, false, 3000, 6000",
     "'', false, 3000, 6000",
-    "key, true, 3000, 6000"
+    "key, true, 3000, 6000",
+    "key, false, 800, 6000",
+    "'', false, 800, 6000"
   })
   void everyMessageReachesAWorkerAcrossStalledWrites(
       String keyPrefix, boolean usesNext, int visibilityMillis, int stallMillis) {
@@ -95,6 +97,24 @@ final class UndeliveredAttemptTest {
     assertThat(deliveries.getFirst().getAttempt()).isEqualTo(1);
     script.scheduler.runForMillis(10_000);
     assertThat(script.getStatistics().getDeadCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "key"})
+  void retryAfterALostReplyAndARestartGetsAUsableDelivery(String key) {
+    script.enqueueMessage(key);
+    ClientCall dequeue = script.clients.createCall(newDequeue(QUEUE).setVisibilityMs(3_000));
+    dequeue.awaitSuccess();
+    script.scheduler.runForMillis(2_500);
+    new OutageRun(script.simulation).injectOutage(OutageRun.Outage.STORE_AND_ONE_CRASH, 6_000);
+    script.scheduler.runForMillis(1_500);
+
+    List<Delivery> deliveries = dequeue.awaitSuccess().getDequeue().getMessagesList();
+
+    assertThat(deliveries).hasSize(1);
+    assertThat(deliveries.getFirst().getValidForMs()).isGreaterThan(2_900);
+    script.createAck(QUEUE, deliveries).awaitSuccess();
+    script.clients.checkFinalHistory();
   }
 
   @ParameterizedTest

@@ -44,9 +44,7 @@ final class DelayedMessages implements StoredData {
 
   @Override
   public void consumeItems(BiConsumer<String, Runnable> stepRunner) {
-    for (int server = 0; server < cluster.getServerCount(); server++) {
-      cluster.setClockOffset(server, Duration.ofMillis(MIN_DELAY_MILLIS).plusMillis(drainedCount));
-    }
+    cluster.restartWithClockOffset(Duration.ofMillis(MIN_DELAY_MILLIS).plusMillis(drainedCount));
     stepRunner.accept("drain", () -> queue.drainMessages(drainedCount));
     stepRunner.accept("purge", () -> queue.purgeMessages(count - drainedCount));
   }

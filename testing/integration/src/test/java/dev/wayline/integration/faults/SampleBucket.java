@@ -81,7 +81,6 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
   }
 
   void verifyContent() {
-    setWallTime(WALL_TIME);
     verifyKeys();
     verifyMessages();
     verifyTasks();
@@ -95,7 +94,6 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
 
   /** Verifies what a restore keeps. It fences the earlier leases, and raises new tokens. */
   void verifyRestoredContent() {
-    setWallTime(WALL_TIME);
     client.assertRefused(createAcquire("held"), FailureCode.LEASE_HELD);
     assertState("large", LARGE_VALUE);
     for (int index = 0; index < KEY_COUNT; index++) {
@@ -298,9 +296,7 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
   }
 
   private void setWallTime(Instant time) {
-    for (int index = 0; index < cluster.getServerCount(); index++) {
-      cluster.setClockOffset(index, Duration.between(Instant.now(), time));
-    }
+    cluster.restartWithClockOffset(Duration.between(Instant.now(), time));
   }
 
   private Response runRequest(Request request, String requestId) {

@@ -75,12 +75,15 @@ class ServerFaultsTest extends ClusterFixture {
   }
 
   @Test
-  void clockJumpEndsAMessageDelayButNoLease() {
+  void clockJumpEndsNoLeaseAndADelayOnlyAfterAllServersHaveStopped() {
     startCluster(createOptions(Layout.OBJECTS).setServerCount(1));
     long token = client.acquireToken("key");
     client.runRequest(createEnqueue("queue", NewMessage.newBuilder().setDelayMs(LONG_TTL_MILLIS)));
 
-    cluster.setClockOffset(0, Duration.ofMillis(2L * LONG_TTL_MILLIS));
+    Duration offset = Duration.ofMillis(2L * LONG_TTL_MILLIS);
+    cluster.setClockOffset(0, offset);
+    assertThat(client.drainQueue("queue")).isEmpty();
+    cluster.restartWithClockOffset(offset);
 
     client.receiveMessage("queue", LONG_TTL_MILLIS);
     client.assertRefused(createAcquire("key"), FailureCode.LEASE_HELD);
