@@ -30,8 +30,4 @@ once for its checksum and those of its ranges, and once for its entries.
 
 ## Serving before the roots are rewritten
 
-A server does serve before `RootScanner` has committed every shard and partition. Waiting would not close the gap, because keys in `objects` are rewritten only on use.
-An old server that resumes can commit only roots of format 1, by CAS, and the new one converts whatever it finds.
-
-One run in `packed` paused a real 0.1.0 server for 14 s while the other two were upgraded. It resumed, never exited, and answered its clients with `DATA_CORRUPTED`
-for roots of format 2. The bench counts each such answer as a violation, and had 148,888 when it was stopped, before its audit. So that run does not show whether any was of another kind.
+See [old servers that resume](resumed-old-servers.md).

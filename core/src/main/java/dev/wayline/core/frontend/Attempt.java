@@ -117,9 +117,11 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
   void setArrivalMillis(long monotonicMillis) {
     long nowMillis = loop.getMonotonicMillis();
     // Records are kept for the deduplication window plus the longest wait and one timeout.
+    // For an ID with a time, the root's horizon tells whether a record may have expired.
     recordMayBeExpired =
         nowMillis - arrivalMillis > Limits.MAX_WAIT_MILLIS
             && requestKey != null
+            && requestKey.getTimeMs() == 0
             && !requestKey.getFirstAttempt();
     arrivalMillis = Math.min(monotonicMillis, nowMillis);
   }

@@ -213,11 +213,14 @@ public final class Membership {
     } else if (phase == Phase.DISCOVERING
         && (tickCount > MAX_STARTUP_TICK_COUNT
             || peers.stream().noneMatch(Peer::isHandshakePending))) {
-      phase = Phase.SERVING;
-      storage
-          .clusterClock()
-          .adoptWallTime(loop, !storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3));
+      startServing();
     }
+  }
+
+  private void startServing() {
+    phase = Phase.SERVING;
+    boolean mayHaveOldPeers = !storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3);
+    storage.clusterClock().adoptWallTime(loop, mayHaveOldPeers);
   }
 
   /** After an isolation, the store can answer before the peers do, who have the roots. */
@@ -373,7 +376,7 @@ public final class Membership {
           && peer.isOwning()
           && peers.stream().allMatch(Peer::isReachable)) {
         // Until the next tick, a peer that has just started would load this server's roots too.
-        phase = Phase.SERVING;
+        startServing();
         shares.countTick(latencyMonitor.getHealth(), listOwningPeers());
         updateView();
         heartbeats.sendHeartbeats(/* hasChanged= */ true);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Assembles the reply to a dequeue. Bodies and states are read while the commit is in flight. */
 final class DequeueReply {
   /** A shorter visibility timeout can end during a normal commit, so it is judged as this one. */
-  private static final int MIN_CHECKED_VISIBILITY_MILLIS = 1000;
+  private static final int MIN_CHECKED_VISIBILITY_MILLIS = 500;
 
   /** The objects of one decoded attribute. */
   private static final long ATTRIBUTE_MEMORY_BYTES = 150;

@@ -133,10 +133,10 @@ final class Simulation {
     workload.getPipelines().finishGroups(audit);
     finishAudit(workload.getKeys(), workload.getQueues());
     // Last, because servers may report corruption from here on. It needs the newest feature level.
-    if (!isUpgrade
-        && random.drawBoolean(0.1)
-        && new DamagedValueRun(scheduler, cluster, clients).tryDamageAndReplace()) {
-      clients.checkFinalHistory();
+    if (!isUpgrade && random.drawBoolean(0.1)) {
+      Clients lateClients = new Clients(scheduler, cluster);
+      var _ = new DamagedValueRun(scheduler, cluster, lateClients).tryDamageAndReplace();
+      lateClients.checkFinalHistory();
     }
   }
 

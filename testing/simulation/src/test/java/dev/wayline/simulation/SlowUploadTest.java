@@ -3,20 +3,39 @@ package dev.wayline.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.Limits;
+import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Service;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A streamed retry starts inside the deduplication window, and ends after its record expired. */
 final class SlowUploadTest {
+  @Test
+  void refusalOfAGeneratedIdIsDefinite() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    String requestId =
+        RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
+    var put = PutStateRequest.newBuilder().setKey("k").setToken(1).setRequestId(requestId).build();
+    VirtualLoop loop = script.cluster.drawProcess().drawLoop();
+    Service service = loop.getProcess().getNode().getService(loop.getIndex());
+    List<Response> responses = new ArrayList<>();
+
+    loop.execute(() -> loop.schedule(100_000, service.openUpload(put, responses::add)::finish));
+    script.scheduler.runForMillis(110_000);
+
+    assertThat(responses.getFirst().getFailure().getCode()).isEqualTo(FailureCode.FENCED);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void isNeitherAppliedAgainNorDenied(boolean isRelease) {
