@@ -29,7 +29,7 @@ Discarding a root with uncommitted expiries is no longer needed.
 
 A change of owner first kept its 1 s. In 3,000 random outages, 7 idle holders then lost their leases after a network fault, because their roots moved to a server that had sent no write.
 It now gets the full 3 s, counted from the move and not from the load. That left 4 in 1,500, where the root had moved at the start of the fault. So the silence of a
-peer that returns is a stall too.
+peer that returns is a stall too. A later seed lost a TTL of 627 ms to the crash of a server that did not own the key; the loss of a peer now brings 3 s.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 package dev.wayline.core.membership;
 
+import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.clock.ProcessClocks;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Storage;
@@ -87,7 +88,13 @@ final class HeartbeatExchange {
   void countTick(boolean isOverloaded) {
     List<String> seedAddresses = storage.config().seedAddresses();
     peers.values().removeIf(peer -> peer.mayBeForgotten() && !seedAddresses.contains(peer.address));
-    peers.values().forEach(peer -> peer.countTick(isOverloaded));
+    for (Peer peer : peers.values()) {
+      boolean wasReachable = peer.isReachable();
+      peer.countTick(isOverloaded);
+      if (wasReachable && !peer.isReachable()) {
+        recordLoss(peer);
+      }
+    }
   }
 
   /** With {@code hasChanged}, it does not wait for the response to a peer's previous heartbeat. */
@@ -130,6 +137,7 @@ final class HeartbeatExchange {
     Peer peer = peers.get(address);
     if (peer != null && peer.isReachable()) {
       peer.markUnreachable();
+      recordLoss(peer);
       listener.onPeerUpdate(peer, peer.heartbeat);
     }
   }
@@ -193,6 +201,15 @@ final class HeartbeatExchange {
       }
     }
     markUnreachable(peer.address);
+  }
+
+  /** The clients of a lost peer must reconnect before they can renew, whoever owns their keys. */
+  private void recordLoss(Peer peer) {
+    long nowMillis = loop.getMonotonicMillis();
+    storage
+        .stalls()
+        .addGracePeriod(
+            peer.lastResponseMillis, nowMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
   }
 
   /** While a peer was silent, the renewals that it had received could not arrive either. */

@@ -81,6 +81,22 @@ final class OutageTest {
     script.clients.checkFinalHistory();
   }
 
+  @Test
+  void holdersOfUnmovedKeysHaveTimeToLeaveACrashedServer() {
+    var acquire = AcquireRequest.newBuilder().setTtlMs(1_000);
+    KEYS.forEach(key -> script.clients.createCall(acquire.setKey(key)).start(_ -> {}));
+    script.scheduler.runForMillis(500);
+    script.cluster.drawProcess().kill();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(2_500);
+
+    List<Response> releases = new ArrayList<>();
+    KEYS.forEach(key -> script.createRelease(key, 1).start(releases::add));
+    script.measureMillisUntil(() -> releases.size() == KEYS.size());
+
+    assertThat(releases).noneMatch(Response::hasFailure);
+  }
+
   /** A waiter gets the key of a dead holder after a few writes, whatever their latency. */
   @ParameterizedTest
   @CsvSource({"0, 700", "400, 3000", "900, 8000"})
