@@ -5,6 +5,7 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Health;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -15,9 +16,6 @@ final class LatencyMonitor {
   static final long TICK_MILLIS = 200;
 
   private static final int SAMPLE_COUNT = 5;
-
-  /** Fewer writes in a tick say too little about the store's latency. */
-  private static final int MIN_WRITE_COUNT = StoreLatencyWindow.WRITES_PER_SAMPLE;
 
   /** A pause of the process after which its peers may have replaced it. */
   private static final long PROCESS_STALL_MILLIS = 600;
@@ -67,7 +65,7 @@ final class LatencyMonitor {
 
   /** Returns the latency of a store write, or 0 unless most ticks have several. */
   long getBusyStoreLatencyMicros() {
-    return getRecentMedian(Health::getStoreLatencyUs);
+    return storeLatency.isBusy(controlLoop.getMonotonicMillis()) ? health.getStoreLatencyUs() : 0;
   }
 
   List<Long> listLoopLagsMillis() {
@@ -75,7 +73,7 @@ final class LatencyMonitor {
     return probes.stream().map(probe -> probe.getLagMillis(nowMillis)).toList();
   }
 
-  void takeSample(long roundTripMillis) {
+  void takeSample(Collection<Peer> peers) {
     long nowMillis = controlLoop.getMonotonicMillis();
     long newWriteCount = counters.getTotal(Counter.STORE_TIMED_WRITES);
     long newWriteMillis = counters.getTotal(Counter.STORE_TIMED_WRITE_MILLIS);
@@ -89,17 +87,17 @@ final class LatencyMonitor {
         Health.newBuilder()
             .setLoopLagMs(
                 probes.stream().mapToLong(probe -> probe.getLagMillis(nowMillis)).min().orElse(0))
-            .setRoundTripMs(roundTripMillis)
+            .setRoundTripMs(
+                Medians.computeMedian(
+                    peers.stream()
+                        .filter(Peer::isReachable)
+                        .mapToLong(peer -> peer.roundTripMillis)))
             .setCommandsPerTick(newCommandCount - commandCount)
             .setAdmissionDelayMs(
                 (newAdmissionMillis - admissionMillis)
                     / Math.max(1, newCommandCount - commandCount))
             .setCpuPercent(100 * (newCpuMillis - cpuMillis) / elapsedMillis)
             .setWrittenBytesPerTick(newWrittenBytes - writtenBytes);
-    if (newWriteCount - writeCount >= MIN_WRITE_COUNT) {
-      sample.setStoreLatencyUs(
-          1000 * (newWriteMillis - writeMillis) / (newWriteCount - writeCount));
-    }
     // When an outage begins, only the slowest of the earlier writes still succeed.
     if (newFailureCount - failureCount <= newWriteCount - writeCount) {
       storeLatency.addWrites(newWriteCount - writeCount, newWriteMillis - writeMillis, nowMillis);

@@ -35,15 +35,6 @@ public final class Membership {
   private static final int MAX_REGISTRATION_TICK_COUNT = 15;
   private static final int MAX_STARTUP_TICK_COUNT = 50;
 
-  /** Outlasts the differences between the times at which servers see a shared outage end. */
-  private static final int PEER_RESPONDING_TICK_COUNT = 5;
-
-  /** How long a server whose store is back waits for its peers, before it owns every root. */
-  private static final int MAX_RETURN_TICK_COUNT = 25;
-
-  /** Servers notice the start and the end of a shared outage up to this far apart. */
-  private static final int MAX_BRIEF_ABSENCE_TICK_COUNT = 10;
-
   private final Storage storage;
   private final Loop loop;
   private final String address;
@@ -54,6 +45,7 @@ public final class Membership {
   private final MemberRegistry registry;
   private final ClockRecorder clockRecorder;
   private final StoreMonitor storeMonitor;
+  private final AbsenceTracker absence;
   private final LatencyMonitor latencyMonitor;
   private final OutageTracker outages;
   private final PlacementPlanner planner;
@@ -65,10 +57,7 @@ public final class Membership {
   private long viewNumber;
   private long ownersDigest;
   private long tickCount;
-  private int remainingReturnTickCount;
-  private long absentTickCount;
   private int loggedShare = -1;
-  private long peerRespondingTickCount;
 
   private enum Phase {
     REGISTERING,
@@ -130,6 +119,7 @@ public final class Membership {
             listener::onRefused);
     this.clockRecorder = new ClockRecorder(storage);
     this.storeMonitor = new StoreMonitor(storage);
+    this.absence = new AbsenceTracker(storeMonitor, peers);
     this.latencyMonitor = new LatencyMonitor(loop, loops, storage.counters());
     this.outages = new OutageTracker(loop);
     this.planner = new PlacementPlanner(address, format);
@@ -171,17 +161,19 @@ public final class Membership {
     loop.schedule(TICK_MILLIS, this::runTick);
     tickCount++;
     int previousShare = shares.getShare();
-    peerRespondingTickCount = hasPeerWith(StoreStatus.RESPONDING) ? peerRespondingTickCount + 1 : 0;
     // A server without roots proves its store link with probes.
-    storeMonitor.updateStatus(shares.getShare() == 0 || hasPeerWith(StoreStatus.SILENT));
+    storeMonitor.updateStatus(shares.getShare() == 0 || absence.hasPeerWith(StoreStatus.SILENT));
     heartbeats.countTick(shares.isOverloaded(latencyMonitor.getHealth()));
     advancePhase();
     if (phase != Phase.REGISTERING && phase != Phase.DISCOVERING) {
-      countIsolation();
+      absence.countTick();
       outages.recordStoreSilence(
-          Math.max(storeMonitor.getSilentMillis(), remainingReturnTickCount > 0 ? TICK_MILLIS : 0));
+          Math.max(storeMonitor.getSilentMillis(), absence.isAwaitingPeers() ? TICK_MILLIS : 0));
     }
+    detectStall();
+    latencyMonitor.takeSample(peers);
     updateShare();
+    reportHealth();
     updateView();
     updateTable();
     if (phase != Phase.REGISTERING) {
@@ -223,17 +215,6 @@ public final class Membership {
     storage.clusterClock().adoptWallTime(loop, mayHaveOldPeers);
   }
 
-  /** After an isolation, the store can answer before the peers do, who have the roots. */
-  private void countIsolation() {
-    if (peers.isEmpty() || peers.stream().anyMatch(Peer::isReachable)) {
-      remainingReturnTickCount = 0;
-    } else if (storeMonitor.getStatus() == StoreStatus.SILENT) {
-      remainingReturnTickCount = MAX_RETURN_TICK_COUNT;
-    } else if (remainingReturnTickCount > 0) {
-      remainingReturnTickCount--;
-    }
-  }
-
   private void detectStall() {
     if (phase == Phase.SERVING && latencyMonitor.isStalled()) {
       shares.recordStall(listOwningPeers());
@@ -244,18 +225,14 @@ public final class Membership {
   }
 
   private void updateShare() {
-    detectStall();
-    ServerStatus.Builder health =
-        ServerStatus.newBuilder().addAllLoopLagsMs(latencyMonitor.listLoopLagsMillis());
-    latencyMonitor.takeSample(
-        Medians.computeMedian(
-            peers.stream().filter(Peer::isReachable).mapToLong(peer -> peer.roundTripMillis)));
-    absentTickCount = canOwn() ? 0 : absentTickCount + 1;
-    if (phase == Phase.SERVING && absentTickCount > MAX_BRIEF_ABSENCE_TICK_COUNT) {
+    if (phase == Phase.SERVING && absence.isLongAbsence()) {
       shares.recordAbsence("the store does not answer it");
     } else if (phase == Phase.SERVING) {
       shares.countTick(latencyMonitor.getHealth(), listOwningPeers());
     }
+  }
+
+  private void reportHealth() {
     if (shares.getShare() != loggedShare) {
       loggedShare = shares.getShare();
       logger.info(
@@ -265,6 +242,8 @@ public final class Membership {
           Owner.FULL_SHARE,
           shares.getChangeReason());
     }
+    ServerStatus.Builder health =
+        ServerStatus.newBuilder().addAllLoopLagsMs(latencyMonitor.listLoopLagsMillis());
     peers.stream()
         .filter(Peer::isReachable)
         .forEach(peer -> health.putPeerRoundTripsMs(peer.address, peer.roundTripMillis));
@@ -273,28 +252,12 @@ public final class Membership {
         .setStoreWriteLatencyUs(latencyMonitor.getHealth().getStoreLatencyUs());
     listener.onHealthSample(
         latencyMonitor.getBusyStoreLatencyMicros(),
-        canOwn() ? shares.getShedFraction() : 1,
+        absence.canOwn() ? shares.getShedFraction() : 1,
         health.build());
   }
 
   private List<Heartbeat> listOwningPeers() {
     return peers.stream().filter(Peer::isOwning).map(peer -> peer.heartbeat).toList();
-  }
-
-  /** In an outage that peers share, moving roots gains nothing and loses caches and waiters. */
-  private boolean canOwn() {
-    if (remainingReturnTickCount > 0) {
-      return false;
-    }
-    return storeMonitor.getStatus() != StoreStatus.SILENT
-        || peers.isEmpty()
-        || (peerRespondingTickCount < PEER_RESPONDING_TICK_COUNT
-            && peers.stream().anyMatch(Peer::isReachable));
-  }
-
-  private boolean hasPeerWith(StoreStatus status) {
-    return peers.stream()
-        .anyMatch(peer -> peer.isReachable() && peer.heartbeat.getStoreStatus() == status);
   }
 
   private void publishOutage() {
@@ -309,7 +272,7 @@ public final class Membership {
     publishOutage();
     List<Owner> owners = new ArrayList<>();
     Map<String, Long> processIds = new LinkedHashMap<>();
-    if ((phase == Phase.SERVING || phase == Phase.LEAVING) && canOwn()) {
+    if ((phase == Phase.SERVING || phase == Phase.LEAVING) && absence.canOwn()) {
       owners.add(new Owner(address, address, shares.getShare(), loopCount));
     }
     for (Peer peer : peers) {
@@ -337,7 +300,7 @@ public final class Membership {
     public Heartbeat.Builder describeServer(@Nullable Heartbeat request) {
       Heartbeat.Builder heartbeat =
           Heartbeat.newBuilder()
-              .setOwning(phase == Phase.SERVING && canOwn())
+              .setOwning(phase == Phase.SERVING && absence.canOwn())
               .setShare(shares.getShare())
               .setLoopCount(loopCount)
               .setViewNumber(viewNumber)

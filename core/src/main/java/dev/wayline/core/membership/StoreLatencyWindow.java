@@ -5,11 +5,12 @@ import java.util.Queue;
 
 /** The latency of the latest store writes. The window grows to a minute under light load. */
 final class StoreLatencyWindow {
-  static final int WRITES_PER_SAMPLE = 3;
+  private static final int WRITES_PER_SAMPLE = 3;
 
   /** A store's occasional slow writes rarely spoil four of seven samples. */
   private static final int SAMPLE_COUNT = 7;
 
+  private static final long MAX_BUSY_AGE_MILLIS = 2800;
   private static final long MAX_AGE_MILLIS = 60_000;
 
   private final Queue<Sample> samples = EvictingQueue.create(SAMPLE_COUNT);
@@ -27,6 +28,11 @@ final class StoreLatencyWindow {
       unsampledWriteMillis = 0;
     }
     samples.removeIf(sample -> nowMillis - sample.timeMillis > MAX_AGE_MILLIS);
+  }
+
+  /** Returns whether at least every second tick has lately added a sample. */
+  boolean isBusy(long nowMillis) {
+    return !samples.isEmpty() && nowMillis - samples.element().timeMillis < MAX_BUSY_AGE_MILLIS;
   }
 
   /** Returns 0 if there were too few writes. */

@@ -30,7 +30,7 @@ class LatencyMonitorTest {
       counters.addToCounter(Counter.STORE_TIMED_WRITE_MILLIS, 3L * latencyMillis);
       counters.addToCounter(Counter.STORE_FAILURES, failureCount);
       loop.runForMillis(LatencyMonitor.TICK_MILLIS);
-      monitor.takeSample(0);
+      monitor.takeSample(List.of());
     }
   }
 }
