@@ -60,6 +60,4 @@ sent 30,000 single enqueues a second to a new queue. One run each:
 
 No view changed. The first 15 s miss the goal of twice the latency. In them the queue grows, and the servers and the second generator compile on the same cores; those causes were not separated.
 
-## Not unified
-
-New work on a root that is not loaded is still refused, and retried by its client, once half a second of store requests is queued.
+[One queue for every resource](admission-queue.md) continues this entry.

@@ -17,6 +17,14 @@ The reserve is twice the peak number of attempts in flight. That number is small
 slow the timeouts bound the rate. A call without budget waits for the next window, up to its timeout. Retries after a lost
 connection are exempt, since reconnection has its own backoff.
 
+## The window outlasted the outage
+
+That wait for the next window was most of the recovery time of `store-outage.json`. The servers answered again, but were nearly idle for 6 s, until the clients' windows ended together and
+100,000 enqueues arrived at once. Whether a run passed depended on where in the window the outage ended.
+
+An exhausted budget now allows a probe every 500 ms, and each retry that succeeds pays for ten more. Retries then continue only while one in ten succeeds. Resetting the budget at any success was
+not built, because a partial failure would never limit them.
+
 ## What settles an unknown attempt
 
 Only an answer that comes from the request records. At first `INVALID_ARGUMENT` and `TOO_LARGE` counted too, since "the first attempt

@@ -36,4 +36,19 @@ would do. It ignores the gaps that it leaves in the donor's. The most partitions
 Each server first chose its loops alone. Donating slots leaves them uneven, so some roots must change loops, which discards their
 state in memory. Other servers settle a moved root's tasks in flight, and could not see that move. The table therefore has the loops too.
 
-Slots are balanced by count, not by measured load.
+## Measured load
+
+Equal counts of slots are not equal loads, because partitions fall on slots by hash. On the virtual clock, the busiest loop had 1.1 times the mean load with two `packed` servers, 1.2 with twelve,
+and 1.3 with three in `objects`. It saturates first, and collects the waiting clients.
+
+Heartbeats now carry each slot's commands a second, and the first owner swaps slots between loops (`LoadBalancer`). A swap keeps every count, so the repair above accepts the result, and nothing needs a feature level.
+
+| `objects`, the peak, `--slowdown 1.5`, seconds 15 to 20, one seed | Busiest loop | Wait p50 / p99, ms |
+|---|--:|---|
+| By count | 100% | 136 / 2,741, rising |
+| With swaps | 93% | 67 / 267 |
+
+Two versions failed:
+
+- **Balancing the commands themselves.** A slow machine finishes fewer, so it looked idle and got the busy slots: 963 cycles/s against 1,074 without swaps. A loop's capacity is now its server's commands for each percent of CPU time.
+- **Swapping above 55% of CPU time.** Compilation alone reaches that, so twelve real servers swapped at a quarter of their capacity. Swaps now need calls that wait for CPU time, and a cluster that has some to spare.

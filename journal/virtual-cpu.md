@@ -28,6 +28,8 @@ With the first costs, on release 7ed5091's queues, seconds 10 to 15 of 8,000 cyc
 | `objects` | 1,000 | 7,356 | 850 / 2,011, rising | 1,223 / 2,442 | 4.2 | 99% | |
 | `packed` | 1,000 | 7,205 | 430 / 1,929 | 2,062 / 2,660, rising | 2.6 | 83% | 6,875 |
 
+Ten times the peak exhausted a heap of 18 GB within four virtual seconds, because cancelled timers and the deadline checks kept their calls. Without them it fits in 16 GB, and takes about a minute for each virtual second.
+
 ## Limits
 
 The model has no compilation, collector, TLS handshake or owner routing, and a task's output leaves at its start. A message
