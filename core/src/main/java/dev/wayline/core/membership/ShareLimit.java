@@ -15,6 +15,7 @@ final class ShareLimit {
 
   private static final long SATURATED_DELAY_MILLIS = 150;
   private static final long UNSATURATED_DELAY_MILLIS = 25;
+  private static final long MAX_RECEIVER_CPU_PERCENT = 80;
   private static final long SPARE_CPU_PERCENT = 60;
 
   /** A server as fast as its peers would use up to this much more after its last increase. */
@@ -35,7 +36,10 @@ final class ShareLimit {
 
   /** {@code peers} has the health of the other servers that own roots. */
   void countTick(Health own, List<Health> peers) {
-    long unsaturatedCount = peers.stream().filter(ShareLimit::isUnsaturated).count();
+    long receiverCount =
+        peers.stream()
+            .filter(peer -> isUnsaturated(peer) && peer.getCpuPercent() < MAX_RECEIVER_CPU_PERCENT)
+            .count();
     long fasterCount =
         peers.stream()
             .filter(peer -> 2 * peer.getAdmissionDelayMs() < own.getAdmissionDelayMs())
@@ -43,7 +47,7 @@ final class ShareLimit {
     boolean shouldDecrease =
         own.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS
             && 2 * fasterCount > peers.size()
-            && 4 * unsaturatedCount > peers.size();
+            && 4 * receiverCount > peers.size();
     long peerCpuPercent = Medians.computeMedian(peers.stream().mapToLong(Health::getCpuPercent));
     boolean shouldIncrease =
         isUnsaturated(own)
