@@ -329,17 +329,25 @@ final class PartitionMachine {
     }
   }
 
-  /** A listing looks for the moved messages in their new partitions, so they must have arrived. */
   private void listMessages(Call call) {
     enqueuer.appender.closeRun();
-    Consumer<MessagePage.Builder> sendPage =
-        page -> {
-          Reply reply =
-              Reply.newBuilder().setMessagePage(page.setHasMoves(getMoveSpan() > 0)).build();
-          outbox.awaitMoves(getDigest().high(), call::isLive, () -> root.confirmReply(call, reply));
-        };
     listingCalls.add(call);
-    new PartitionListing(partition, backlog, call, sendPage).start();
+    new PartitionListing(partition, backlog, call, page -> sendPage(call, page)).start();
+  }
+
+  /** A listing may pass this partition only once the messages that have left it have arrived. */
+  private void sendPage(Call call, MessagePage.Builder page) {
+    Command.ListMessages request = call.getCommand().getListMessages();
+    boolean needsArrivals =
+        isMovingMessages() && ListingRules.mayMove(request.getFilter().getState());
+    page.setHasMoves(getMoveSpan() > 0)
+        .setEstimatedCount(Math.max(page.getEstimatedCount(), needsArrivals ? 1 : 0));
+    Runnable send = () -> root.confirmReply(call, Reply.newBuilder().setMessagePage(page).build());
+    if (needsArrivals && request.getMaxCount() > 0 && !page.hasNext()) {
+      outbox.awaitMoves(getDigest().high(), call::isLive, send);
+    } else {
+      send.run();
+    }
   }
 
   private void closeIfEmpty(Call call) {
