@@ -221,14 +221,6 @@ public final class Lanes {
     return laneSets.size() > 1;
   }
 
-  /** Returns the highest priority with more than {@code minCount} ready messages, or the normal. */
-  public MessagePriority findTopPriority(long minCount) {
-    return PriorityRules.HIGHEST_FIRST.stream()
-        .filter(priority -> countReady(priority) > minCount)
-        .findFirst()
-        .orElse(MessagePriority.NORMAL);
-  }
-
   /** Counts the ready and the delayed messages. */
   public long countWaiting() {
     return countReady() + countDelayed();

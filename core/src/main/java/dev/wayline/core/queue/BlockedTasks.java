@@ -8,6 +8,7 @@ import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.LaneKind;
 import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.MessageTraits;
 import dev.wayline.core.lane.RowRange;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Digests;
@@ -15,6 +16,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.BlockedKey;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.LaneState;
+import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockedTasks {
   private static final int HEAD_COUNT = 2;
+  private static final int MAX_COUNTED_KEY_COUNT = 16;
   private static final int LANE_MEMORY_BYTES = 1500;
   private static final long RETRY_MILLIS = 1000;
 
@@ -82,6 +85,15 @@ final class BlockedTasks {
   long countBlocked() {
     return messageCount
         - wokenKeys.stream().mapToLong(key -> getCursor(key).lane.getMessageCount()).sum();
+  }
+
+  /** Counts those of the next few woken keys whose first task is known to have {@code priority}. */
+  long countWoken(MessagePriority priority) {
+    return wokenKeys.stream()
+        .limit(MAX_COUNTED_KEY_COUNT)
+        .map(key -> getCursor(key).lane.peekEntry())
+        .filter(first -> first != null && MessageTraits.getTraits(first).getPriority() == priority)
+        .count();
   }
 
   int getWokenKeyCount() {

@@ -10,7 +10,6 @@ import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.runtime.Call;
@@ -41,6 +40,7 @@ final class ConsumerQueue implements Claimer.Listener {
 
   final Backlog backlog;
   final Claimer claimer;
+  final PriorityCounts priorities;
   private final DequeueResponder responder;
   private final MessageSearch search;
   private final SpeculativeDequeues speculations;
@@ -78,6 +78,7 @@ final class ConsumerQueue implements Claimer.Listener {
     this.root = partition.root;
     this.onLoadChange = onLoadChange;
     backlog = new Backlog(partition, keys, this);
+    priorities = new PriorityCounts(partition, backlog);
     this.speculations = speculations;
     claimer = new Claimer(partition, keys, backlog, speculations, this);
     responder = new DequeueResponder(partition, keys);
@@ -158,19 +159,13 @@ final class ConsumerQueue implements Claimer.Listener {
         forcedTransfers.isEmpty()
             ? ForcedTransfers.NO_TARGET
             : forcedTransfers.pollTarget(
-                getLocalPriority(),
+                priorities.findLocalPriority(),
                 !call.getCommand().getDequeue().getFollowsRedirects(),
                 root.getClockMillis());
     if (targetIndex != ForcedTransfers.NO_TARGET) {
       responder.redirectCall(call, targetIndex);
     }
     return targetIndex != ForcedTransfers.NO_TARGET;
-  }
-
-  private MessagePriority getLocalPriority() {
-    return backlog.countDeliverable() == 0
-        ? MessagePriority.LOW
-        : backlog.getLanes().findTopPriority(0);
   }
 
   private void acceptCall(Call call) {

@@ -4,7 +4,6 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.runtime.Call;
@@ -198,15 +197,7 @@ final class LoadReporter {
             .setHasDeliveries(consumers.hasDeliveriesSince(nowMillis - WINDOW_MILLIS))
             .setBacklogCount(lanes.countWaiting())
             .setHasTaskBacklog(lanes.hasTasks());
-    if (lanes.hasPriorities()) {
-      long servedCount =
-          (PriorityMatchingRules.countExpectedDequeues(rates) + consumers.getWaiterCount())
-              * batchSize;
-      MessagePriority top = lanes.findTopPriority(servedCount);
-      load.setTopPriority(top)
-          .setTopPriorityCount(
-              Math.clamp(lanes.countReady(top) - servedCount, 0, Integer.MAX_VALUE));
-    }
+    consumers.priorities.addToLoad(load, consumers.getWaiterCount());
     if (consumers.isThrottled()) {
       return load.setIsThrottled(true).setIdleConsumerCount(consumers.getWaiterCount()).build();
     }

@@ -6,11 +6,13 @@ import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.Tallies;
 import dev.wayline.core.lane.LaneContext;
 import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.PartitionState;
@@ -56,6 +58,9 @@ final class Partition extends LaneContext {
   private final NavigableSet<Long> batchSequences = new TreeSet<>();
   private int deliveryCount;
   private int inFlightCount;
+
+  /** By priority, the deliveries that are not in flight yet. */
+  private final int[] unclaimedCounts = new int[PriorityRules.HIGHEST_FIRST.size()];
 
   Partition(
       Root root,
@@ -203,7 +208,11 @@ final class Partition extends LaneContext {
       int count = increment * MessageRules.countMessages(message);
       deliveryCount += count;
       root.getMemory().addBytes((count - increment) * SPLIT_ROW_MEMORY_BYTES);
-      inFlightCount += MessageRules.isInFlight(message) ? count : 0;
+      if (MessageRules.isInFlight(message)) {
+        inFlightCount += count;
+      } else {
+        unclaimedCounts[message.getMessage().getTraits().getPriorityValue()] += count;
+      }
       if (count > 1) {
         batchSequences.add(message.getMessage().getSequence());
       } else if (count < -1) {
@@ -216,6 +225,10 @@ final class Partition extends LaneContext {
         readyWallMillisBySequence.remove(message.getMessage().getSequence());
       }
     }
+  }
+
+  int getUnclaimedCount(MessagePriority priority) {
+    return unclaimedCounts[priority.getNumber()];
   }
 
   int getDeliveryCount() {

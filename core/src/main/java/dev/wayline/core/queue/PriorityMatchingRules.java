@@ -54,6 +54,9 @@ final class PriorityMatchingRules {
               move.sourceIndex(), move.transfer().toBuilder().setTargetPriority(priority).build()));
     }
     MessagePriority top = findTopPriority(loads);
+    if (top == MessagePriority.LOW) {
+      return moves;
+    }
     List<Integer> targets =
         selectIndexes(
             loads, load -> load.getTopPriority() == top && countUnserved(load) > 0, random);
@@ -63,20 +66,33 @@ final class PriorityMatchingRules {
     List<Integer> sources = selectSources(loads, top, neededCount, homeCount, random);
     for (int rank = 0; rank < sources.size(); rank++) {
       int target = targets.get(rank % targets.size());
-      Transfer.Builder transfer =
-          Transfer.newBuilder()
-              .setTargetPartition(target)
-              .setConsumerCount(
-                  Math.min(
-                      countNeededConsumers(loads.get(target)),
-                      Math.ceilDiv(neededCount, sources.size())))
-              .setIsForced(true)
-              .setTargetPriority(top)
-              .setIsForPriority(true)
-              .setSparesNamedDequeues(!hasConsumers(loads.get(sources.get(rank))));
-      moves.add(new Move(sources.get(rank), transfer.build()));
+      int count =
+          Math.min(
+              countNeededConsumers(loads.get(target)), Math.ceilDiv(neededCount, sources.size()));
+      boolean isUnused = !hasConsumers(loads.get(sources.get(rank)));
+      moves.add(
+          new Move(
+              sources.get(rank),
+              newTransfer(target, count, top).setSparesNamedDequeues(isUnused).build()));
+    }
+    // The targets form a ring, so that a consumer that has drained one needs no tick to go on.
+    for (int rank = 0; rank < targets.size() && targets.size() > 1; rank++) {
+      int next = targets.get((rank + 1) % targets.size());
+      moves.add(
+          new Move(
+              targets.get(rank),
+              newTransfer(next, countNeededConsumers(loads.get(next)), top).build()));
     }
     return moves;
+  }
+
+  private static Transfer.Builder newTransfer(int target, int count, MessagePriority priority) {
+    return Transfer.newBuilder()
+        .setTargetPartition(target)
+        .setConsumerCount(count)
+        .setIsForced(true)
+        .setTargetPriority(priority)
+        .setIsForPriority(true);
   }
 
   /**

@@ -57,6 +57,13 @@ class PriorityMatchingTest {
   }
 
   @Test
+  void eachTargetNamesTheNextOne() {
+    assertThat(planMoves(List.of(createLoad(HIGH, 3, 0), createLoad(HIGH, 3, 0))))
+        .map(move -> List.of(move.sourceIndex(), move.transfer().getTargetPartition()))
+        .containsExactlyInAnyOrder(List.of(0, 1), List.of(1, 0));
+  }
+
+  @Test
   void idleConsumersSeeOnlyTheHighestPriority() {
     assertThat(
             PriorityMatchingRules.hideLowerPriorities(

@@ -4,10 +4,13 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.core.port.Layout;
@@ -94,6 +97,22 @@ final class PriorityTest {
     assertThat(delivered).contains("low");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {50, 2000})
+  void batchOfTasksOvertakesABacklogThatWorkersDrainWithNext(int workMillis) {
+    enqueueTasks("low", 8000);
+    for (int index = 0; index < 8; index++) {
+      drainWithNext(DequeueResponse.getDefaultInstance(), 0, workMillis);
+    }
+    script.scheduler.runForMillis(10_000);
+
+    enqueueTasks("high", 200);
+    delivered.clear();
+    script.measureMillisUntil(() -> Collections.frequency(delivered, "high") == 200);
+
+    assertThat(Collections.frequency(delivered, "low")).isLessThan(100);
+  }
+
   @Test
   void backlogOfHighPriorityStarvesNoOtherPartition() {
     script.configureQueue(QueueSettings.newBuilder().setPartitions(4));
@@ -135,14 +154,51 @@ final class PriorityTest {
             });
   }
 
+  private void drainWithNext(DequeueResponse result, int partitionIndex, int workMillis) {
+    int nextIndex = result.hasHintPartition() ? result.getHintPartition() : partitionIndex;
+    if (result.getMessagesCount() == 0) {
+      script
+          .clients
+          .createCall(newDequeue(QUEUE).setPartition(nextIndex))
+          .start(response -> drainWithNext(response.getDequeue(), nextIndex, workMillis));
+      return;
+    }
+    Delivery task = result.getMessages(0);
+    delivered.add(getPriority(task));
+    var complete =
+        CompleteRequest.newBuilder()
+            .setQueue(QUEUE)
+            .setReceipt(task.getReceipt())
+            .setNext(NextMessages.getDefaultInstance());
+    ClientCall call = script.clients.createCall(complete).withDeliveries(List.of(task));
+    script.scheduler.scheduleMillis(
+        workMillis,
+        () ->
+            call.start(
+                response ->
+                    drainWithNext(response.getComplete().getNext(), nextIndex, workMillis)));
+  }
+
+  private void enqueueTasks(String priority, int count) {
+    script
+        .createEnqueue(
+            QUEUE,
+            IntStream.range(0, count)
+                .mapToObj(index -> createMessage(priority + index, priority).build())
+                .toList())
+        .awaitSuccess();
+  }
+
+  private NewMessage.Builder createMessage(String key, String priority) {
+    return script.createMessage(key).toBuilder()
+        .setPriority(priority)
+        .putAttributes("priority", priority);
+  }
+
   private void enqueueMessages(int partitionIndex, String priority, int count, int delayMillis) {
     var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(partitionIndex);
     for (int index = 0; index < count; index++) {
-      enqueue.addMessages(
-          script.createMessage("").toBuilder()
-              .setPriority(priority)
-              .putAttributes("priority", priority)
-              .setDelayMs(delayMillis));
+      enqueue.addMessages(createMessage("", priority).setDelayMs(delayMillis));
     }
     script.clients.createCall(enqueue).awaitSuccess();
   }

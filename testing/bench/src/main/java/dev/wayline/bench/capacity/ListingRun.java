@@ -6,6 +6,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import com.google.common.base.Stopwatch;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.DeleteMessagesRequest;
+import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.NewMessage;
@@ -49,6 +50,12 @@ record ListingRun(
     cluster.startServers();
     sleepUninterruptibly(window);
 
+    // This pays for the connections and for loading the roots, but reads no message.
+    report.measureDuration(
+        "first_call",
+        () ->
+            client.runRequest(
+                Request.newBuilder().setGetQueue(GetQueueRequest.newBuilder().setQueue(state))));
     List<String> ids = measurePages(state).reversed();
     checkState(ids.size() > 2, "the listing has only %s messages", ids.size());
     if (state.equals("dead")) {
