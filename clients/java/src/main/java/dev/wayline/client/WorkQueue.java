@@ -1,6 +1,7 @@
 package dev.wayline.client;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
@@ -8,6 +9,7 @@ import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
@@ -196,7 +198,7 @@ public final class WorkQueue {
       // The server keeps an omitted `partitions` by itself.
       settings.mergeFrom(status.getOrThrow().getSettings()).clearPartitions();
     } else if (!status.isRefusedWith(FailureCode.NOT_FOUND)) {
-      return status.map(unused -> QueueDescription.getDefaultInstance());
+      return toMutationFailure(status, requestId);
     }
     update.accept(settings);
     return sendSettings(settings.build(), requestId);
@@ -260,7 +262,7 @@ public final class WorkQueue {
     // Release 0.2.0 would ignore the IDs and redrive all. A listing succeeds only once none runs.
     Outcome<ListMessagesResponse> listing = listMessages(MessageState.DEAD, 1, "");
     if (!(listing instanceof Outcome.Applied)) {
-      return listing.map(unused -> List.of());
+      return toMutationFailure(listing, requestId);
     }
     RedriveQueueRequest.Builder request =
         RedriveQueueRequest.newBuilder()
@@ -307,6 +309,15 @@ public final class WorkQueue {
       throw new IllegalArgumentException("key is empty; a task needs a key");
     }
     return key;
+  }
+
+  /** A failed {@code read} does not settle an earlier call with the caller's {@code requestId}. */
+  private static <T> Outcome<T> toMutationFailure(Outcome<?> read, String requestId) {
+    Failure failure = ((Outcome.Refused<?>) read).failure();
+    return requestId.isEmpty() || !Failures.isRetryable(failure.getCode())
+        ? new Outcome.Refused<>(failure)
+        : new Outcome.Unknown<>(
+            Failures.create(FailureCode.OUTCOME_UNKNOWN, failure.getMessage()), requestId);
   }
 
   private Outcome<QueueDescription> sendSettings(QueueSettings settings, String requestId)
