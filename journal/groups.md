@@ -45,4 +45,5 @@ server's home waited for the root scanner's delay of 1 s. Now the new owner load
 
 ## A planted bug that the simulation did not catch
 
-Answering a close or a cancel before its round passed 600 seeds. The round needs one network hop, and the client's next request at least two, so only a delayed round exposes it.
+Answering a close or a cancel before its round passed 600 seeds. The round needs one network hop, and the client's next request at least two, so only a delayed round exposes it. A directed test
+in `GroupsTest` drops the members' writes, and fails with that bug.

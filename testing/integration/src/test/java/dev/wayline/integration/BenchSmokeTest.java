@@ -34,7 +34,8 @@ class BenchSmokeTest {
     "smoke, --layout=packed --api=steps",
     "smoke-outage, --layout=packed --protocol=http --connections=200 --enqueue-batch=20",
     "smoke-crash, --layout=objects",
-    "smoke-crash, --layout=packed"
+    "smoke-crash, --layout=packed",
+    "smoke-crash, --layout=packed --group"
   })
   void keepsEveryPromise(String workload, String flags) throws IOException {
     List<String> arguments = new ArrayList<>(List.of(flags.split(" ", -1)));
@@ -61,6 +62,9 @@ class BenchSmokeTest {
       assertThat(report.get("interrupted_jobs").asLong())
           .as(output)
           .isLessThan(report.get("lost_leases").asLong());
+    }
+    if (arguments.contains("--group")) {
+      assertThat(report.get("group_done_count").asLong()).as(output).isGreaterThan(900);
     }
     // At least 900 tasks, each with an enqueue, a delivery and an acknowledgement, on about 1,000
     // keys.

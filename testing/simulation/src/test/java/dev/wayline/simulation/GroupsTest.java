@@ -21,6 +21,9 @@ import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -134,6 +137,25 @@ final class GroupsTest {
     assertStatus("cancelled", 0, 1, 0, 500);
     assertThat(script.getStatistics().getReadyCount()).isOne();
     assertThat(dequeueTask().getBody()).isEqualTo(otherBody);
+  }
+
+  @Test
+  void closeIsAnsweredOnlyOnceTheMembersHaveCommittedIt() {
+    enqueueTasks(GROUP, 1);
+    RootId home = GroupIds.getHome(script.cluster.getFormat(), GROUP);
+    script.cluster.setStoreRequestFilter(
+        (_, request) ->
+            request.names().stream()
+                .map(ObjectNames::parseRootName)
+                .allMatch(root -> root == null || root.equals(home)));
+    List<Response> responses = new ArrayList<>();
+    script.clients.createCall(CloseGroupRequest.newBuilder().setGroup(GROUP)).start(responses::add);
+    script.scheduler.runForMillis(1_000);
+    assertThat(responses).isEmpty();
+
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    script.measureMillisUntil(() -> !responses.isEmpty());
+    assertThat(enqueueTasks(GROUP, 1).getFailure().getCode()).isEqualTo(FailureCode.GROUP_CLOSED);
   }
 
   /** Kills or pauses each server, during each step from the last completion to the report. */
