@@ -85,6 +85,11 @@ public final class KeyWriter {
     key.removeEntry();
   }
 
+  /** Returns false while the policy that may hide some of the key's versions is unknown. */
+  boolean canListVersions(KeyRow key) {
+    return !key.getState().hasHistoryLimit() || policies.getPolicies() != null;
+  }
+
   /** Returns the versions that clients can read, oldest first. The history must be loaded. */
   List<Entry> listVersions(KeyRow key) {
     List<Entry> history = HistoryRules.selectNewest(key.getHistory(), selectLimit(key));

@@ -43,6 +43,9 @@ final class StateReader {
   }
 
   void listVersions(KeyRow key, Call call) {
+    if (tryRefuseUnknownPolicy(key, call)) {
+      return;
+    }
     ListStateVersionsResponse.Builder versions = ListStateVersionsResponse.newBuilder();
     for (Entry entry : writer.listVersions(key).reversed()) {
       StateValue value = entry.getKey().getValue();
@@ -66,6 +69,9 @@ final class StateReader {
   }
 
   private void readVersion(KeyRow key, Call call, long version) {
+    if (tryRefuseUnknownPolicy(key, call)) {
+      return;
+    }
     for (Entry entry : writer.listVersions(key)) {
       if (entry.getKey().getVersion() == version) {
         KeyReplies.confirmWithValue(root, entry, call, Reply.newBuilder());
@@ -73,6 +79,15 @@ final class StateReader {
       }
     }
     confirmFailure(call, FailureCode.NOT_FOUND, "has no stored version", version);
+  }
+
+  private boolean tryRefuseUnknownPolicy(KeyRow key, Call call) {
+    if (writer.canListVersions(key)) {
+      return false;
+    }
+    call.sendFailure(
+        FailureCode.UNAVAILABLE, "needs the key policies, which its owner has not read yet");
+    return true;
   }
 
   private void awaitChange(RowKey rowKey, Call call) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.ListStateVersionsRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
@@ -49,15 +50,30 @@ final class StateVersionsTest {
   void serverThatCannotReadThePoliciesDropsNoVersion() {
     keys.writeState(KEY, 100);
     keys.putPolicy("k", 2, 0);
-    scripted.cluster.setStoreRequestFilter(
-        (_, request) -> !request.names().getFirst().contains("/catalog/"));
-    keys.restartServers();
+    restartWithoutCatalog();
 
     keys.writeState(KEY, 100);
 
     scripted.cluster.setStoreRequestFilter((_, _) -> true);
     scripted.scheduler.runForMillis(20_000);
     assertThat(keys.listVersions(KEY)).containsExactly(2L, 1L);
+  }
+
+  @Test
+  void serverThatCannotReadThePoliciesShowsNoHiddenVersion() {
+    keys.putPolicy("k", 2, 0);
+    List.of(100, 200).forEach(size -> keys.writeState(KEY, size));
+    keys.putPolicy("k", 0, 0);
+    restartWithoutCatalog();
+
+    for (var request :
+        List.of(
+            ListStateVersionsRequest.newBuilder().setKey(KEY),
+            GetStateRequest.newBuilder().setKey(KEY).setVersion(1))) {
+      Response response = scripted.clients.createCall(request).withRetries(false).awaitResponse();
+      assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.UNAVAILABLE);
+      assertThat(response.getFailure().getMessage()).contains("key policies");
+    }
   }
 
   @Test
@@ -75,6 +91,13 @@ final class StateVersionsTest {
 
     assertThat(scripted.measureMillisUntil(() -> !third.isEmpty())).isGreaterThan(20_000);
     assertThat(third.getFirst().getFailure().getCode()).isEqualTo(FailureCode.NOT_MODIFIED);
+  }
+
+  private void restartWithoutCatalog() {
+    scripted.cluster.setStoreRequestFilter(
+        (_, request) -> !request.names().getFirst().contains("/catalog/"));
+    keys.restartServers();
+    keys.awaitSuccess(GetStateRequest.newBuilder().setKey(KEY));
   }
 
   private Response readVersion(long version) {
