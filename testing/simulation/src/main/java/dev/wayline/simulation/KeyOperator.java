@@ -154,13 +154,18 @@ final class KeyOperator {
     switch (random.nextInt(10)) {
       case 0 ->
           sendCall(workload.createCall(drawPolicy(random.nextBoolean() ? POLICY_PREFIX : key)));
-      case 1 -> sendCall(workload.createCall(DeleteKeyPolicyRequest.newBuilder().setPrefix(key)));
+      case 1 -> workload.createCall(drawPolicy(key)).start(_ -> deletePolicy(key));
       case 2 -> sendCall(workload.createCall(ListKeyPoliciesRequest.newBuilder()));
       default ->
           workload
               .createCall(ListStateVersionsRequest.newBuilder().setKey(key))
               .start(response -> readState(key, response.getListStateVersions().getVersionsList()));
     }
+  }
+
+  private void deletePolicy(String prefix) {
+    var request = DeleteKeyPolicyRequest.newBuilder().setPrefix(prefix);
+    workload.scheduleStep(() -> sendCall(workload.createCall(request)));
   }
 
   private void readState(String key, List<StateVersion> versions) {

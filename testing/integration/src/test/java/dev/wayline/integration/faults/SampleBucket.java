@@ -27,6 +27,9 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.KeyDescription;
+import dev.wayline.api.v1.ListKeysRequest;
+import dev.wayline.api.v1.ListKeysResponse;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueDescription;
@@ -81,6 +84,7 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
   }
 
   void verifyContent() {
+    verifyKeyListing();
     verifyKeys();
     verifyMessages();
     verifyTasks();
@@ -131,6 +135,20 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
     assertThat(runRequest(acquire.build(), "acquire").getAcquire().getToken()).isEqualTo(1);
     assertThat(runRequest(createPutState("held", 1, "small"), "put").getPutState().getVersion())
         .isEqualTo(1);
+  }
+
+  /** Precedes the acquisitions, which would add a name that the one-time scan has missed. */
+  private void verifyKeyListing() {
+    Request list = Request.newBuilder().setListKeys(ListKeysRequest.getDefaultInstance()).build();
+    ListKeysResponse page =
+        Waits.pollUntil(() -> client.runRequest(list).getListKeys(), keys -> !keys.getIncomplete());
+    List<String> expectedKeys = new ArrayList<>(List.of("held", "large", "deleted"));
+    IntStream.range(0, KEY_COUNT).forEach(index -> expectedKeys.add("größe/" + index));
+    expectedKeys.addAll(TASK_NAMES);
+    expectedKeys.remove("queued");
+    assertThat(page.getKeysList())
+        .map(KeyDescription::getKey)
+        .containsExactlyInAnyOrderElementsOf(expectedKeys);
   }
 
   private void verifyKeys() {
