@@ -33,7 +33,7 @@ final class DelayedBacklogTest {
     drainMessages(script, bodies, 20, 100);
 
     assertThat(script.cluster.sumCounter(Counter.STORE_READS) - previousReadCount)
-        .isLessThan(MESSAGE_COUNT / 5);
+        .isLessThan(MESSAGE_COUNT / 10);
   }
 
   /** The queue grows meanwhile, so most messages move to other partitions before they are due. */
