@@ -48,7 +48,9 @@ Heartbeats now carry each slot's commands a second, and the first owner swaps sl
 | By count | 100% | 136 / 2,741, rising |
 | With swaps | 93% | 67 / 267 |
 
-Two versions failed:
+Three versions failed:
 
 - **Balancing the commands themselves.** A slow machine finishes fewer, so it looked idle and got the busy slots: 963 cycles/s against 1,074 without swaps. A loop's capacity is now its server's commands for each percent of CPU time.
 - **Swapping above 55% of CPU time.** Compilation alone reaches that, so twelve real servers swapped at a quarter of their capacity. Swaps now need calls that wait for CPU time, and a cluster that has some to spare.
+- **Swapping from a CPU delay of 5 ms on any server.** Six cold servers swapped every 4.6 s although their loops were even. The network took a fifth of their CPU time, so the cluster never looked saturated.
+  The threshold is now 20 ms, on at most half of the servers. The model above then has a wait p99 of 242 ms.

@@ -24,7 +24,7 @@ final class PlacementPlanner {
   private static final int BALANCING_TICK_COUNT = 2 * SlotLoads.PERIOD_TICK_COUNT + 3;
 
   /** A server whose commands wait this long on average has at least one saturated loop. */
-  private static final int SATURATED_DELAY_MILLIS = 5;
+  private static final int SATURATED_DELAY_MILLIS = 20;
 
   /** Above this mean, the overload is general, and moves would only add to it. */
   private static final int MAX_MEAN_CPU_PERCENT = 92;
@@ -118,7 +118,12 @@ final class PlacementPlanner {
   }
 
   private static boolean isUnevenlySaturated(List<Health> owners) {
-    return owners.stream().anyMatch(owner -> owner.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS)
+    long saturatedCount =
+        owners.stream()
+            .filter(owner -> owner.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS)
+            .count();
+    return saturatedCount > 0
+        && saturatedCount <= Math.ceilDiv(owners.size(), 2)
         && owners.stream().mapToLong(Health::getCpuPercent).average().orElse(0)
             <= MAX_MEAN_CPU_PERCENT;
   }
