@@ -49,6 +49,26 @@ On one machine, with three servers of 4 cores at the peak in `objects`, one tota
 and the wait p99 was still 2 s after 37 s. They were ready after 5 s, served after 9 s, and used all 12 cores from then on, at 1 to 3 ms a cycle against about 0.6 when warm. The
 30,000 workers can finish at most 12,700 cycles/s, so even a server that was warm at once would need 15 s to make up those 9 s.
 
+## A total crash, second by second
+
+One crash at the peak in `objects`, on one machine, with the cache and no preload. afeb95f recovered after 20.1 s, and never cleared the backlog.
+
+| Step | Cost | Change |
+|---|---|---|
+| The servers are down | 1.2 to 1.7 s | |
+| Pre-touching the heaps | 1.3 to 2.9 s | None; see below |
+| The start's sequence of store requests | 1.5 to 2.4 s | |
+| Each server owns every root until it has admitted its peers | About 2.5 s | Servers that start together wait for each other |
+| Probes and renewals | 25,000 reads and 33,000 writes before the first completion | |
+| 80,000 pending enqueues compete with completions | | The [admission queue](admission-queue.md) |
+| Clients have spent their retry budgets | Up to 10 s | [A successful retry refills them](client-retries.md) |
+| Compilation | 70 s of CPU time; C2 takes 3.3 cores for 15 s | |
+
+With those changes, one run recovered after 13.2 s, and cleared the backlog after 35 s.
+
+**Touching the heap in the background failed** (9a00f35e, reverted). Parallel `madvise` calls hold the address space's lock, so the start took as long as before. One thread needed 8 to 12 s.
+Touching it after readiness gave a recovery of 22.6 s and 4,642 failed calls, in a run that also had 8% steal time and two other regressions.
+
 ## 30,000 TLS connections
 
 On separate machines, the generators spent all their cores on handshakes for 18 s, and then they and the servers ran out of their 20,000 descriptors. A client whose handshake was overdue connected to every other endpoint too, which can triple

@@ -49,6 +49,14 @@ Sixteen controllers from the start were not built. In a new bucket each would se
 overtake new work in another prefix. So a prefix is isolated only while at most half of those in use are throttled. It counts as throttled after two
 such results among its last 17, because at the peak, random 503s would otherwise mark every prefix within seconds.
 
+## Catching up after an outage
+
+`store-outage.json` in `objects` stayed unhealthy for 10.4 s after the store returned. The counters of each second showed two causes:
+
+- Only the slowest writes were still in flight when the outage began, and they succeeded. Servers measured 1,049 ms a write and gave up their shares, so their peers had to load those roots afterwards, at about 300 reads/s a loop.
+  `LatencyMonitor` now ignores a period with more failures than writes.
+- The limit that spreads the backlog counted as throttling, so every partition waited 300 ms for more calls. They no longer wait while the controller is catching up.
+
 ## Open
 
 In the second run the write rate oscillated between 1,300 and 10,000/s, with a period of 8 s. The likely cause: completions starve acquisitions, the window

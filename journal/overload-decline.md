@@ -5,7 +5,7 @@
 At [ten times the peak](scale.md), `packed` lost its rate of tasks after about a minute, and 7ed5091 (release 0.2.0) did not. A `--find-max` on three servers of
 2 cores also hung with little CPU use on 85c552f.
 
-**The decline did not reproduce on two or three servers, its cause is unknown, and no code changed.** Twelve servers were not run again, and neither was the search.
+**The decline did not reproduce on two or three servers, and no code changed here.** Later samples of every loop pointed to [slower machines](scale.md#slower-machines). The search was not run again.
 
 All real runs are `peak-small.json` in `packed` on one 8-core virtual machine, from a cold start without the ahead-of-time cache. Each build used its own generator.
 Runs were stopped before their final check, and none had reported a violation. The four machines differ in speed by a factor of up to 2.7, so compare only within one.
@@ -87,7 +87,3 @@ Twelve servers again, on one set of machines, with a ramp of 60 s to 80,000 cycl
 
 That reverses the first comparison, so the decline is not new, and it needs no moves. Both builds fell behind on follow-ups. 437cf48 left the limits at about 60,000 cycles/s, with
 only 28 of 48 cores in use, which suggests a few saturated loops or machines. The loops' lags were not sampled.
-
-## The next experiment
-
-Run twelve servers with and without `MessageMover`, alternately with 7ed5091, whose result there is a single run. Sample `wayline_moved_messages_total`, full collections and the generators' idle time.

@@ -1,7 +1,27 @@
 # Scale and long runs
 
-[Performance](../docs/performance.md) has the current curve. Except for the first section, the runs here are from builds before steps 12 to 16 of
+[Performance](../docs/performance.md) has the current curve. Except for the first two sections, the runs here are from builds before steps 12 to 16 of
 [server speed](server-speed.md). They were too expensive to repeat.
+
+## Slower machines
+
+Twelve servers left their limits with 28 of 48 cores in use, so I expected a hot root. There is none. On the virtual clock, ten times the peak stayed within the limits, with the busiest loop at 87% and the mean at 72%.
+On twelve real servers, each one's loops were within 8% of each other, and no control loop exceeded 25%.
+
+Three of those machines were about half as fast as the others:
+
+| 80,000 cycles/s offered, one cold run, equal shares | The three | The other nine |
+|---|---|---|
+| Admission delay, ms | 400 to 2,900 | 6 to 25 |
+| Commits/s | 26 to 61 | About 170 |
+
+Their roots grew to 1.2 to 2.7 MB between commits, and collections took up to 55% of their CPU time. A consumer has one call at a time, so consumers accumulated in those servers' queues and were missing on the others.
+The follow-up backlog reached 7 million messages. The rule for a slow server did not apply, because it watches loop lag, which admission keeps low.
+
+`ShareLimit` now lowers the share of a server whose calls wait for CPU time while its peers have some to spare. In the model, four servers of which one is half as fast carry all 1,206 cycles/s with it.
+Without it they carry 1,074, and the wait p99 rises past 5.5 s. `JobCycleModelTest` keeps that case.
+
+The first version compared CPU percentages. On real servers it fired during compilation, when every server is busy for a different reason.
 
 ## Ten and twenty times the peak, from a cold start
 
