@@ -31,6 +31,9 @@ A change of owner first kept its 1 s. In 3,000 random outages, 7 idle holders th
 It now gets the full 3 s, counted from the move and not from the load. That left 4 in 1,500, where the root had moved at the start of the fault. So the silence of a
 peer that returns is a stall too. A later seed lost a TTL of 627 ms to the crash of a server that did not own the key; the loss of a peer now brings 3 s.
 
+One seed with little memory evicted a held key during its grace period. Its deadline was 1 ms before the server's stall, which the commit for that deadline had started, so the next load
+expired it. A server's stall is now taken to begin a quarter of its length earlier.
+
 ## Check
 
 `testing/audit/run local --faults brief-outages --seconds 70`, real servers on a shared 8-core machine, half of the runs in each layout. Before: 31 grants ended early, in 11 of 20 outages. After: none, in 60 outages.

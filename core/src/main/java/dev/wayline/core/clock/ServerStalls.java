@@ -7,6 +7,7 @@ package dev.wayline.core.clock;
  */
 public final class ServerStalls {
   private static final long NONE = Long.MAX_VALUE;
+  private static final long MAX_LEAD_MILLIS = 1000;
 
   private final GracePeriods gracePeriods = new GracePeriods();
 
@@ -24,7 +25,7 @@ public final class ServerStalls {
   public synchronized void recordCommit(long startMillis, long nowMillis) {
     if (startMillis >= stallStartMillis) {
       long graceEndMillis = GracePeriods.computeGraceEndMillis(stallStartMillis, nowMillis);
-      addGracePeriod(stallStartMillis, graceEndMillis, nowMillis);
+      addGracePeriod(estimateStartMillis(nowMillis), graceEndMillis, nowMillis);
       stallStartMillis = latestCommitStartMillis > startMillis ? startMillis + 1 : NONE;
     }
   }
@@ -46,11 +47,21 @@ public final class ServerStalls {
    * timeMillis}.
    */
   public synchronized long getHorizonMillis(long timeMillis) {
-    return Math.min(stallStartMillis, gracePeriods.getHorizonMillis(timeMillis));
+    return Math.min(estimateStartMillis(timeMillis), gracePeriods.getHorizonMillis(timeMillis));
   }
 
   /** Returns when the grace periods of all stalls that have ended will be over. */
   public synchronized long getGraceEndMillis() {
     return gracePeriods.getLatestEndMillis();
+  }
+
+  /**
+   * An outage precedes the first commit that meets it, and so does the deadline for which that
+   * commit was made. The deadline's root may be evicted, and must find it delayed at its next load.
+   */
+  private long estimateStartMillis(long nowMillis) {
+    return stallStartMillis == NONE
+        ? NONE
+        : stallStartMillis - Math.clamp((nowMillis - stallStartMillis) / 4, 0, MAX_LEAD_MILLIS);
   }
 }
