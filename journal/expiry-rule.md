@@ -49,6 +49,7 @@ The time from a dead holder's deadline to its waiter's grant, on the virtual clo
 | 2 s slower | 5,801, 11,912 | 10,156, 22,784 |
 
 With 2 s writes, each write of an idle server counts as an outage and stops the clock, before and after. The first bound that was written for that case, 12 s, was a wrong guess; the test now uses 900 ms.
+After a total crash, the extra commit and the 2 s between two writes of `clocks` made an expiry 3.15 s late, against a bound of 3 s. The interval is now 1.5 s.
 An expiry on an idle root costs one more write. So does the deadline of a long task's row in an idle partition, once for each visibility timeout.
 
 ## What no server can see

@@ -17,7 +17,9 @@ import java.util.Collection;
  * stopped. A reading stays true for ever, so a stale or overwritten version only delays expiries.
  */
 final class ClockRecorder {
-  private static final long INTERVAL_MILLIS = 2000;
+  /** After a total crash, this, a start and the commits of an expiry make it under 3 s late. */
+  private static final long INTERVAL_MILLIS = 1500;
+
   private static final long ACTIVE_MILLIS = 60_000;
 
   /** A read may be stale, and the next one may reach another replica. */
