@@ -62,7 +62,12 @@ class CodecTest {
         Message result =
             drawMessage(Response.newBuilder().newBuilderForField(operation.resultField()));
         server.node.responder =
-            _ -> Response.newBuilder().setField(operation.resultField(), result).build();
+            _ ->
+                Response.newBuilder()
+                    .setField(
+                        operation.resultField(),
+                        result.toBuilder().setUnknownFields(UNKNOWN_FIELDS).build())
+                    .build();
         http.sendRequest(
             operation.options().getMethod()
                 + " "
