@@ -47,3 +47,14 @@ On the virtual clock: 200,000 bodies of 300 bytes, a 24 MiB cache, 50 consumers,
 
 The price is that merges rewrite the bodies. `packed` made 395 reads in those 10 s, one for each read latency, so the next limit is probably that a lane reads its blocks one after another.
 Larger bodies still cost a read each.
+
+That guess held for `packed`, so `ReadAhead` now reads a lane's next second of blocks. It did not help `objects`: a backlog that spread over new partitions stored its moved bodies outside their rows again.
+`bench-capacity --data due` drains 1M such messages from 1 GiB heaps. One run each, on one machine of 8 cores:
+
+| Messages/s | `packed` | `objects` |
+|---|--:|--:|
+| Before | 19,300 | 9,800 |
+| Read-ahead | 30,100 | 7,900 |
+| Moved bodies also stay in their rows | | 21,600 |
+
+On the virtual clock in `objects`, the second change alone raised a drain of 30,000 messages from 1,375 to 6,408 a second. Read-ahead raised one of 200,000 from 6,467 to 8,433; four seconds of it gave 8,978, for four times the memory.

@@ -1,10 +1,7 @@
 package dev.wayline.bench.capacity;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.collect.ImmutableSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.api.Failures;
-import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReleaseRequest;
@@ -32,10 +29,6 @@ import java.util.stream.Stream;
 final class BlockingClient implements AutoCloseable {
   private static final long REFUSAL_TIMEOUT_MILLIS = 1000;
   private static final long SEND_MILLIS = 100;
-
-  /** A refused call ends as UNAVAILABLE if its last attempt has too little time. */
-  private static final ImmutableSet<FailureCode> NOT_APPLIED =
-      ImmutableSet.of(FailureCode.OVERLOADED, FailureCode.UNAVAILABLE);
 
   private final List<ExchangeClient> clients;
   private final LongAdder overloadedCount = new LongAdder();
@@ -142,13 +135,9 @@ final class BlockingClient implements AutoCloseable {
 
   /** As {@link #acquireLease}, but waits for as long as request records can fill the memory. */
   long acquireWhenAdmitted(String key, int ttlMillis) {
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    Reply reply;
-    do {
-      reply = selectClient().send(newAcquire(key, ttlMillis).build()).join();
-    } while (NOT_APPLIED.contains(reply.response().getFailure().getCode())
-        && stopwatch.elapsed().toMillis() < 2L * Limits.DEDUPLICATION_WINDOW_MILLIS);
-    return reply.toOutcome().getOrThrow().getAcquire().getToken();
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    selectClient().sendResumable(newAcquire(key, ttlMillis).build(), reply::complete);
+    return reply.join().toOutcome().getOrThrow().getAcquire().getToken();
   }
 
   void renewLease(String key, long token) {

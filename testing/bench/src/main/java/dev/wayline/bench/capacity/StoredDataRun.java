@@ -61,6 +61,8 @@ record StoredDataRun(
       sleepUninterruptibly(window);
       data.consumeItems(
           (step, action) -> {
+            // Calls that spanned a restart must not raise the control.
+            sleepUninterruptibly(window.dividedBy(4));
             report.addFigure(step + "_control_p99_ms", others.measureP99Millis(window, () -> {}));
             report.addFigure(
                 step + "_others_p99_ms",
