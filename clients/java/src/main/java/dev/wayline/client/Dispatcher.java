@@ -38,6 +38,7 @@ final class Dispatcher {
   final EventLoop loop;
   final RetryBudget budget = new RetryBudget(System.nanoTime());
   final PartitionCounts partitionCounts = new PartitionCounts();
+  final EnqueueWindows enqueueWindows = new EnqueueWindows(this::dispatchCall);
   final RequestIdSource requestIds;
   final OwnerRouter router;
 
@@ -87,7 +88,7 @@ final class Dispatcher {
 
   /** Thread-safe. */
   Call startCall(RetryingCall call) {
-    loop.execute(() -> dispatchCall(call));
+    loop.execute(() -> enqueueWindows.startCall(call));
     return call;
   }
 
@@ -161,7 +162,9 @@ final class Dispatcher {
 
   /** Returns false if {@code call} has an open attempt or has ended. */
   boolean removeUnsent(RetryingCall call) {
-    return waitingForRetry.remove(call) || waitingForConnection.remove(call);
+    return waitingForRetry.remove(call)
+        || waitingForConnection.remove(call)
+        || enqueueWindows.removeCall(call);
   }
 
   /**
@@ -213,6 +216,7 @@ final class Dispatcher {
   void close() {
     closed = true;
     ticker.cancel(false);
+    enqueueWindows.close();
     connections.forEach(connection -> connection.close(CLOSED_MESSAGE));
     removeAll(waitingForRetry).forEach(this::dispatchCall);
     dispatchWaiting();
@@ -224,6 +228,7 @@ final class Dispatcher {
     for (int index = 1; index < endpoints.size(); index++) {
       endpoints.get(index).disconnectIfIdle(nowNanos);
     }
+    enqueueWindows.refuseOverdueCalls(nowNanos);
     searchForServer(nowNanos);
     compareLinks();
     router.runTick(peakOpenCallCount, nowNanos);

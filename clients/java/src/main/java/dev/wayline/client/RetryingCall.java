@@ -389,6 +389,7 @@ final class RetryingCall implements Call {
       dispatcher.partitionCounts.recordCount(
           request.getEnqueue().getQueue(), response.getEnqueue().getPartitionCount());
     }
+    dispatcher.enqueueWindows.endCall(this, !response.hasFailure());
     runCallback(
         () ->
             callback.accept(

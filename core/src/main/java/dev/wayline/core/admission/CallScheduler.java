@@ -18,9 +18,16 @@ public final class CallScheduler {
   /** The cost of the calls that start between two rounds of the loop's other tasks. */
   private static final int STEP_COST = 512;
 
+  /**
+   * Another tenant's call waits for a slice at each of its hops, so a flood gets shorter slices and
+   * steps. In a general overload those would cost goodput. See journal/tenant-flood.md.
+   */
+  private static final int FLOOD_DIVISOR = 5;
+
   private final Loop loop;
   private final Counters counters;
   private final AdmissionQueue waitingCalls;
+  private final FloodDetector floodDetector = new FloodDetector();
   private long sliceEndMillis;
   private boolean isNextSliceScheduled;
   private boolean isStartingCalls;
@@ -44,6 +51,7 @@ public final class CallScheduler {
 
   /** Runs {@code start} in its turn, or {@code onTimeout} after the demand's maximum delay. */
   public void queueCall(Demand demand, long elapsedMillis, Runnable start, Runnable onTimeout) {
+    floodDetector.recordCall(demand);
     long queuedMillis = loop.getMonotonicMillis();
     BooleanSupplier tryStart =
         () -> {
@@ -59,10 +67,15 @@ public final class CallScheduler {
     return !waitingCalls.isEmpty();
   }
 
+  private int getDivisor() {
+    return hasWaitingCalls() && floodDetector.isFlooded() ? FLOOD_DIVISOR : 1;
+  }
+
   private void startSlice() {
-    sliceEndMillis = loop.getMonotonicMillis() + SLICE_MILLIS;
+    long sliceMillis = SLICE_MILLIS / getDivisor();
+    sliceEndMillis = loop.getMonotonicMillis() + sliceMillis;
     isNextSliceScheduled = true;
-    loop.schedule(SLICE_MILLIS / 2, this::startNextSlice);
+    loop.schedule(sliceMillis / 2, this::startNextSlice);
   }
 
   private void startNextSlice() {
@@ -80,7 +93,7 @@ public final class CallScheduler {
     isStartingCalls = hasWaitingCalls() && loop.getMonotonicMillis() < sliceEndMillis;
     if (isStartingCalls) {
       try {
-        waitingCalls.startCalls(STEP_COST);
+        waitingCalls.startCalls(STEP_COST / getDivisor());
       } finally {
         loop.execute(this::startWaitingCalls);
       }

@@ -81,6 +81,15 @@ public record Demand(
         timeoutMillis - Math.min(COMMIT_RESERVE_MILLIS / 2, timeoutMillis / 4));
   }
 
+  boolean isNewWork() {
+    return priority == Priority.NORMAL && !isPoll;
+  }
+
+  /** Returns the same value for an enqueue's request and for its command. */
+  long getTenantHash() {
+    return flow instanceof Flow tenantFlow ? tenantFlow.tenantHash : flow.hashCode();
+  }
+
   private static int getDataCost(int byteCount) {
     return Math.min(MAX_DATA_COST, byteCount / BYTES_PER_COST);
   }

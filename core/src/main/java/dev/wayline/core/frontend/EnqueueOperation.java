@@ -4,6 +4,7 @@ import com.google.common.primitives.UnsignedInts;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
@@ -20,6 +21,9 @@ import java.util.Set;
 
 /** The public operation that adds messages to a queue. */
 final class EnqueueOperation {
+  /** A retry with the new partition count goes to other partitions, so it need not back off. */
+  private static final int REROUTE_DELAY_MILLIS = 20;
+
   private final PartitionCaller caller;
   private final QueueDirectory directory;
   private final PartitionWindows windows;
@@ -120,10 +124,13 @@ final class EnqueueOperation {
               + "\" has too many open enqueues with partition_count "
               + request.getPartitionCount()
               + "; retry";
-      attempt.sendFailure(
+      Failure.Builder failure =
           Failures.create(FailureCode.OVERLOADED, message).toBuilder()
-              .setPartitionCount(getPartitionCount())
-              .build());
+              .setPartitionCount(getPartitionCount());
+      if (getPartitionCount() > request.getPartitionCount()) {
+        failure.setRetryAfterMs(REROUTE_DELAY_MILLIS);
+      }
+      attempt.sendFailure(failure.build());
     }
 
     private int getPartitionCount() {

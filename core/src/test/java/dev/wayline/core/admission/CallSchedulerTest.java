@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each call takes one millisecond of the loop's time. */
 class CallSchedulerTest {
@@ -57,6 +59,31 @@ class CallSchedulerTest {
     loop.runForMillis(5000);
 
     assertThat(events.subList(0, 20)).contains("other");
+  }
+
+  /** With calls this slow, a slice lasts for one step. */
+  @ParameterizedTest
+  @CsvSource({"1, 25", "2, 125"})
+  void slicesAreShortOnlyWhileOneTenantFloods(int tenantCount, int expectedSliceMillis) {
+    for (int index = 0; index < 3000; index++) {
+      submitRequests("enqueue", createEnqueue("tenant-" + index % tenantCount), 1);
+    }
+    loop.runForMillis(100);
+    events.clear();
+    Runnable pollSockets =
+        new Runnable() {
+          @Override
+          public void run() {
+            events.add("poll");
+            loop.schedule(1, this);
+          }
+        };
+
+    pollSockets.run();
+    loop.runForMillis(1000);
+
+    assertThat(1000.0 / Collections.frequency(events, "poll"))
+        .isBetween(0.7 * expectedSliceMillis, 1.3 * expectedSliceMillis);
   }
 
   @Test
