@@ -1,5 +1,6 @@
 package dev.wayline.core.objectstore;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore.Failed;
@@ -85,11 +86,15 @@ final class RequestScheduler {
     }
   }
 
-  void removeRequest(Request request) {
-    if (queuedCount > 0 && getQueue(request).remove(request)) {
+  /** Returns whether {@code request} was queued. */
+  @CanIgnoreReturnValue
+  boolean removeRequest(Request request) {
+    boolean wasQueued = queuedCount > 0 && getQueue(request).remove(request);
+    if (wasQueued) {
       queuedCount--;
       queuedBytes -= request.getByteCount();
     }
+    return wasQueued;
   }
 
   void recordResult(Request request, @Nullable Failed failure, long sentMillis) {

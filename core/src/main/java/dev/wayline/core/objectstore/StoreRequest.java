@@ -21,9 +21,9 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
 
   private final RequestContext context;
   private final Operation<R> operation;
-  private final Priority priority;
   private final Handler<R> handler;
   private final @Nullable Barrier barrier;
+  private Priority priority;
   private Cancellable nextAttempt = Cancellable.NONE;
   private Cancellable timeout = Cancellable.NONE;
   private int inFlightCount;
@@ -83,6 +83,17 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     operation.scheduler.removeRequest(this);
     nextAttempt.cancel();
     timeout.cancel();
+  }
+
+  /** Lets the request inherit the priority of work that waits for it. */
+  public void raisePriority(Priority inherited) {
+    if (inherited.rank < priority.rank) {
+      boolean wasQueued = operation.scheduler.removeRequest(this);
+      priority = inherited;
+      if (wasQueued) {
+        submitAttempt();
+      }
+    }
   }
 
   void submitAttempt() {

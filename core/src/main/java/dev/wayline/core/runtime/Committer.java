@@ -124,6 +124,9 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     }
     openCalls.add(call);
     uncommittedBytes += byteCount;
+    if (activity instanceof RootWriter writer) {
+      writer.raisePriority(call.getPriority());
+    }
     if (root != null) {
       root.applyCall(call);
     }

@@ -18,6 +18,7 @@ import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.RootVersion;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Performs one CAS. Every attempt has the same bytes and the same precondition, so at most one is
@@ -30,7 +31,7 @@ final class RootWriter implements Cancellable {
   private final Storage storage;
   private final Root.Commit commit;
   private final Consumer<Result> callback;
-  private Cancellable write = Cancellable.NONE;
+  private @Nullable StoreRequest<PutResult> write;
   private Cancellable read = Cancellable.NONE;
 
   /** How a CAS ended. */
@@ -64,9 +65,17 @@ final class RootWriter implements Cancellable {
         storage.store().putObject(name, commit.body(), precondition, priority, this::handleWrite);
   }
 
+  void raisePriority(Priority priority) {
+    if (write != null) {
+      write.raisePriority(priority);
+    }
+  }
+
   @Override
   public void cancel() {
-    write.cancel();
+    if (write != null) {
+      write.cancel();
+    }
     read.cancel();
   }
 

@@ -2,6 +2,7 @@ package dev.wayline.core.objectstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.metrics.Counters;
@@ -103,18 +104,20 @@ final class CongestionControlTest {
     assertThat(offerWrites(3000, 1).accepted).isGreaterThan(0.9 * 3000);
   }
 
-  @Test
-  void startedWorkOvertakesNewWork() {
+  @ParameterizedTest
+  @EnumSource(names = {"URGENT", "NORMAL"})
+  void startedWorkOvertakesNewWorkEvenIfItInheritsItsPriority(Priority initialPriority) {
     storeRate = 3500;
     offerWrites(20_000, 5);
     var latencies = new LongSummaryStatistics();
     for (StoreClient client : clients) {
       long startMillis = store.getMonotonicMillis();
       startWrite(
-          client,
-          drawName(),
-          Priority.URGENT,
-          () -> latencies.accept(store.getMonotonicMillis() - startMillis));
+              client,
+              drawName(),
+              initialPriority,
+              () -> latencies.accept(store.getMonotonicMillis() - startMillis))
+          .raisePriority(Priority.URGENT);
     }
 
     offerWrites(20_000, 2);
@@ -145,9 +148,10 @@ final class CongestionControlTest {
     return ObjectNames.getDataPrefix(prefixRandom.nextLong());
   }
 
-  private static void startWrite(
+  @CanIgnoreReturnValue
+  private static StoreRequest<?> startWrite(
       StoreClient client, String name, Priority priority, Runnable onWritten) {
-    client.putObject(
+    return client.putObject(
         name,
         ByteString.EMPTY,
         new Unconditional(),

@@ -78,7 +78,7 @@ public final class JobCycleModel {
             options.layout,
             options.serverCount,
             options.shardCount,
-            Profile.S3_STANDARD,
+            Profile.parse(options.profile),
             TagKind.MD5,
             true,
             true,

@@ -121,6 +121,7 @@ final class ModelConsumer {
       client.sendCall(
           isFirst -> Request.newBuilder().setExtend(extend.setFirstAttempt(isFirst)),
           response -> {
+            recordTimeSince(Latency.RENEWAL, sendMillis);
             if (response.hasExtend() && response.getExtend().getResults(0).getOk() && isValid()) {
               validUntilMillis = sendMillis + VISIBILITY_MILLIS;
               scheduleRenewal();
@@ -166,6 +167,7 @@ final class ModelConsumer {
       long dequeueMillis =
           deliveryMillis - Math.max(idleStartMillis, creationMillis + ENQUEUE_ALLOWANCE_MILLIS);
       recordTimeSince(Latency.WAIT, completionStartMillis - Math.max(0, dequeueMillis));
+      recordTimeSince(Latency.COMPLETION, completionStartMillis);
       recordTimeSince(Latency.CYCLE, creationMillis + job.workMillis());
     }
   }

@@ -23,6 +23,7 @@ final class ModelFigures {
           Counter.STORE_READS,
           Counter.STORE_WRITES,
           Counter.STORE_WRITTEN_BYTES,
+          Counter.STORE_THROTTLED_REQUESTS,
           Counter.CAS_CONFLICTS,
           Counter.SAME_ROOT_TASKS);
 
@@ -38,7 +39,9 @@ final class ModelFigures {
     /** From a completion's start until its worker has the next task. */
     GAP,
     CYCLE,
-    DELIVERY
+    DELIVERY,
+    RENEWAL,
+    COMPLETION
   }
 
   ModelFigures(Simulation simulation) {

@@ -12,6 +12,9 @@ final class ModelOptions {
   @Option(names = "--layout")
   Layout layout = Layout.OBJECTS;
 
+  @Option(names = "--profile", description = "Of the store, as in a workload.")
+  String profile = "s3-standard";
+
   @Option(names = "--servers")
   int serverCount = 3;
 
