@@ -31,6 +31,26 @@ Then two servers of 2 cores at 2,400 cycles/s in `objects` were both killed. The
 
 No flag gained consistently, so none was added.
 
+### A second search, with simultaneous controls
+
+In a server's first 22 s, with the cache, C2 takes 25% of its CPU time, C1 8%, C1's code 10% and the interpreter 5%. Three single servers started at the same moment on one 8-core machine, each under 1,200 cycles/s,
+and one of them had the default flags. The figures are the cycles of the first 30 s against that control's, on the two machines that were saturated. On a third, faster one, every variant kept up.
+
+| Flags | Each run, % | Warm CPU a cycle on the fast machine, % |
+|---|---|---|
+| C1 only | −12, −7 | +45 |
+| No uncommon traps | −24, +15 | +4 |
+| `AOTCompileEagerly` | −23, +11 | −1 |
+| No branch profiles | −4, −14 | +4 |
+| C2's thresholds about 8 times as high | −46, −42 | +33 |
+| A fifth of them | −1, +8 | −3 |
+| That, with `Tier3DelayOn=1` | +29, +22, +12, +10, −10, +1 | +1, 0, −4 |
+| That, with less inlining in both compilers | +18, +12, −12, +1 | +1, +9 |
+| A cache from a minute of this very load | +31, +12 | −1 |
+
+The best gains are worth about one second of the offered load, and the variant that started first often had an advantage of that size. No flag was added.
+The surprise was C1: its code is only 45% slower, which fits [a server that waits for memory](memory-latency.md). A real gain needs a cache of compiled code, which JDK 25 lacks.
+
 ## When to record
 
 | Time | Verdict |
