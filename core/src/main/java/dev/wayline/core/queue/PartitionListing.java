@@ -21,7 +21,9 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,7 +38,7 @@ final class PartitionListing {
 
   private static final int BLOCKS_PER_SCAN = 4;
 
-  /** After this many consecutive payloads in one object, the next ones share a read of it. */
+  /** After this many payloads in one object, the next ones share a read of it. */
   private static final int MAX_RANGE_READS_PER_OBJECT = 8;
 
   /** Takes the position of a {@link LaneKind}, and sorts after all of them. */
@@ -54,9 +56,8 @@ final class PartitionListing {
   private final Consumer<MessagePage.Builder> callback;
   private final MessagePage.Builder page = MessagePage.newBuilder();
   private final List<ListedMessage.Builder> messages = new ArrayList<>();
+  private final Map<Long, Integer> readCountsByNonce = new HashMap<>();
   private long byteCount;
-  private long lastObjectNonce;
-  private int sameObjectCount;
 
   /** The scan, and each read. */
   private int pendingCount = 1;
@@ -241,10 +242,8 @@ final class PartitionListing {
 
   /** Each row of a page can be in another object, so most must not be read whole. */
   private PayloadReader.Extent selectExtent(Payload payload) {
-    long nonce = payload.getObject().getNonce();
-    sameObjectCount = nonce == lastObjectNonce ? sameObjectCount + 1 : 1;
-    lastObjectNonce = nonce;
-    return sameObjectCount > MAX_RANGE_READS_PER_OBJECT
+    return readCountsByNonce.merge(payload.getObject().getNonce(), 1, Integer::sum)
+            > MAX_RANGE_READS_PER_OBJECT
         ? PayloadReader.Extent.ADAPTIVE
         : PayloadReader.Extent.RANGE;
   }
