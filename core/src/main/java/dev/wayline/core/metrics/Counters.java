@@ -68,6 +68,8 @@ public final class Counters {
     SAME_ROOT_TASKS,
     /** Keys that were acquired before a consumer asked for their task. */
     PREFETCHED_LEASES,
+    /** Times that a saturated partition began to reserve prefetched tasks for {@code next}. */
+    STARTED_RESERVES,
     /** Claims of a {@code next} that did not wait for its completion on another root. */
     SPECULATIVE_CLAIMS,
     /** Speculative claims that were undone, because the completion was refused or late. */

@@ -1,5 +1,7 @@
 package dev.wayline.core.queue;
 
+import dev.wayline.core.port.CoreLimits;
+
 /**
  * A congestion window on a partition's key acquisitions. While the store or the keys' owners are
  * overloaded, it keeps tasks in the backlog, where waiting is free, instead of in requests that
@@ -12,8 +14,14 @@ final class AcquisitionWindow {
   static final int MAX_SIZE = 1024;
   private static final double INCREMENT = 0.2;
 
-  private double size = INITIAL_SIZE;
+  private final int maxSize;
+  private double size;
   private int openCount;
+
+  AcquisitionWindow(CoreLimits limits) {
+    maxSize = Math.min(MAX_SIZE, limits.partitionWorkPerSecond());
+    size = Math.min(INITIAL_SIZE, maxSize);
+  }
 
   /**
    * Unless the store is the limit, a queue's windows together keep about {@link #MAX_SIZE}, so that
@@ -43,6 +51,7 @@ final class AcquisitionWindow {
 
   void adaptSize(long latencyMillis, boolean hasFailed, int minSize) {
     boolean isCongested = hasFailed || latencyMillis > TARGET_LATENCY_MILLIS;
-    size = Math.clamp(isCongested ? size - 1 : size + INCREMENT, minSize, MAX_SIZE);
+    size =
+        Math.clamp(isCongested ? size - 1 : size + INCREMENT, Math.min(minSize, maxSize), maxSize);
   }
 }

@@ -6,8 +6,6 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.TakenMessage;
-import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
@@ -36,9 +34,7 @@ final class Claimer {
   /** Bounds the time for which the acquisitions of a {@code next} delay its call's reply. */
   private static final long NEXT_TIMEOUT_MILLIS = 300;
 
-  /** The reserve is the acquisition window divided by this, which lasts about 150 ms. */
-  private static final int RESERVE_DIVISOR = 4;
-
+  final Prefetcher prefetcher;
   private final Partition partition;
   private final Root root;
   private final KeyClient keys;
@@ -46,14 +42,7 @@ final class Claimer {
   private final Backlog backlog;
   private final SpeculativeDequeues speculations;
   private final Listener listener;
-  private final PrefetchDepth prefetchDepth = new PrefetchDepth();
-
-  /** Has the visibility of the newest {@code next}, and no owner. */
-  private Command.Dequeue expectedDequeue = Command.Dequeue.getDefaultInstance();
-
-  private int openPrefetchCount;
   private int delayedRetryCount;
-  private boolean isReserving;
 
   /** Is told how an attempt has ended. */
   interface Listener extends Lane.Listener {
@@ -85,6 +74,7 @@ final class Claimer {
     this.backlog = backlog;
     this.speculations = speculations;
     this.listener = listener;
+    this.prefetcher = new Prefetcher(partition, keys, acquirer, backlog, this::finishPrefetch);
   }
 
   /** Returns whether the newest task's key was in another root. */
@@ -98,70 +88,18 @@ final class Claimer {
   }
 
   boolean isIdle() {
-    return acquirer.isIdle() && openPrefetchCount == 0;
+    return acquirer.isIdle() && prefetcher.getOpenCount() == 0;
   }
 
   /**
    * Returns the number of tasks that no call has taken, and that will soon return to the backlog.
    */
   int countPending() {
-    return openPrefetchCount + delayedRetryCount;
+    return prefetcher.getOpenCount() + delayedRetryCount;
   }
 
   void releaseRetainedLeases() {
     acquirer.releaseRetainedLeases();
-  }
-
-  /**
-   * Takes the next tasks before consumers ask for them, and returns each to the head of the backlog
-   * once a dequeue can claim it without a store request.
-   */
-  void prefetchTasks() {
-    prefetchUpTo(prefetchDepth.computeDepth(root.getLoop().getMonotonicMillis()));
-  }
-
-  /**
-   * Starts to keep prefetched tasks for {@code next} calls like this one. On saturated servers,
-   * each worker would otherwise get an empty {@code next}, and need a second call for each task.
-   */
-  void startReserving(Command.Dequeue next) {
-    isReserving = true;
-    setExpectedDequeue(next);
-  }
-
-  void stopReserving() {
-    isReserving = false;
-  }
-
-  boolean isReserving() {
-    return isReserving;
-  }
-
-  /** Returns whether a dequeue that is not a {@code next} must leave the prefetched tasks. */
-  boolean needsReserve() {
-    return isReserving && backlog.getReturnedCount() <= acquirer.getWindowSize() / RESERVE_DIVISOR;
-  }
-
-  /** Uses the whole acquisition window for the reserve, which ends unless that fills the window. */
-  void refillReserve() {
-    if (isReserving) {
-      prefetchUpTo(AcquisitionWindow.MAX_SIZE);
-      isReserving = acquirer.isThrottled();
-    }
-  }
-
-  private void prefetchUpTo(int depth) {
-    // An open prefetch counts as half, so the lead grows while a busy cluster answers slowly.
-    while (Math.ceilDiv(openPrefetchCount, 2) + backlog.getReturnedCount() < depth
-        && !acquirer.isThrottled()
-        && !root.getStorage().stateMemory().isUnderPressure()
-        && !root.getStorage().store().isPacingWrites()) {
-      List<TakenMessage> messages = backlog.takeFromLanes(1);
-      if (messages.isEmpty()) {
-        return;
-      }
-      prefetchTask(messages.getFirst());
-    }
   }
 
   void verifyClaim(Call call) {
@@ -209,36 +147,8 @@ final class Claimer {
     return finish;
   }
 
-  private void prefetchTask(TakenMessage task) {
-    openPrefetchCount++;
-    Runnable returnTask =
-        () ->
-            partition.scope.runTask(
-                () -> {
-                  openPrefetchCount--;
-                  backlog.returnDelivery(task);
-                });
-    if (task.getKey().isEmpty()
-        || !root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
-      returnTask.run();
-    } else if (!keys.tryLoadLocalKey(task.getKey(), returnTask)) {
-      Command.Dequeue dequeue = expectedDequeue;
-      root.getStorage().counters().incrementCounter(Counter.PREFETCHED_LEASES);
-      acquirer.acquireAhead(
-          dequeue,
-          task,
-          grant -> {
-            acquirer.closeClaim(task);
-            if (partition.scope.isClosed()) {
-              acquirer.abandonKey(task, grant);
-            }
-            partition.scope.runTask(() -> finishPrefetch(dequeue, new Candidate(task, grant)));
-          });
-    }
-  }
-
-  private void finishPrefetch(Command.Dequeue dequeue, Candidate candidate) {
-    openPrefetchCount--;
+  private void finishPrefetch(Command.Dequeue dequeue, TakenMessage task, KeyReply grant) {
+    Candidate candidate = new Candidate(task, grant);
     if (resolveCandidate(candidate) instanceof Claim) {
       returnWithLease(dequeue, candidate);
     } else {
@@ -343,18 +253,7 @@ final class Claimer {
       reply.addClaimed(claimed, message.body(), candidate.grant);
       claimedRows.add(claimed);
     }
-    recordDemand(call.getCommand().getDequeue(), claimedRows);
+    prefetcher.recordDemand(call.getCommand().getDequeue(), claimedRows);
     return ClaimRules.encodeDeliveries(claimedRows);
-  }
-
-  private void recordDemand(Command.Dequeue dequeue, List<Entry> claimedRows) {
-    if (dequeue.getIsNext() && MessageRules.isTask(claimedRows.getFirst())) {
-      prefetchDepth.recordTasks(claimedRows.size(), root.getLoop().getMonotonicMillis());
-      setExpectedDequeue(dequeue);
-    }
-  }
-
-  private void setExpectedDequeue(Command.Dequeue next) {
-    expectedDequeue = Command.Dequeue.newBuilder().setVisibilityMs(next.getVisibilityMs()).build();
   }
 }

@@ -41,6 +41,7 @@ final class ConsumerQueue implements Claimer.Listener {
   final Backlog backlog;
   final Claimer claimer;
   final PriorityCounts priorities;
+  private final Prefetcher prefetcher;
   private final DequeueResponder responder;
   private final MessageSearch search;
   private final SpeculativeDequeues speculations;
@@ -81,6 +82,7 @@ final class ConsumerQueue implements Claimer.Listener {
     priorities = new PriorityCounts(partition, backlog);
     this.speculations = speculations;
     claimer = new Claimer(partition, keys, backlog, speculations, this);
+    prefetcher = claimer.prefetcher;
     responder = new DequeueResponder(partition, keys);
     search = new MessageSearch(partition);
   }
@@ -173,7 +175,7 @@ final class ConsumerQueue implements Claimer.Listener {
       responder.refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     } else if (isNextWithoutMessages(call)) {
       if (isSaturated()) {
-        claimer.startReserving(call.getCommand().getDequeue());
+        prefetcher.startReserving(call.getCommand().getDequeue());
       }
       endNext(call, mayDeliver());
     } else if (replaceEarlierAttempt(call)) {
@@ -304,7 +306,7 @@ final class ConsumerQueue implements Claimer.Listener {
     // A `next` that shares its call's commit, or has a reserved task, goes first, which saves a
     // dequeue call. Any other goes last, so that it delays no call while an idle consumer waits.
     if (command.getDequeue().hasAfterRequest()
-        || (command.getDequeue().getIsNext() && claimer.isReserving())) {
+        || (command.getDequeue().getIsNext() && prefetcher.isReserving())) {
       waiters.putFirst(getRequestHash(call), call);
     } else {
       waiters.put(getRequestHash(call), call);
@@ -344,7 +346,7 @@ final class ConsumerQueue implements Claimer.Listener {
       return;
     }
     if (waiters.isEmpty()) {
-      claimer.prefetchTasks();
+      prefetcher.prefetchTasks();
     }
     boolean isLoading = isLoading();
     if (!endedWaits.isEmpty()) {
@@ -434,7 +436,7 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   private void serveWaiters() {
-    claimer.refillReserve();
+    prefetcher.refillReserve();
     while (!waiters.isEmpty()) {
       Call call = getFirstWaiter();
       if (!call.isLive()) {
@@ -448,7 +450,7 @@ final class ConsumerQueue implements Claimer.Listener {
         continue;
       }
       if (claimer.isThrottled()
-          || (!call.getCommand().getDequeue().getIsNext() && claimer.needsReserve())) {
+          || (!call.getCommand().getDequeue().getIsNext() && prefetcher.needsReserve())) {
         throttleStartMillis = Math.min(throttleStartMillis, root.getLoop().getMonotonicMillis());
         pauseDispatch();
         return;
@@ -460,7 +462,7 @@ final class ConsumerQueue implements Claimer.Listener {
       }
       claimer.startDelivery(pollWaiter(), messages).run();
     }
-    claimer.stopReserving();
+    prefetcher.stopReserving();
     if (waiters.isEmpty() || !backlog.isLoading()) {
       throttleStartMillis = Long.MAX_VALUE;
     }

@@ -39,7 +39,7 @@ final class KeyAcquirer {
   private final KeyClient keys;
   private final Set<Long> openClaimSequences = new HashSet<>();
   private final Map<Long, RetainedLease> retainedBySequence = new HashMap<>();
-  private final AcquisitionWindow window = new AcquisitionWindow();
+  private final AcquisitionWindow window;
   private long lastClaimNumber;
   private boolean hasRemoteKeys;
 
@@ -50,6 +50,7 @@ final class KeyAcquirer {
     this.partition = partition;
     this.root = partition.root;
     this.keys = keys;
+    this.window = new AcquisitionWindow(partition.getLimits());
   }
 
   boolean hasRemoteKeys() {

@@ -1,4 +1,17 @@
-/** Queue partitions: how messages enter, move and are delivered, and how a queue is sized. */
+/**
+ * Queue partitions. {@code PartitionMachine} connects the parts of one.
+ *
+ * <ul>
+ *   <li>Arrival: {@code Enqueuer}; between roots, {@code Outbox} and {@code Inbox}.
+ *   <li>Delivery: {@code ConsumerQueue} matches dequeues to the {@code Backlog}, {@code Claimer}
+ *       acquires their keys, and {@code Settlement} ends their deliveries.
+ *   <li>Sizing: each partition's {@code LoadReporter} answers the queue's {@code Coordinator},
+ *       which sets the partition count and transfers consumers. {@code MessageMover} spreads
+ *       messages.
+ * </ul>
+ *
+ * <p>The classes named {@code *Rules} are pure; the others perform their decisions.
+ */
 @NullMarked
 package dev.wayline.core.queue;
 

@@ -94,6 +94,10 @@ final class Simulation {
     KeyOperator keyOperator = new KeyOperator(this, workload);
     keyOperator.start(isUpgrade);
     workload.start();
+    // A hand-over that is later than its completion's reply makes a partition withdraw a claim.
+    cluster
+        .getNetwork()
+        .setHandOverDelayMillis(random.drawBoolean(0.25) ? random.nextInt(800, 2_000) : 0);
     long upgradeMillis = isUpgrade ? RollingUpgrade.startUpgrades(scheduler, cluster) : 0;
     // A few runs outlast the deduplication window, so that request records expire under load.
     faults.runWithFaults(
@@ -110,6 +114,7 @@ final class Simulation {
               counter.name().endsWith("BYTES") ? 0 : (int) cluster.sumCounter(counter));
     }
     workload.stop();
+    cluster.getNetwork().setHandOverDelayMillis(0);
     faults.runUntilRecovered();
     verify(scheduler.runUntil(clients::isIdle, 600_000), "No progress: calls are still open");
 
