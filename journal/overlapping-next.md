@@ -32,6 +32,8 @@ The price is that a refused completion whose partition still believes in the lea
 - The next task of the *same* key is blocked until the hand-over. I first had the frontend repeat such a `next` after the completion, as it had before. That races with the hand-over, and
   delivered 4 of 10. The partition now keeps the call until the hand-over.
 - 1,500 random seeds did not catch a withdrawal of a claim that a retry had delivered. It needs a hand-over that is later than the completion's reply. The audit now delays one, and seed 2 fails.
+- I had accepted that a refused completion hides its claim if the partition also changes its owner within that second. One seed of 400 did just that. A fenced completion that may have claimed now
+  has the partition withdraw the claim by its record. That is safe only if `FENCED` proves that no attempt succeeded, so a request with a caller's own ID no longer speculates.
 - I tied the prefetch lead to the lease's retention, which turned it off for short visibilities. Now an open prefetch counts as half, which doubles the lead only while keys answer slowly. Its gain was not measured alone.
 
 ## Skipping `next` among idle consumers

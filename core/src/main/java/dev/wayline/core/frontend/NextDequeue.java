@@ -1,5 +1,7 @@
 package dev.wayline.core.frontend;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Runnables;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.Failure;
@@ -46,7 +48,10 @@ final class NextDequeue {
   private final RootId partitionRoot;
   private final Command.Dequeue.Builder dequeue;
   private boolean isOpen;
-  private boolean isSpeculative;
+
+  /** Whether the request's first attempt, which need not be this one, claims speculatively. */
+  private boolean maySpeculate;
+
   private @Nullable Reply reply;
   private Runnable replyListener = Runnables.doNothing();
 
@@ -69,9 +74,13 @@ final class NextDequeue {
     }
     if (root.equals(partitionRoot)) {
       sendDequeue(dequeue.clone().setAfterRequest(request));
-    } else if (attempt.isFirstAttempt()
-        && attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
-      isSpeculative = true;
+      return;
+    }
+    // The record of a chosen ID expires silently, so FENCED would not prove that nothing was sent.
+    maySpeculate =
+        !attempt.hasChosenId()
+            && attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3);
+    if (maySpeculate && attempt.isFirstAttempt()) {
       Command.ConcurrentCompletion.Builder completion =
           Command.ConcurrentCompletion.newBuilder()
               .setSequence(receipt.getSequence())
@@ -101,14 +110,29 @@ final class NextDequeue {
 
   /** Ends {@code attempt} with its call's failure, once a speculative claim is withdrawn. */
   static void failAttempt(Attempt attempt, @Nullable NextDequeue next, Failure failure) {
-    if (next == null || !next.isSpeculative || failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
+    if (next == null || !next.maySpeculate || failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
       attempt.sendFailure(failure);
-    } else if (next.reply == null) {
-      next.replyListener = () -> failAttempt(attempt, next, failure);
     } else {
-      boolean isUnknown =
-          next.reply.getDeliveries().getMessagesCount() > 0 || next.mayHideDeliveries(next.reply);
-      attempt.sendFailure(isUnknown ? Outcomes.toUnknown(failure) : failure);
+      next.failAfterSpeculation(failure);
+    }
+  }
+
+  private void failAfterSpeculation(Failure failure) {
+    if (isOpen) {
+      replyListener = () -> failAfterSpeculation(failure);
+      return;
+    }
+    boolean mayHaveClaimed =
+        reply != null && (reply.getDeliveries().getMessagesCount() > 0 || mayHideDeliveries(reply));
+    if (failure.getCode() == FailureCode.FENCED && (mayHaveClaimed || !attempt.isFirstAttempt())) {
+      // A partition that was reloaded does not know that it never sent the claimed deliveries.
+      replyListener =
+          () ->
+              attempt.sendFailure(
+                  requireNonNull(reply).hasFailure() ? Outcomes.toUnknown(failure) : failure);
+      sendDequeue(dequeue.clone().setIsWithdrawal(true));
+    } else {
+      attempt.sendFailure(mayHaveClaimed ? Outcomes.toUnknown(failure) : failure);
     }
   }
 

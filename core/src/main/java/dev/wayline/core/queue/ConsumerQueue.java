@@ -138,8 +138,10 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   void dequeueMessages(Call call) {
-    if (!call.getCommand().getDequeue().hasConcurrentCompletion()
-        || speculations.tryStartSpeculation(call)) {
+    Command.Dequeue dequeue = call.getCommand().getDequeue();
+    if (dequeue.getIsWithdrawal()) {
+      speculations.withdrawRecordedClaim(call);
+    } else if (!dequeue.hasConcurrentCompletion() || speculations.tryStartSpeculation(call)) {
       queueOrAnswerCall(call);
     }
   }

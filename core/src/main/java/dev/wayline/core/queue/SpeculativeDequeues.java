@@ -9,7 +9,10 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
 import java.util.HashMap;
@@ -135,6 +138,22 @@ final class SpeculativeDequeues {
     if (speculation.isCompletionConfirmed) {
       speculation.onConfirmed.run();
     }
+  }
+
+  /** Withdraws the claim of a request whose completion was fenced, also if another load made it. */
+  void withdrawRecordedClaim(Call call) {
+    Outcome outcome = root.getDeduplicator().applyOnce(call, () -> Outcomes.ACCEPTED);
+    if (outcome == null) {
+      return;
+    }
+    for (ClaimRules.DeliveryId id : ClaimRules.decodeDeliveries(outcome)) {
+      Entry delivery = partition.findInFlight(id.sequence(), id.attempt());
+      if (delivery != null) {
+        partition.unsent.recordClaim(delivery);
+        withdrawDelivery(delivery);
+      }
+    }
+    root.confirmReply(call, Reply.getDefaultInstance());
   }
 
   private @Nullable Entry findEndingTask(Command.ConcurrentCompletion completion) {

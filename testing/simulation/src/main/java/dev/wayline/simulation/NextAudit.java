@@ -73,6 +73,10 @@ record NextAudit(Simulation simulation, String queue, String key) {
   private ClientCall createComplete(Delivery task) {
     var complete = CompleteRequest.newBuilder().setQueue(queue).setReceipt(task.getReceipt());
     complete.getNextBuilder().setVisibilityMs(10_000);
-    return simulation.clients.createCall(complete).withDeliveries(List.of(task));
+    return simulation
+        .clients
+        .createCall(complete)
+        .withIdKind(ClientCall.IdKind.GENERATED)
+        .withDeliveries(List.of(task));
   }
 }

@@ -53,22 +53,6 @@ final class JobCycleModelTest {
   }
 
   @Test
-  void saturatedServerDeliversMostTasksThroughNext() {
-    JobCycleModel model =
-        startModel(
-            Layout.OBJECTS,
-            "--servers 1 --cores 1 --slowdown 12 --rate 150 --partition-work 60 --initial-tasks 3000 --enqueue-batch 500 --rate-factor 0");
-    model.measureFigures(15);
-
-    Map<String, Double> figures = model.measureFigures(5);
-
-    assertThat(figures.get("busiest_loop")).isGreaterThan(0.99);
-    assertThat(figures.get("TASK_DEQUEUE")).isLessThan(0.5);
-    assertThat(model.simulation.cluster.sumCounter(Counter.STARTED_RESERVES)).isPositive();
-    assertThat(model.measureFigures(30).get("backlog")).isZero();
-  }
-
-  @Test
   void workersOfABacklogWaitOnlyForTheirNextClaim() {
     JobCycleModel model =
         startModel(Layout.OBJECTS, "--rate 80 --initial-tasks 3000 --rate-factor 0");

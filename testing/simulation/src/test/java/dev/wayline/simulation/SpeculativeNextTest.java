@@ -55,15 +55,30 @@ final class SpeculativeNextTest {
   @ValueSource(strings = {"b", ""})
   void refusedCompletionHidesNoMessageAndUsesNoAttempt(String nextKey) {
     Delivery task = receiveFirstTask("a", nextKey);
-    script
-        .clients
-        .createCall(RevokeRequest.newBuilder().setKey("a").setToken(task.getToken()))
-        .awaitSuccess();
+    revokeLease(task);
 
     Response response = completeWithNext(task).awaitResponse();
 
     assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.FENCED);
     assertThat(script.cluster.sumCounter(Counter.WITHDRAWN_CLAIMS)).isEqualTo(1);
+    assertFirstAttemptIsReady(nextKey);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", ""})
+  void refusedCompletionHidesNoMessageAcrossACrash(String nextKey) {
+    Delivery task = receiveFirstTask("a", nextKey);
+    revokeLease(task);
+    List<Response> responses = new ArrayList<>();
+    completeWithNext(task).start(responses::add);
+    script.scheduler.runForMillis(700);
+    assertThat(script.cluster.sumCounter(Counter.SPECULATIVE_CLAIMS)).isEqualTo(1);
+
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.measureMillisUntil(() -> !responses.isEmpty());
+
+    assertThat(responses.getFirst().getFailure().getCode()).isEqualTo(FailureCode.FENCED);
     assertFirstAttemptIsReady(nextKey);
   }
 
@@ -110,10 +125,19 @@ final class SpeculativeNextTest {
     return script.dequeueMessages(newDequeue(QUEUE)).getFirst();
   }
 
+  private void revokeLease(Delivery task) {
+    var revoke = RevokeRequest.newBuilder().setKey(task.getKey()).setToken(task.getToken());
+    script.clients.createCall(revoke).awaitSuccess();
+  }
+
   private ClientCall completeWithNext(Delivery task) {
     var complete = CompleteRequest.newBuilder().setQueue(QUEUE).setReceipt(task.getReceipt());
     complete.getNextBuilder().setVisibilityMs(ScriptedCluster.LONG_TTL_MILLIS);
-    return script.clients.createCall(complete).withDeliveries(List.of(task));
+    return script
+        .clients
+        .createCall(complete)
+        .withIdKind(ClientCall.IdKind.GENERATED)
+        .withDeliveries(List.of(task));
   }
 
   private void assertFirstAttemptIsReady(String key) {
