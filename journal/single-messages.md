@@ -49,13 +49,15 @@ and the next reader drops the bytes.
 | Blocked | `packed` | Quiet | 163 | 396 | | 287 | 356 | 264 |
 | Dead | `packed` | Busy | 200 | 565 | 417 | 210 | 509 | 371 |
 | Dead | `objects` | Busy | 225 | **1,486** | 551 | 254 | 603 | 390 |
+| Dead, with the last change below | `objects` | Less busy | 187 | 657 | 302 | 238 | 598 | 374 |
 
 Two commits of about 70 ms are the floor of a page. Both misses are a first page. Without the `GetQueue`, that page also pays for connections and for loading the roots: five earlier
 runs on the busy machine had 579, 1,030, 1,080, 1,127 and 4,011 ms.
 
 Messages with distinct delays have a row each, which makes the 12 s scan the worst case. Its partitions read their blocks one request after another.
 
-The first version made a ranged read for each dead letter's body, and its median page in `objects` was 379 ms. Reading an object whole after eight of its payloads gave the 225 above.
+The first version made a ranged read for each dead letter's body, and its median page in `objects` was 379 ms. Reading an object whole after eight consecutive payloads gave the 225 above.
+Dead letters of moved runs alternate between objects, so the eight need no longer be consecutive. The machine's load differed between these three runs, so part of the gain may be that.
 
 ## Rights and old servers
 
