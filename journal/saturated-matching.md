@@ -40,3 +40,17 @@ a reserve of tasks that only `next` may take. Waiting dequeues get the excess, i
 | Reserve after 0.3 s | 730, 740 | 0.55, 0.56 | 1,047, 1,106 | Up to 20 s |
 
 The price is that surplus workers stay idle for longer. The delay of 2 s keeps a short burst fair.
+In `overload.json`, real servers of two cores then drained 8,000 to 9,500 cycles/s at under two calls a cycle; there is no real run without the reserve. After later changes of the admission, the same model
+queues its calls before the partitions, and seldom starts a reserve.
+
+## Fair acquisition windows
+
+In that run the oldest tasks waited 47 s, where first in, first out over the whole queue gives about 33 s (calculated). A window grew by 0.2 for each prompt reply and shrank by 1 for each late one. Both
+steps are proportional to its size, so the windows of one queue do not converge, and the one with the longest latency falls to its floor. The growth now falls with the square of the size.
+
+| Virtual clock, 12 saturated partitions, windows scaled to a fifth, 15 s | Windows | Slowest partition, tasks/s | Cycles/s |
+|---|---|--:|---|
+| Equal steps | 17 to 204 | 68 | 1,798 to 1,839 |
+| **Smaller steps for larger windows** | 27 to 183 | 103 | 1,821 to 1,844 |
+
+The mean is 153, so this halves the gap and does not close it. Weighting a window by the age of its oldest task needs the other partitions' ages, and was not built.

@@ -12,7 +12,8 @@ final class AcquisitionWindow {
   private static final int MIN_SIZE = 16;
   private static final int INITIAL_SIZE = 256;
   static final int MAX_SIZE = 1024;
-  private static final double INCREMENT = 0.2;
+  private static final double PACED_INCREMENT = 0.2;
+  private static final double MAX_INCREMENT = 3;
 
   private final int maxSize;
   private double size;
@@ -21,16 +22,6 @@ final class AcquisitionWindow {
   AcquisitionWindow(CoreLimits limits) {
     maxSize = Math.min(MAX_SIZE, limits.partitionWorkPerSecond());
     size = Math.min(INITIAL_SIZE, maxSize);
-  }
-
-  /**
-   * Unless the store is the limit, a queue's windows together keep about {@link #MAX_SIZE}, so that
-   * the keys of one slow server do not stall all deliveries.
-   */
-  static int computeMinSize(int partitionCount, boolean isStorePacing) {
-    return isStorePacing
-        ? MIN_SIZE
-        : Math.clamp(MAX_SIZE / Math.max(1, partitionCount), MIN_SIZE, INITIAL_SIZE);
   }
 
   int getSize() {
@@ -49,9 +40,21 @@ final class AcquisitionWindow {
     openCount--;
   }
 
-  void adaptSize(long latencyMillis, boolean hasFailed, int minSize) {
+  /**
+   * Unless the store is the limit, a queue's windows together keep about {@link #MAX_SIZE}, so that
+   * the keys of one slow server do not stall all deliveries.
+   */
+  void adaptSize(long latencyMillis, boolean hasFailed, int partitionCount, boolean isStorePacing) {
+    int minSize =
+        isStorePacing
+            ? MIN_SIZE
+            : Math.clamp(MAX_SIZE / Math.max(1, partitionCount), MIN_SIZE, INITIAL_SIZE);
+    // A large window grows more slowly. With equal steps, the partition that sees a slightly longer
+    // latency than the others falls to minSize, and its tasks wait twice as long as theirs.
+    double minFraction = Math.min(1, minSize / size);
+    double increment = isStorePacing ? PACED_INCREMENT : MAX_INCREMENT * minFraction * minFraction;
     boolean isCongested = hasFailed || latencyMillis > TARGET_LATENCY_MILLIS;
     size =
-        Math.clamp(isCongested ? size - 1 : size + INCREMENT, Math.min(minSize, maxSize), maxSize);
+        Math.clamp(isCongested ? size - 1 : size + increment, Math.min(minSize, maxSize), maxSize);
   }
 }

@@ -182,8 +182,8 @@ final class KeyAcquirer {
     window.adaptSize(
         root.getLoop().getMonotonicMillis() - startMillis,
         hasFailed,
-        AcquisitionWindow.computeMinSize(
-            partition.getQueue().getPartitionCount(), root.getStorage().store().isPacingWrites()));
+        partition.getQueue().getPartitionCount(),
+        root.getStorage().store().isPacingWrites());
     if (hasFailed) {
       // Quick failures would otherwise take the whole backlog into memory.
       partition.scope.scheduleTask(ClaimRules.RETRY_MILLIS, window::recordEnd);
