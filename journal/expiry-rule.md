@@ -39,6 +39,7 @@ expired it. A server's stall is now taken to begin a quarter of its length earli
 `testing/audit/run local --faults brief-outages --seconds 70`, real servers on a shared 8-core machine, half of the runs in each layout. Before: 31 grants ended early, in 11 of 20 outages. After: none, in 60 outages.
 
 Seeds catch `outage-no-grace` and `outage-unproven-expiry` within the first ten. With a threshold of 1 s, 600 seeds missed `outage-threshold`; it now has the 2 s of the original bug.
+1,500 seeds missed the older `outage-clock-catches-up`, so some now have a second outage under a longer lease.
 
 ## Cost
 

@@ -34,3 +34,4 @@ Nothing that a new server stores makes 0.1.0 exit or fail its readiness check, s
 
 `ResumedOldServerTest` pauses a real old server through the upgrade. For 50 s after it resumes, each call goes to it first and then to the new server, with a sweep every second and 30% stale reads.
 Before the fixes, 0.1.0 lost and repeated nothing in either layout, and the test failed only on the member list. The window for a repeated retry is about a second, so `UpgradeTest` checks the fence on the virtual clock.
+After the fixes, both releases pass in both layouts.

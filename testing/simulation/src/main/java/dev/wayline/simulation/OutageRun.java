@@ -9,6 +9,7 @@ import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.ReleaseRequest;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.checker.HistoryRecorder;
@@ -79,6 +80,26 @@ final class OutageRun {
       runIdleHolders(outage, outageMillis, List.of("outage-idle"));
     }
     runJobs(outage, outageMillis, random.drawLogUniform(500, 10_000));
+    if (random.drawBoolean(0.3)) {
+      runSecondOutage();
+    }
+  }
+
+  /**
+   * Lets the history checker see a clock that makes up for its previous stop, and so ends a valid
+   * lease.
+   */
+  private void runSecondOutage() {
+    var acquire = AcquireRequest.newBuilder().setKey(LEASE_KEY).setTtlMs(10_000);
+    long token = clients.createCall(acquire).awaitSuccess().getAcquire().getToken();
+    // The commit of this read makes the key's owner notice the outage.
+    clients.createCall(GetLeaseRequest.newBuilder().setKey(LEASE_KEY)).start(_ -> {});
+    injectOutage(Outage.STORE, 2_500);
+    scheduler.runForMillis(6_000);
+    var _ =
+        clients
+            .createCall(ReleaseRequest.newBuilder().setKey(LEASE_KEY).setToken(token))
+            .awaitResponse();
   }
 
   /** Runs a job of each kind through {@code outage} to its end, and returns them. */
