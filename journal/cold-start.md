@@ -84,10 +84,24 @@ One crash at the peak in `objects`, on one machine, with the cache and no preloa
 | Clients have spent their retry budgets | Up to 10 s | [A successful retry refills them](client-retries.md) |
 | Compilation | 70 s of CPU time; C2 takes 3.3 cores for 15 s | |
 
-With those changes, one run recovered after 13.2 s, and cleared the backlog after 35 s.
+With those changes, one run recovered after 13.2 s, and cleared the backlog after 35 s. A later one (da9cf780), with 10% steal time, took 22.7 s. All twelve cores are busy throughout.
 
 **Touching the heap in the background failed** (9a00f35e, reverted). Parallel `madvise` calls hold the address space's lock, so the start took as long as before. One thread needed 8 to 12 s.
 Touching it after readiness gave a recovery of 22.6 s and 4,642 failed calls, in a run that also had 8% steal time and two other regressions.
+
+### Compiler flags again
+
+One server of 4 cores at a third of the peak, on a machine whose speed drifts. Only the restarted server had the flags. Runs in one column are close in time.
+
+| Flags | Recovery, s | | |
+|---|--:|--:|--:|
+| None | 13.6 | 11.6 | 19.2, 13.8 |
+| `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` | 10.7 | 8.7 | 15.2 |
+| `FreqInlineSize=50`, `InlineSmallCode=500`, `MaxInlineLevel=6` | 10.1 | 13.1 | |
+| Six compiler threads | 11.2 | | |
+
+The trap limits stop C2 from speculating that a branch is never taken, so less is compiled twice. Over four pairs they gave 47% more cycles in the first 17 s.
+They also cost about 7% more CPU time afterwards, relative to the generator's and the store's, so they are not a default.
 
 ## 30,000 TLS connections
 
