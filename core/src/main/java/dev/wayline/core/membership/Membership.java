@@ -75,9 +75,6 @@ public final class Membership {
 
     void onPeerViewChange();
 
-    /** Precedes a rise of this server's share, after which {@code placement} is likely. */
-    void onPlacementPredicted(Placement placement);
-
     /** Precedes the view change that the start or the end of {@code outage} causes. */
     void onOutageChange(Outage outage);
 
@@ -232,9 +229,6 @@ public final class Membership {
       shares.recordAbsence("the store does not answer it");
     } else if (phase == Phase.SERVING) {
       shares.countTick(latencyMonitor.getHealth(), listOwningPeers());
-      if (shares.isHalfwayToStep()) {
-        listener.onPlacementPredicted(planner.predictPlacement());
-      }
     }
   }
 

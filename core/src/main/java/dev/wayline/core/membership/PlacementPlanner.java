@@ -59,20 +59,6 @@ final class PlacementPlanner {
     return true;
   }
 
-  /** Returns the placement that will follow the next rise of this server's share. */
-  Placement predictPlacement() {
-    List<Owner> owners =
-        placement.getOwners().stream()
-            .map(
-                owner ->
-                    owner.address().equals(address)
-                        ? new Owner(address, address, owner.share() + 1, owner.loopCount())
-                        : owner)
-            .toList();
-    // By then, the present placement will have been published as the table.
-    return Placement.fromTable(placement.toTable(0), slotCount, owners);
-  }
-
   Placement planPlacement(List<Owner> owners) {
     if (hasNewTable || !owners.equals(placement.getOwners())) {
       placement = Placement.fromTable(table, slotCount, owners);

@@ -57,11 +57,6 @@ final class ShareController {
     return Math.min(share, limit.getMaxShare());
   }
 
-  /** Returns whether the share will rise in half a step's time, if the server stays healthy. */
-  boolean isHalfwayToStep() {
-    return share < limit.getMaxShare() && healthyTickCount % TICKS_PER_STEP == TICKS_PER_STEP / 2;
-  }
-
   String getChangeReason() {
     return share > limit.getMaxShare() ? "it is saturated, and its peers are not" : changeReason;
   }

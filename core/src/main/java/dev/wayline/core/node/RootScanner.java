@@ -1,6 +1,5 @@
 package dev.wayline.core.node;
 
-import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.ListQueuesRequest;
@@ -19,10 +18,8 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Confirms each shard and partition root that this server owns: after a change of view, and slowly
@@ -31,7 +28,6 @@ import java.util.stream.Stream;
  */
 final class RootScanner {
   private static final int CONCURRENCY = 64;
-  private static final int MAX_BUSY_PARTITION_COUNT = 1024;
   private static final long MIN_INTERVAL_MILLIS = 60_000;
 
   /** Limits an idle server to two writes a second. */
@@ -47,21 +43,10 @@ final class RootScanner {
   private View previousView = View.EMPTY;
   private long scanNumber;
 
-  /** The partitions of queues that had grown, on any server, as the latest scans found them. */
-  private final Queue<RootId> busyPartitions = EvictingQueue.create(MAX_BUSY_PARTITION_COUNT);
-
   RootScanner(Storage storage, Format format, Router router) {
     this.format = format;
     this.storage = storage;
     this.router = router;
-  }
-
-  /** Returns the roots, on any server, whose loads are likely to take many reads. */
-  List<RootId> listLargeRoots() {
-    return Stream.concat(
-            IntStream.range(0, format.getShardCount()).mapToObj(RootId::forShard),
-            busyPartitions.stream().distinct())
-        .toList();
   }
 
   void onViewChange() {
@@ -117,15 +102,10 @@ final class RootScanner {
         reply -> {
           for (QueueEntry queue : reply.getQueuesList()) {
             QueueRoutes routes = QueueRoutes.of(format, queue);
-            List<RootId> partitions =
-                IntStream.range(0, queue.getSpan())
-                    .filter(index -> !routes.isInShard(index))
-                    .mapToObj(routes::getRoot)
-                    .toList();
-            roots.addAll(partitions);
-            if (queue.getSpan() > 1) {
-              busyPartitions.addAll(partitions);
-            }
+            IntStream.range(0, queue.getSpan())
+                .filter(index -> !routes.isInShard(index))
+                .mapToObj(routes::getRoot)
+                .forEach(roots::add);
           }
           roots.removeIf(id -> !router.getView().isOwner(address, id));
           if (reply.hasFailure()) {

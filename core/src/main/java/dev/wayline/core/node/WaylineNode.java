@@ -14,8 +14,6 @@ import dev.wayline.core.gc.Sweeper;
 import dev.wayline.core.index.IndexMaintenance;
 import dev.wayline.core.index.IndexWriter;
 import dev.wayline.core.membership.Membership;
-import dev.wayline.core.membership.Owner;
-import dev.wayline.core.membership.Placement;
 import dev.wayline.core.membership.SlotLoads;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.memory.StateMemory;
@@ -275,15 +273,6 @@ public final class WaylineNode implements Node {
               }
 
               @Override
-              public void onPlacementPredicted(Placement placement) {
-
-                routers
-                    .getFirst()
-                    .getLoop()
-                    .execute(() -> preloadRoots(scanner.listLargeRoots(), placement));
-              }
-
-              @Override
               public void onOutageChange(Outage outage) {
                 routers.forEach(
                     router -> router.getLoop().execute(() -> router.getHost().setOutage(outage)));
@@ -313,18 +302,6 @@ public final class WaylineNode implements Node {
         .getFirst()
         .getLoop()
         .execute(new Sweeper(storages.getFirst(), routers.getFirst())::scheduleSweep);
-  }
-
-  private void preloadRoots(List<RootId> roots, Placement next) {
-    for (RootId root : roots) {
-      Owner owner = next.findOwner(root);
-      if (owner != null
-          && owner.address().equals(config.address())
-          && next.hasMoved(root, view.placement())) {
-        Router router = routers.get(next.getLoopIndex(root));
-        router.getLoop().execute(() -> router.getHost().preloadRoot(root));
-      }
-    }
   }
 
   /** While views differed, another server may have written what this one's calls wait for. */

@@ -112,13 +112,6 @@ public final class RootHost {
     return committers.containsKey(root);
   }
 
-  /** Fills this loop's caches with the parts of a root that is about to move here. */
-  public void preloadRoot(RootId id) {
-    if (!storage.stateMemory().isUnderPressure()) {
-      new RootPreloader(context, machines).preloadRoot(id);
-    }
-  }
-
   /** Retires the cached roots that match {@code isForeign}. */
   public void retireRoots(Predicate<RootId> isForeign) {
     List<RootId> ids = committers.keySet().stream().filter(isForeign).toList();

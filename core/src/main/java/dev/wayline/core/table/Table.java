@@ -121,11 +121,6 @@ public final class Table {
     new TreeReader(fetcher, paged).runQuery(query, onResult, onFailure);
   }
 
-  /** Starts to read the paged segments' indexes, which every lookup needs, into the cache. */
-  public void prefetchIndexes() {
-    readPaged(TreeReader::countCachedIndexes, _ -> {}, _ -> {});
-  }
-
   /** Replaces {@code previous}, which must be the key's present entry. Null means no entry. */
   public void replacePaged(RowKey key, @Nullable Entry previous, @Nullable Entry entry) {
     checkArgument(entry == null || entry.getDeadlineMs() == 0, "paged row %s has a deadline", key);

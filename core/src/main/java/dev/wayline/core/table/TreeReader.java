@@ -128,17 +128,6 @@ public final class TreeReader {
     return Optional.empty();
   }
 
-  /** Reports each index that is not cached as a miss. */
-  int countCachedIndexes() {
-    int count = 0;
-    for (Layer layer : tree.layers) {
-      for (int index = 0; index < layer.getSegments().size(); index++) {
-        count += getIndex(layer, index, 0) == null ? 0 : 1;
-      }
-    }
-    return count;
-  }
-
   /** Returns all blocks of a small layer. */
   List<Block> listBlocks(Layer layer) {
     return ImmutableList.copyOf(
