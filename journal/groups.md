@@ -43,6 +43,22 @@ server's home waited for the root scanner's delay of 1 s. Now the new owner load
 
 **The goal of 2 s is missed when a server loses the store**, because its roots move only once that is detected.
 
+## One large group
+
+`JobCycleModel --group --enqueue-batch 1000` on the virtual clock, one run each. States and bodies were cut to 50 bytes for these runs, because the model exhausted a 12 GiB heap with its usual sizes.
+
+| Layout | Tasks | Cycles/s in the last 10 s | Last completion to the follow-up's delivery |
+|---|--:|--:|--:|
+| `packed` | 1,089,000 | 8,003 | 239 ms |
+| `objects` | 1,002,000 | 8,013 | 319 ms |
+
+With real servers, a shared machine of 8 cores carried only `wayline bench --workload workloads/peak.json --scale 0.05 --enqueue-batch 50 --warmup 20 --duration 25`, which is 18,000 tasks. One run each:
+
+| Layout | Cycle latency p50 / p99 without `--group` | With it | Follow-up |
+|---|---|---|--:|
+| `packed` | 294 / 509 ms | 293 / 568 ms | 492 ms |
+| `objects` | 345 / 559 ms | 348 / 563 ms | 344 ms |
+
 ## A planted bug that the simulation did not catch
 
 Answering a close or a cancel before its round passed 600 seeds. The round needs one network hop, and the client's next request at least two, so only a delayed round exposes it. A directed test

@@ -10,7 +10,8 @@ An ID must be checked and stored atomically with its message, across failovers a
 | In a key for each ID, which then relays the message | Two commits in sequence, and in `objects` an object for each ID |
 | In partition 0, which is never retired | Chosen |
 
-Only the enqueue is confined to partition 0. Its messages then move to other partitions like any backlog.
+Only the enqueue is confined to partition 0. Its messages then move to other partitions like any backlog. On the virtual clock, `JobCycleModel --layout packed --unique-ids --enqueue-batch 1000 --seconds 15`
+reached 7,849 of 8,000 cycles/s in its last 5 s, with the busiest loop at 44%. Single enqueues and `objects` were not measured.
 
 The IDs are paged rows of the root's table. Lookups run first in, first out, so two concurrent enqueues of one ID cannot both miss it. Ended groups use the same class, `RetainedRows`.
 
