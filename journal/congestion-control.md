@@ -57,7 +57,7 @@ such results among its last 17, because at the peak, random 503s would otherwise
   `LatencyMonitor` now ignores a period with more failures than writes.
 - The limit that spreads the backlog counted as throttling, so every partition waited 300 ms for more calls. They no longer wait while the controller is catching up.
 
-## Open
+## The oscillation
 
 In the second run the write rate oscillated between 1,300 and 10,000/s, with a period of 8 s. The likely cause: completions starve acquisitions, the window
 shrinks, and the unused limit grows until the next wave. Slowing an unused limit's growth, with smaller decreases, gained nothing on the virtual clock and
@@ -65,3 +65,22 @@ still oscillated in a run that lacked CPU, so it was not kept. The hot lease fel
 
 With prefix isolation, 30 s of the peak on a new bucket gave 1,227 cycles/s in `objects`, with 6.7% of the requests throttled and no failed call or lost lease. That is one run on a quiet
 machine, stopped before it had drained. The oscillation remains, between 2,300 and 9,300 writes/s, but its mean of 3,630 uses the whole limit.
+
+A whole run of d28eecb, on one machine of 8 cores, showed the cost: 1,123 cycles/s, a renewal p99 of 3.2 s, and one lapsed lease. A renewal waited behind its root's previous write, which was queued as new work.
+That write now inherits the renewal's priority.
+
+The model reproduces the oscillation (`--profile s3-new-bucket --rate-factor 0.3 --workers 2 --slowdown 0`). `AcquisitionWindow` fell to its minimum within one round trip, and grew by a fifth in each.
+Meanwhile the unused rate limits grew to six times their share. One seed, seconds 10 to 60, with priority inheritance:
+
+| Window's steps for each reply | An unused limit stops growing | Cycles/s: mean (range over 5 s) | Throttled requests/s | Worst completion p99 after 15 s, ms |
+|---|---|---|--:|--:|
+| +0.2, -1 | No | 1,284 (877 to 1,527) | 286 | 2,958 |
+| +0.2, -1 | Yes | 1,323 (839 to 1,656) | 94 | 1,553 |
+| +0.05, -1 | Yes | 1,389 (1,088 to 1,741) | 118 | 1,233 |
+| +0.2, -0.25 | No | 1,290 (940 to 1,514) | 229 | 2,505 |
+| +0.2, -0.25 | Yes | 1,439 (1,308 to 1,495) | 133 | 2,339 |
+| +0.03, -0.25 | No | 1,459 (1,287 to 1,595) | 177 | 835 |
+| +0.03, -0.25 | Yes | 1,406 (1,134 to 1,696) | 114 | 1,584 |
+
+Real servers did not agree, so none of these was kept. With the best steps they finished 1,188 cycles/s, against 1,193 and 1,122 without, and single seconds still ranged from 582 to 2,066 (5th and 95th percentiles).
+The one run that also froze unused limits collapsed, but it shared its machine with another run, so it proves nothing. The model lacks something, and I did not find what.
