@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import dev.wayline.core.port.CoreLimits;
+import dev.wayline.core.sizing.SizingRules;
 
 /**
  * A congestion window on a partition's key acquisitions. While the store or the keys' owners are
@@ -11,7 +12,7 @@ final class AcquisitionWindow {
   private static final long TARGET_LATENCY_MILLIS = 600;
   private static final int MIN_SIZE = 16;
   private static final int INITIAL_SIZE = 256;
-  static final int MAX_SIZE = 1024;
+  static final int MAX_SIZE = SizingRules.MAX_OPEN_ACQUISITIONS;
   private static final double PACED_INCREMENT = 0.2;
   private static final double MAX_INCREMENT = 3;
 

@@ -13,6 +13,7 @@ import dev.wayline.core.proto.NewRuns;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.sizing.SizingRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -8,13 +8,17 @@ import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.sizing.Coordinator;
+import dev.wayline.core.sizing.MatchingRules;
+import dev.wayline.core.sizing.QueueSizer;
+import dev.wayline.core.sizing.SizingRules;
 import java.util.List;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Measures a partition's load, and answers the coordinator's long poll when that has changed. */
 final class LoadReporter {
-  static final long WINDOW_MILLIS = 500;
+  static final long WINDOW_MILLIS = Coordinator.TICK_MILLIS;
 
   private static final long QUIET_CHECK_MILLIS = 20;
   private static final long BUSY_CHECK_MILLIS = 200;

@@ -16,6 +16,7 @@ import dev.wayline.core.proto.Move;
 import dev.wayline.core.proto.MoveTotals;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.sizing.SizingRules;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.TreeReader;

@@ -15,6 +15,7 @@ import dev.wayline.core.proto.MoveTotals;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.Origin;
 import dev.wayline.core.proto.Run;
+import dev.wayline.core.sizing.SizingRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.Tallies;
 import dev.wayline.core.lane.LaneContext;
@@ -23,6 +24,7 @@ import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.sizing.HostPartition;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.HashMap;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * What the parts of a {@link PartitionMachine} share: its identity, its stored counters, and its
  * <em>deliveries</em>, the resident rows of messages that are in flight or about to be.
  */
-final class Partition extends LaneContext {
+final class Partition extends LaneContext implements HostPartition {
   /**
    * Reserved for each message of a batch, since no call or expiry that splits it can be refused.
    */
@@ -80,11 +82,28 @@ final class Partition extends LaneContext {
     groups = new GroupAccounting(tallies, this::getReference);
   }
 
-  QueueRoutes getRoutes() {
+  @Override
+  public Root getRoot() {
+    return root;
+  }
+
+  @Override
+  public TaskScope getScope() {
+    return scope;
+  }
+
+  @Override
+  public CommandSender getSender() {
+    return sender;
+  }
+
+  @Override
+  public QueueRoutes getRoutes() {
     return routes;
   }
 
-  QueueEntry getQueue() {
+  @Override
+  public QueueEntry getQueue() {
     return routes.entry();
   }
 
@@ -131,11 +150,8 @@ final class Partition extends LaneContext {
         : reply;
   }
 
-  /**
-   * Sends a command with the queue's entry. Closing the root ends the command's wait, and drops
-   * {@code callback}.
-   */
-  void sendCommand(RootId destination, Command.Builder command, Consumer<Reply> callback) {
+  @Override
+  public void sendCommand(RootId destination, Command.Builder command, Consumer<Reply> callback) {
     command.setQueue(getQueue());
     scope.startPoll(onReply -> sender.sendCommand(destination, command, onReply), callback);
   }

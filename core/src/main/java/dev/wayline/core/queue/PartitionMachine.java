@@ -26,6 +26,8 @@ import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.sizing.Coordinator;
+import dev.wayline.core.sizing.QueueSizer;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionLoad;
+import dev.wayline.core.sizing.PriorityMatchingRules;
 
 /**
  * Counts a partition's ready messages by priority. Prefetched and woken tasks have left their

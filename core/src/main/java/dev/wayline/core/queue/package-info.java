@@ -5,9 +5,8 @@
  *   <li>Arrival: {@code Enqueuer}; between roots, {@code Outbox} and {@code Inbox}.
  *   <li>Delivery: {@code ConsumerQueue} matches dequeues to the {@code Backlog}, {@code Claimer}
  *       acquires their keys, and {@code Settlement} ends their deliveries.
- *   <li>Sizing: each partition's {@code LoadReporter} answers the queue's {@code Coordinator},
- *       which sets the partition count and transfers consumers. {@code MessageMover} spreads
- *       messages.
+ *   <li>Load: {@code LoadReporter} answers the coordinator in {@code sizing}, and {@code
+ *       MessageMover} spreads messages.
  * </ul>
  *
  * <p>The classes named {@code *Rules} are pure; the others perform their decisions.

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.sizing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.sizing;
 
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.proto.Transfer;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Most consumers need no rule: one stays while {@code next} delivers, and otherwise tries a random
  * partition. These rules supply the partitions whose messages still wait.
  */
-final class MatchingRules {
+public final class MatchingRules {
   private static final double DRAIN_TOLERANCE_SECONDS = 1;
 
   /** A transfer of busy consumers takes the source's dequeues of this fraction of a second. */
@@ -29,10 +29,10 @@ final class MatchingRules {
   private MatchingRules() {}
 
   /** A transfer, and the partition that performs it. */
-  record Move(int sourceIndex, Transfer transfer) {}
+  public record Move(int sourceIndex, Transfer transfer) {}
 
   /** Returns whether a coordinator that knows {@code assumed} could decide otherwise. */
-  static boolean isDifferent(PartitionLoad assumed, PartitionLoad load) {
+  public static boolean isDifferent(PartitionLoad assumed, PartitionLoad load) {
     return assumed.getHasDeliveries() != load.getHasDeliveries()
         || assumed.getTopPriority() != load.getTopPriority()
         || exceedsRatio(assumed.getTopPriorityCount(), load.getTopPriorityCount(), 2)
@@ -58,7 +58,7 @@ final class MatchingRules {
     int batchSize = getBatchSize(loads);
     boolean isAllServed = loads.stream().allMatch(load -> load.getUnservedCount() == 0);
     boolean isLargeFleet =
-        evenCount >= AcquisitionWindow.MAX_SIZE / 2
+        evenCount >= SizingRules.MAX_OPEN_ACQUISITIONS / 2
             && loads.stream().anyMatch(PartitionLoad::getConsumersStay);
     int[] neededCounts = new int[loads.size()];
     int[] spareCounts = new int[loads.size()];
@@ -70,7 +70,9 @@ final class MatchingRules {
       } else if (load.getUnservedCount() > 0) {
         // More consumers than a partition serves at once would only have to move again.
         int usefulCount =
-            Math.min(Math.ceilDiv(load.getUnservedCount(), batchSize), AcquisitionWindow.MAX_SIZE);
+            Math.min(
+                Math.ceilDiv(load.getUnservedCount(), batchSize),
+                SizingRules.MAX_OPEN_ACQUISITIONS);
         neededCounts[index] = Math.max(evenCount, usefulCount);
       } else if (isAllServed
           && index < activeCount

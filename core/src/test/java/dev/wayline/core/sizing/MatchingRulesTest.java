@@ -1,9 +1,9 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.sizing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.core.proto.PartitionLoad;
-import dev.wayline.core.queue.MatchingRules.Move;
+import dev.wayline.core.sizing.MatchingRules.Move;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.sizing;
 
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueRoutes;
@@ -22,12 +22,12 @@ import java.util.stream.IntStream;
  * the span, if it still has that version. A closed partition that gets a follow-up first raises the
  * version, so no message is ever outside the span.
  */
-final class QueueSizer {
+public final class QueueSizer {
   private static final long MIN_CLOSE_DELAY_MILLIS = 500;
   private static final long MAX_CLOSE_DELAY_MILLIS = 30_000;
   private static final long ANNOUNCE_RETRY_MILLIS = 1000;
 
-  private final Partition partition;
+  private final HostPartition partition;
   private final Root root;
   private final BooleanSupplier hasMessages;
   private final Consumer<QueueEntry> onQueueEntry;
@@ -39,9 +39,10 @@ final class QueueSizer {
   private long announcedVersion;
   private boolean isClosing;
 
-  QueueSizer(Partition partition, BooleanSupplier hasMessages, Consumer<QueueEntry> onQueueEntry) {
+  public QueueSizer(
+      HostPartition partition, BooleanSupplier hasMessages, Consumer<QueueEntry> onQueueEntry) {
     this.partition = partition;
-    this.root = partition.root;
+    this.root = partition.getRoot();
     this.hasMessages = hasMessages;
     this.onQueueEntry = onQueueEntry;
   }
@@ -73,17 +74,17 @@ final class QueueSizer {
   }
 
   /** Returns the partition count for {@code factor} times the sum of {@code loads}. */
-  int computeCount(List<PartitionLoad> loads, double factor) {
+  public int computeCount(List<PartitionLoad> loads, double factor) {
     return SizingRules.computeCount(
         partition.getRoutes(),
         loads,
         factor,
         partition.getLimits().partitionWorkPerSecond(),
-        partition.sender.getLoopCount());
+        partition.getSender().getLoopCount());
   }
 
   /** Grows a queue of one partition without ticks, each of which waits for a saturated loop. */
-  void growForBurst(PartitionLoad load) {
+  public void growForBurst(PartitionLoad load) {
     if (partition.getIndex() == 0 && partition.getQueue().getPartitionCount() == 1) {
       setPartitionCount(computeCount(List.of(load), 1));
     }
@@ -101,7 +102,7 @@ final class QueueSizer {
    * Has partition 0 commit an entry whose span covers this partition's messages. Consumers start
    * there, and after a restart its entry and their cached ones could all be older.
    */
-  void announceMessages() {
+  public void announceMessages() {
     long version = partition.getQueue().getVersion();
     if (partition.getIndex() == 0 || version == announcedVersion || !hasMessages.getAsBoolean()) {
       return;
@@ -113,7 +114,7 @@ final class QueueSizer {
         reply -> {
           if (reply.hasFailure()) {
             announcedVersion = 0;
-            partition.scope.scheduleTask(ANNOUNCE_RETRY_MILLIS, this::announceMessages);
+            partition.getScope().scheduleTask(ANNOUNCE_RETRY_MILLIS, this::announceMessages);
           }
         });
   }
@@ -156,13 +157,15 @@ final class QueueSizer {
     }
     isClosing = true;
     Consumer<Reply> finish =
-        partition.scope.guardCallback(
-            reply -> {
-              isClosing = false;
-              closeDelayMillis = Math.min(2 * closeDelayMillis, MAX_CLOSE_DELAY_MILLIS);
-              nextCloseMillis = root.getClockMillis() + closeDelayMillis;
-              acceptEntries(reply);
-            });
+        partition
+            .getScope()
+            .guardCallback(
+                reply -> {
+                  isClosing = false;
+                  closeDelayMillis = Math.min(2 * closeDelayMillis, MAX_CLOSE_DELAY_MILLIS);
+                  nextCloseMillis = root.getClockMillis() + closeDelayMillis;
+                  acceptEntries(reply);
+                });
     // The last partition goes first: while it has messages, closing the others gains nothing.
     int lastIndex = queue.getSpan() - 1;
     closePartitions(
@@ -179,10 +182,12 @@ final class QueueSizer {
               QueueRoutes.getNeededSpan(queue),
               lastIndex,
               newSpan ->
-                  partition.sender.sendCommand(
-                      RootId.CATALOG,
-                      Command.newBuilder().setQueue(queue).setReduceSpan(newSpan),
-                      finish));
+                  partition
+                      .getSender()
+                      .sendCommand(
+                          RootId.CATALOG,
+                          Command.newBuilder().setQueue(queue).setReduceSpan(newSpan),
+                          finish));
         });
   }
 
@@ -196,12 +201,15 @@ final class QueueSizer {
     Join.<Integer, Integer>runAll(
         IntStream.range(start, end).boxed().toList(),
         (index, onSpan, _) ->
-            partition.sender.sendCommand(
-                partition.getRoutes().getRoot(index),
-                close.toBuilder(),
-                reply -> onSpan.accept(reply.hasFailure() ? index + 1 : start)),
-        partition.scope.guardCallback(
-            spans -> callback.accept(spans.stream().reduce(start, Math::max))),
+            partition
+                .getSender()
+                .sendCommand(
+                    partition.getRoutes().getRoot(index),
+                    close.toBuilder(),
+                    reply -> onSpan.accept(reply.hasFailure() ? index + 1 : start)),
+        partition
+            .getScope()
+            .guardCallback(spans -> callback.accept(spans.stream().reduce(start, Math::max))),
         _ -> {});
   }
 

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.sizing;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
@@ -6,7 +6,7 @@ import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.proto.Transfer;
-import dev.wayline.core.queue.MatchingRules.Move;
+import dev.wayline.core.sizing.MatchingRules.Move;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,11 +19,11 @@ import java.util.stream.IntStream;
  * Extends {@link MatchingRules} so that consumers go to the partitions with the highest priority,
  * as pure functions. They change nothing while every partition reports the normal one.
  */
-final class PriorityMatchingRules {
+public final class PriorityMatchingRules {
   private PriorityMatchingRules() {}
 
   /** Hides the unserved messages of lower priorities, so that idle consumers reach them last. */
-  static List<PartitionLoad> hideLowerPriorities(List<PartitionLoad> loads) {
+  public static List<PartitionLoad> hideLowerPriorities(List<PartitionLoad> loads) {
     if (!hasPriorities(loads)) {
       return loads;
     }
@@ -41,7 +41,7 @@ final class PriorityMatchingRules {
    *
    * @param homeCount the dequeues that name no partition start below this index
    */
-  static List<Move> addPriorityMoves(
+  public static List<Move> addPriorityMoves(
       List<PartitionLoad> loads, List<Move> busyMoves, int homeCount, RandomGenerator random) {
     if (!hasPriorities(loads) || !Iterables.any(loads, PriorityMatchingRules::hasConsumers)) {
       return busyMoves;
@@ -119,7 +119,7 @@ final class PriorityMatchingRules {
   }
 
   /** Half of the last window's count, rounded down, so that a single dequeue predicts none. */
-  static long countExpectedDequeues(PartitionLoad load) {
+  public static long countExpectedDequeues(PartitionLoad load) {
     return load.getDequeuesPerSecond() / 4;
   }
 

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.sizing;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -8,8 +8,8 @@ import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
-import dev.wayline.core.queue.MatchingRules.Move;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.sizing.MatchingRules.Move;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +22,15 @@ import java.util.function.Consumer;
  * its work grows with their number and not with its square. It stores nothing: two coordinators
  * only repeat each other's orders.
  */
-final class Coordinator {
+public final class Coordinator {
+  public static final long TICK_MILLIS = 500;
+
   private static final long MATCH_DELAY_MILLIS = 10;
 
   /** Lets transferred consumers arrive before their partition is asked again. */
   private static final long TRANSFER_MILLIS = 200;
 
-  private final Partition partition;
+  private final HostPartition partition;
   private final Root root;
   private final QueueSizer sizer;
   private final Consumer<QueueEntry> onQueueEntry;
@@ -54,19 +56,19 @@ final class Coordinator {
     }
   }
 
-  Coordinator(Partition partition, QueueSizer sizer, Consumer<QueueEntry> onQueueEntry) {
+  public Coordinator(HostPartition partition, QueueSizer sizer, Consumer<QueueEntry> onQueueEntry) {
     this.sizer = sizer;
     this.partition = partition;
-    this.root = partition.root;
+    this.root = partition.getRoot();
     this.onQueueEntry = onQueueEntry;
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return isTicking || sizer.isClosing() || Iterables.any(members, member -> member.isPolled);
   }
 
   /** Polls a partition that has asked for it, and any other that is not polled. */
-  void wakeFor(int index) {
+  public void wakeFor(int index) {
     startTicks();
     if (index < members.size()) {
       members.get(index).isPolled = false;
@@ -75,7 +77,7 @@ final class Coordinator {
   }
 
   /** Tells the partitions a new catalog entry, and starts to close those that are retired. */
-  void onQueueChanged() {
+  public void onQueueChanged() {
     sizer.onQueueChanged();
     if (isRunning() || sizer.isOversized()) {
       members.forEach(member -> member.isPolled = false);
@@ -99,7 +101,7 @@ final class Coordinator {
     if (!isTicking) {
       isTicking = true;
       sizer.restartShrinkDelay();
-      partition.scope.scheduleTask(LoadReporter.WINDOW_MILLIS, this::runTick);
+      partition.getScope().scheduleTask(TICK_MILLIS, this::runTick);
     }
   }
 
@@ -125,7 +127,7 @@ final class Coordinator {
             || loads.stream()
                 .anyMatch(load -> load.getWorkPerSecond() + load.getDequeuesPerSecond() != 0);
     if (isTicking) {
-      partition.scope.scheduleTask(LoadReporter.WINDOW_MILLIS, this::runTick);
+      partition.getScope().scheduleTask(TICK_MILLIS, this::runTick);
     }
   }
 
@@ -179,7 +181,7 @@ final class Coordinator {
               member.lastDeliveryMillis = root.getClockMillis();
             }
             if (reply.hasFailure()) {
-              pollLater(index, member, LoadReporter.WINDOW_MILLIS);
+              pollLater(index, member, TICK_MILLIS);
             } else if (member.arrivingCount > 0) {
               pollLater(index, member, TRANSFER_MILLIS);
             }
@@ -187,7 +189,7 @@ final class Coordinator {
           }
           // The reply can come from within another partition's task.
           if (reply.getQueuesCount() > 0) {
-            partition.scope.executeTask(() -> acceptEntries(reply));
+            partition.getScope().executeTask(() -> acceptEntries(reply));
           }
         });
   }
@@ -195,21 +197,23 @@ final class Coordinator {
   private void pollLater(int index, Member member, long delayMillis) {
     long pollNumber = ++member.pollNumber;
     member.isPolled = true;
-    partition.scope.scheduleTask(
-        delayMillis,
-        () -> {
-          if (pollNumber == member.pollNumber
-              && index < members.size()
-              && member.equals(members.get(index))) {
-            pollMember(index, member, List.of());
-          }
-        });
+    partition
+        .getScope()
+        .scheduleTask(
+            delayMillis,
+            () -> {
+              if (pollNumber == member.pollNumber
+                  && index < members.size()
+                  && member.equals(members.get(index))) {
+                pollMember(index, member, List.of());
+              }
+            });
   }
 
   private void scheduleMatch() {
     if (!isMatchScheduled) {
       isMatchScheduled = true;
-      partition.scope.scheduleTask(MATCH_DELAY_MILLIS, this::matchConsumers);
+      partition.getScope().scheduleTask(MATCH_DELAY_MILLIS, this::matchConsumers);
     }
   }
 

@@ -1,4 +1,4 @@
-package dev.wayline.core.queue;
+package dev.wayline.core.sizing;
 
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.port.CoreLimits;
@@ -9,7 +9,10 @@ import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /** How many partitions a queue needs, as a pure function of its load. */
-final class SizingRules {
+public final class SizingRules {
+  /** The most keys that one partition acquires at a time. */
+  public static final int MAX_OPEN_ACQUISITIONS = 1024;
+
   /** A unit of work is one plain message. */
   private static final int WORK_PER_RUN = 1;
 
@@ -31,11 +34,11 @@ final class SizingRules {
   private SizingRules() {}
 
   /** Tasks of one key run one at a time, so more partitions would not help them. */
-  static int countTasks(NewRun run) {
+  public static int countTasks(NewRun run) {
     return !run.getHasTasks() ? 0 : run.getCommonKey().isEmpty() ? run.getMessageCount() : 1;
   }
 
-  static int countWork(NewRun run) {
+  public static int countWork(NewRun run) {
     int messageCount = run.getCommonKey().isEmpty() ? run.getMessageCount() : 1;
     return WORK_PER_RUN
         + messageCount
@@ -44,7 +47,7 @@ final class SizingRules {
   }
 
   /** Returns the number of tasks whose deliveries occupy a partition for a tenth of a second. */
-  static int getLargeBatchCount(CoreLimits limits) {
+  public static int getLargeBatchCount(CoreLimits limits) {
     return Math.max(2, limits.partitionWorkPerSecond() / (1 + EXTRA_WORK_PER_TASK) / 10);
   }
 
@@ -88,9 +91,7 @@ final class SizingRules {
     double stayingCount =
         sum.applyAsDouble(load -> load.getConsumersStay() ? load.getIdleConsumerCount() : 0);
     long countForConsumers =
-        routes.isPacked()
-            ? 0
-            : Math.min(loopCount, (long) stayingCount / AcquisitionWindow.MAX_SIZE);
+        routes.isPacked() ? 0 : Math.min(loopCount, (long) stayingCount / MAX_OPEN_ACQUISITIONS);
     long usefulCount =
         Math.min(Math.max(neededCount, countForConsumers), (long) PARTITIONS_PER_LOOP * loopCount);
     // A partition that is retired with a backlog would get no new consumers.
@@ -101,7 +102,7 @@ final class SizingRules {
   }
 
   /** Returns whether a backlog differs so much from {@code assumed} that the count may change. */
-  static boolean hasBacklogChanged(
+  public static boolean hasBacklogChanged(
       PartitionLoad assumed, PartitionLoad load, int workPerPartition) {
     long assumedCount =
         assumed.getHasTaskBacklog() == load.getHasTaskBacklog() ? assumed.getBacklogCount() : 0;
