@@ -84,3 +84,5 @@ Meanwhile the unused rate limits grew to six times their share. One seed, second
 
 Real servers did not agree, so none of these was kept. With the best steps they finished 1,188 cycles/s, against 1,193 and 1,122 without, and single seconds still ranged from 582 to 2,066 (5th and 95th percentiles).
 The one run that also froze unused limits collapsed, but it shared its machine with another run, so it proves nothing. The model lacks something, and I did not find what.
+
+Priority inheritance stays. In a whole run of 2656c05, the renewal p99 fell from 3,158 to 277 ms and no lease lapsed, at 1,233 cycles/s. Other commits lie between those two runs.

@@ -37,3 +37,15 @@ Half the load, on servers of 2 cores in `packed`, with the generators on a secon
 | The window, and slices of 4 ms | 422 | 579 | 0 |
 
 The price is that the flood itself caught up after about 17 s in place of 15. A flood over HTTP or from Python has no window: only its connections or threads, and `RequestMemory`, bound it.
+
+## Result at full size
+
+One run each of fce5d66, with under 2% steal time. The flood was within the limits after 10 s, so that price did not appear here.
+
+| Layout | Wait p99 before, ms | In the flood's first seven full seconds |
+|---|--:|---|
+| `objects` | 299 | 411, 379, 452, 414, 390, 371, 344 |
+| `packed` | 222 | 531, 734, 443, 571, 401, 388, 319 |
+
+`packed` still misses for three seconds. Its longest pause was 104 ms, so collections no longer explain that; compilation on saturated cores probably does, but I did not profile this run.
+After those seconds, one server also swapped slots between its own loops.
