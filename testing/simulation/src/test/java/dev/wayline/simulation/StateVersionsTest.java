@@ -7,6 +7,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.ListStateVersionsRequest;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,18 @@ final class StateVersionsTest {
 
     assertThat(scripted.measureMillisUntil(() -> !third.isEmpty())).isGreaterThan(20_000);
     assertThat(third.getFirst().getFailure().getCode()).isEqualTo(FailureCode.NOT_MODIFIED);
+  }
+
+  @Test
+  void ownerThatCannotCommitDoesNotReportAnUnchangedState() {
+    keys.writeState(KEY, 100);
+    var read = GetStateRequest.newBuilder().setKey(KEY).setAfterVersion(1);
+    scripted.cluster.setStoreRequestFilter(
+        (_, request) -> !request.isWrite() || !ObjectNames.isRootName(request.names().getFirst()));
+
+    Response response = scripted.clients.createCall(read).withRetries(false).awaitResponse();
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.UNAVAILABLE);
   }
 
   private void restartWithoutCatalog() {
