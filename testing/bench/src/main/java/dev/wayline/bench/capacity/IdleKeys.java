@@ -42,7 +42,7 @@ record IdleKeys(BlockingClient client, int count, Layout layout) implements Stor
   @Override
   public void consumeItems(BiConsumer<String, Runnable> stepRunner) {
     int sampleSize = Math.min(count, MAX_READ_COUNT);
-    stepRunner.accept("list " + LISTED_PAGE_COUNT + " pages", this::listPages);
+    stepRunner.accept("list_" + LISTED_PAGE_COUNT + "_pages", this::listPages);
     stepRunner.accept("read", () -> visitSample(sampleSize, this::verifyState));
   }
 
