@@ -68,4 +68,6 @@ A write must not wait for the catalog, so each server caches the policies by a l
   acquisition ended, so a crash could come before its membership record said so. It now notes that when the call starts.
 - A restarted server listed versions that a lowered limit hides, and refused to read them 30 ms later, once it had the policies. The simulation's audit found it.
   Reads of a history are now `UNAVAILABLE` until then.
+- In one of 2,500 seeds, two abandoned keys never expired. Their servers had restarted with too little memory and no reading of the old clocks, so each visit loaded the root, which resumed its lease and was evicted.
+  A visit of a held key now commits, and the root's clock continues from that commit.
 - `--retention 30d`, the first example of the manual, was refused: the CLI parsed every duration into 32 bits of milliseconds.

@@ -33,8 +33,7 @@ record KeyRemover(
                 key.getState(), hasTaskResult.test(rowKey), call.getCommand().getExpireKey())
             : RetentionRules.Decision.REMOVE;
     switch (decision) {
-      // A wrong hint only moves the next visit, so it needs no commit.
-      case KEEP -> call.sendReply(createHint(key.getState()));
+      case KEEP -> keepKey(key, call);
       case START_IDLE_TIME -> {
         writer.putEntry(key, key.getEntry(), false);
         root.confirmReply(call, createHint(key.getState()));
@@ -42,6 +41,16 @@ record KeyRemover(
       case AWAIT_SETTLEMENT ->
           root.getScope().scheduleTask(SETTLEMENT_CHECK_MILLIS, () -> expireKey(rowKey, call));
       case REMOVE -> removeKey(key, call);
+    }
+  }
+
+  private void keepKey(KeyRow key, Call call) {
+    if (key.getState().hasLease()) {
+      // Without a commit, a lease from a lost process would start again at each load of its root.
+      root.confirmReply(call, createHint(key.getState()));
+    } else {
+      // A wrong hint only moves the next visit, so it needs no commit.
+      call.sendReply(createHint(key.getState()));
     }
   }
 

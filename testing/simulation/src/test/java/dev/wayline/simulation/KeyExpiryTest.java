@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.node.ObjectInspector;
@@ -75,6 +76,22 @@ final class KeyExpiryTest {
     assertThat(keys.listKeys())
         .containsExactly("k/exempt", "k/held", "other")
         .allMatch(keys::hasState);
+  }
+
+  @Test
+  void abandonedKeysExpireAlthoughTheirRootsAreEvicted() {
+    // Without the stored readings, the new servers cannot tell the age of a lease.
+    cluster.setStoreRequestFilter((_, request) -> !request.names().contains(ObjectNames.CLOCKS));
+    keys.putPolicy("k", 0, 10_000);
+    for (int index = 0; index < 60; index++) {
+      keys.awaitSuccess(AcquireRequest.newBuilder().setKey("k" + index).setTtlMs(30_000));
+    }
+    cluster.setScenario(cluster.getScenario().withStateBytes(6 << 10));
+    keys.restartServers();
+
+    scripted.scheduler.runForMillis(120_000);
+
+    assertThat(keys.listKeys()).isEmpty();
   }
 
   @Test
