@@ -70,4 +70,11 @@ A write must not wait for the catalog, so each server caches the policies by a l
   Reads of a history are now `UNAVAILABLE` until then.
 - In one of 2,500 seeds, two abandoned keys never expired. Their servers had restarted with too little memory and no reading of the old clocks, so each visit loaded the root, which resumed its lease and was evicted.
   A visit of a held key now commits, and the root's clock continues from that commit.
+- The manual's example set a retention and then an exemption. Earlier idle time counts and a pass started at once, so old keys were removed between the two commands.
+  A change that exposes keys now delays the policy's removals by up to 10 minutes. The delay is stored for each policy, because programs that set their policies at every start would renew a common one for ever.
 - `--retention 30d`, the first example of the manual, was refused: the CLI parsed every duration into 32 bits of milliseconds.
+
+## Not solved
+
+A key does not know of the tasks that wait for it in queues, so it can expire under them. Telling it at each enqueue would add a write to every cycle. A flag for a failed last attempt would
+protect only retries, and would keep the key for ever once its task is purged.

@@ -178,6 +178,8 @@ final class KeyExpirer {
       Row row, KeyPolicies policies, long clockMillis) {
     KeyPolicy policy =
         PolicyRules.findPolicy(policies, NameRows.getName(row.getKey()).toStringUtf8());
-    return RetentionRules.createCommand(policy, row.getEntry().getExpiryHint(), clockMillis);
+    return PolicyRules.mayRemoveKeys(policies, policy, clockMillis)
+        ? RetentionRules.createCommand(policy, row.getEntry().getExpiryHint(), clockMillis)
+        : null;
   }
 }

@@ -79,7 +79,7 @@ public final class PolicyMachine implements StateMachine {
   }
 
   private Outcome runRules(Command command) {
-    PolicyRules.Change change = PolicyRules.applyCommand(getPolicies(), command);
+    PolicyRules.Change change = PolicyRules.applyCommand(getPolicies(), command, advanceClock());
     if (!Outcomes.isRefusal(change.outcome())) {
       root.getTable()
           .putResident(POLICIES_KEY, Entry.newBuilder().setKeyPolicies(change.policies()).build());

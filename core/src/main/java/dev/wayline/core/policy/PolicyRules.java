@@ -12,6 +12,9 @@ import java.util.TreeMap;
 
 /** Finds and changes key policies, as pure functions. */
 public final class PolicyRules {
+  /** The time to correct a mistyped retention, or to add an exemption. */
+  private static final long MAX_REMOVAL_DELAY_MILLIS = 600_000;
+
   private PolicyRules() {}
 
   record Change(KeyPolicies policies, Outcome outcome) {}
@@ -27,19 +30,38 @@ public final class PolicyRules {
     return KeyPolicy.getDefaultInstance();
   }
 
+  /** Returns false while a recent change delays the removals of {@code policy}. */
+  public static boolean mayRemoveKeys(KeyPolicies policies, KeyPolicy policy, long clockMillis) {
+    return clockMillis >= policies.getRemovalStartMsOrDefault(policy.getPrefix(), 0);
+  }
+
   /** Applies a {@code put_key_policy} or a {@code delete_key_policy}. */
-  static Change applyCommand(KeyPolicies policies, Command command) {
+  static Change applyCommand(KeyPolicies policies, Command command, long clockMillis) {
     Map<String, KeyPolicy> byPrefix = new TreeMap<>();
     policies.getPoliciesList().forEach(policy -> byPrefix.put(policy.getPrefix(), policy));
-    if (command.hasPutKeyPolicy()) {
-      byPrefix.put(command.getPutKeyPolicy().getPrefix(), command.getPutKeyPolicy());
-    } else if (byPrefix.remove(command.getDeleteKeyPolicy()) == null) {
+    boolean isPut = command.hasPutKeyPolicy();
+    String prefix = isPut ? command.getPutKeyPolicy().getPrefix() : command.getDeleteKeyPolicy();
+    KeyPolicy previous =
+        isPut ? byPrefix.put(prefix, command.getPutKeyPolicy()) : byPrefix.remove(prefix);
+    if (!isPut && previous == null) {
       return new Change(policies, Outcomes.createRefusal(FailureCode.NOT_FOUND));
     }
     if (byPrefix.size() > Limits.MAX_KEY_POLICY_COUNT) {
       return new Change(policies, Outcomes.createRefusal(FailureCode.TOO_LARGE));
     }
-    KeyPolicies.Builder next = KeyPolicies.newBuilder().setVersion(policies.getVersion() + 1);
-    return new Change(next.addAllPolicies(byPrefix.values()).build(), Outcomes.ACCEPTED);
+    KeyPolicies.Builder next = policies.toBuilder().setVersion(policies.getVersion() + 1);
+    next.clearPolicies().addAllPolicies(byPrefix.values());
+    if (!isPut) {
+      next.removeRemovalStartMs(prefix);
+    }
+    // After a deletion, this is the wider policy that gets the keys.
+    KeyPolicy covering = findPolicy(next.build(), prefix);
+    long retentionMillis = covering.getRetentionMs();
+    long previousMillis = isPut && previous != null ? previous.getRetentionMs() : 0;
+    if (retentionMillis > 0 && (previousMillis == 0 || retentionMillis < previousMillis)) {
+      long delayMillis = Math.min(retentionMillis, MAX_REMOVAL_DELAY_MILLIS);
+      next.putRemovalStartMs(covering.getPrefix(), clockMillis + delayMillis);
+    }
+    return new Change(next.build(), Outcomes.ACCEPTED);
   }
 }

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PolicyRulesTest {
+  private static final long DAY_MILLIS = 86_400_000;
+
   @Test
   void longestPrefixDecidesEveryField() {
     KeyPolicies policies = putPolicies("jobs/keep/", "", "jobs/", "jobs/a");
@@ -49,6 +51,36 @@ class PolicyRulesTest {
     assertThat(putPolicy(full, "0").outcome()).isEqualTo(Outcomes.ACCEPTED);
   }
 
+  @Test
+  void onlyANewOrShorterRetentionDelaysRemovals() {
+    KeyPolicies policies = putRetention(putPolicies("a"), DAY_MILLIS, 0);
+    assertRemovalsStartAt(policies, 600_000);
+    assertRemovalsStartAt(putRetention(policies, DAY_MILLIS, 700_000), 600_000);
+    assertRemovalsStartAt(putRetention(policies, 2 * DAY_MILLIS, 700_000), 600_000);
+    assertRemovalsStartAt(putRetention(policies, 5_000, 700_000), 705_000);
+  }
+
+  @Test
+  void deletedExemptionDelaysTheWiderPolicy() {
+    KeyPolicies policies = deletePolicy(putRetention(putPolicies("ab"), 5_000, 0), "ab").policies();
+    assertRemovalsStartAt(policies, DAY_MILLIS + 5_000);
+    assertThat(deletePolicy(policies, "a").policies().getRemovalStartMsMap()).isEmpty();
+  }
+
+  private static void assertRemovalsStartAt(KeyPolicies policies, long clockMillis) {
+    KeyPolicy policy = PolicyRules.findPolicy(policies, "a");
+    assertThat(PolicyRules.mayRemoveKeys(policies, policy, clockMillis - 1)).isFalse();
+    assertThat(PolicyRules.mayRemoveKeys(policies, policy, clockMillis)).isTrue();
+  }
+
+  private static KeyPolicies putRetention(
+      KeyPolicies policies, long retentionMillis, long clockMillis) {
+    KeyPolicy.Builder policy =
+        KeyPolicy.newBuilder().setPrefix("a").setRetentionMs(retentionMillis);
+    Command command = Command.newBuilder().setPutKeyPolicy(policy).build();
+    return PolicyRules.applyCommand(policies, command, clockMillis).policies();
+  }
+
   private static KeyPolicies putPolicies(String... prefixes) {
     KeyPolicies policies = KeyPolicies.getDefaultInstance();
     for (String prefix : prefixes) {
@@ -59,11 +91,12 @@ class PolicyRulesTest {
 
   private static PolicyRules.Change putPolicy(KeyPolicies policies, String prefix) {
     KeyPolicy.Builder policy = KeyPolicy.newBuilder().setPrefix(prefix).setHistoryCount(1);
-    return PolicyRules.applyCommand(policies, Command.newBuilder().setPutKeyPolicy(policy).build());
+    return PolicyRules.applyCommand(
+        policies, Command.newBuilder().setPutKeyPolicy(policy).build(), 0);
   }
 
   private static PolicyRules.Change deletePolicy(KeyPolicies policies, String prefix) {
     return PolicyRules.applyCommand(
-        policies, Command.newBuilder().setDeleteKeyPolicy(prefix).build());
+        policies, Command.newBuilder().setDeleteKeyPolicy(prefix).build(), DAY_MILLIS);
   }
 }

@@ -135,15 +135,19 @@ final class KeyExpiryTest {
   }
 
   @Test
-  void idleTimeFromBeforeThePolicyCounts() {
+  void newPolicyLeavesTimeForAnExemptionAndThenCountsEarlierIdleTime() {
     keys.writeState("k/old", 100);
-    scripted.scheduler.runForMillis(70_000);
+    keys.writeState("k/exempt", 100);
+    scripted.scheduler.runForMillis(1_000_000);
     keys.writeState("k/new", 100);
 
-    keys.putPolicy("k", 0, 60_000);
-    scripted.scheduler.runForMillis(3_000);
+    keys.putPolicy("k", 0, 900_000);
+    scripted.scheduler.runForMillis(580_000);
+    assertThat(keys.listKeys()).hasSize(3);
+    keys.putPolicy("k/exempt", 0, 0);
+    scripted.scheduler.runForMillis(130_000);
 
-    assertThat(keys.listKeys()).containsExactly("k/new");
+    assertThat(keys.listKeys()).containsExactly("k/exempt", "k/new");
   }
 
   private ByteString readObject(String name) {
