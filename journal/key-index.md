@@ -56,6 +56,9 @@ A first comparison, of one run each at 8,000 cycles/s, showed a wait p99 of 346 
 | 2 million, `objects` | 100 | 294 / 414 | 108 | 8 |
 | | 1,000 | 312 / 462 | 1,004 | 8 |
 
+On three real servers with 1 GiB heaps, `wayline bench-capacity --data keys --layout packed` listed 20 pages of 100 after restarts. A page took 383 ms on average among 2 million keys, and 538 ms
+among 20 million. Each is one run, on one 8-core virtual machine that ran other jobs too.
+
 The writes confirm that each root's owner is still its owner. The descriptions of the keys are not confirmed, because in `objects` that would be a write for each key.
 
 ## Keys of earlier releases
