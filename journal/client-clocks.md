@@ -19,7 +19,7 @@ clocks; no machine was suspended.
 
 A generated ID carries the cluster time, extrapolated from the arrival of a sample, so it is never ahead of the server that
 gave it. The sample expires a minute after it was requested, not after it arrived, which also bounds the lag when a process
-pauses with the reply in its socket. Java refreshes in the background after 45 s. Python has no background thread for calls, and
+pauses with the reply in its socket. Java refreshes in the background after 30 to 45 s. Python has no background thread for calls, and
 pays one round trip a minute, without a store request.
 
 The ID is generated just before the first transmission. It is replaced only if the server calls it too new and no attempt may

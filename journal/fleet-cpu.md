@@ -32,4 +32,4 @@ One run each, 7ed5091 and then 85c552f, on an otherwise idle machine. That commi
 | The same in `packed` | 11,525 | No result within 720 s |
 | `scarce-workers.json`, `objects`: delivery p99 | 5.0 s | 20 s; [matching](consumer-matching.md) has changed since |
 
-The fleet over HTTP keeps the rate in `packed` at 437cf48, on 9.1 cores, but with a wait p99 of 3.1 s. The cause was not found.
+The fleet over HTTP keeps the rate in `packed` at 437cf48, on 9.1 cores, but with a wait p99 of 3.1 s. The cause was [in the bench](fleet-http.md).

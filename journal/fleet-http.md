@@ -32,3 +32,26 @@ top of the peak. Once completions were slow, renewals overlapped them and opened
 |---|---|
 | The bench's HTTP transport sends the time request first, and the call after its response | That is Python's order. The extra round trip counts toward the wait, and comes every 30 to 45 s where Python's comes every 60 s |
 | Each Java client draws its refresh age from 30 to 45 s | A change of the library. A gRPC fleet sent 30,000 time requests within 3 s too |
+
+The generators now also pre-touch their heaps. Page faults had caused collection pauses of up to 490 ms; most now take 60 to 100 ms.
+
+## Results
+
+Three servers of 4 cores, without preloaded keys, and with 12 to 45 s measured after a warm-up of 30 s. One run each. "Later" servers are builds up to 5f0ad16, which include the [cheaper calls](transport-cpu.md) and other work.
+
+| Layout | Servers | Bench | Wait p50 / p99, ms | CPU a cycle, ms | Steal time, % |
+|---|---|---|---|--:|--:|
+| `packed` | afeb95f | afeb95f | 328 / 3,389 | 1.26 | 0.8 |
+| | Later | Corrected | **240 / 469** | 0.88 | 0.1 |
+| `objects` | afeb95f | Corrected | 419 / 1,012 | 1.16 | 0.5 |
+| | | | 378 / 1,108 | 1.22 | 0.3 |
+| | Later | Corrected | 713 / 2,191 | 1.12 | 1.0 |
+| | | | 814 / 2,810 | 1.17 | 1.2 |
+| | Later, with huge pages for `malloc` | | 1,044 / 4,252 | 1.25 | 3.3 |
+| | Later, with the ahead-of-time cache | | 1,322 / 5,485 | 1.47 | 6.0 |
+
+`packed` meets every limit. **`objects` misses in all six runs,** although the stall is gone:
+
+- Warm servers are about 80% busy, and pause for 80 to 120 ms about every 2 s to collect.
+- In the later runs, the backlog of the cold start lasted into the measured time. Between seconds 10 and 15 those servers finished 4,800 cycles/s, against 6,900 at afeb95f, and the optimizing compiler took 33% of them, against 27%.
+  Those runs also had more steal time, so a regression is possible but not shown. The cache's training makes no HTTP calls.

@@ -93,6 +93,24 @@ Unsolved: `packed` became slower during one search. Full trials had a wait p99 o
 18,500. After 7 minutes, 16,750 took 11 cores, against 9.7 in an early probe. I stopped it at 450 s without a result. A filling server
 heap is a guess. An earlier search, capped by the probe above, passed at 14,930.
 
+### Why a search takes ten minutes
+
+A later `packed` search did not end within 720 s. I repeated it at a third of the size, with one server of 2 cores and 600,000 keys on an idle 8-core machine:
+
+| | Highest probe that passed | Full trials: offered rate (wait p99, ms) | Result, cycles/s | Time, s |
+|---|--:|---|--:|--:|
+| `packed` | 7,200 | 7,200 (7,610), 6,800 (3,912), 6,050 (1,850), 5,080 (394) | 5,067 | 611 |
+| `objects` | 4,310 | 4,310 (2,988), 4,070 (2,163), 3,620 (981) | 3,633 | 512 |
+
+Nothing hangs. A probe offers its full rate for only 13 s, so it can pass on a saturated server, whose backlog then grows through a full trial of 90 s. Every failed full trial used more than 1.9 cores.
+The growing steps also make the result coarse: the limit of `packed` lies between 5,080 and 6,050. Ending a trial as soon as it cannot pass would save up to 50 s each time. That was not built.
+
+### The third trial
+
+In six `objects` searches of `peer.json`, the third trial stalled. Three more searches did not reproduce that, but they showed an event that comes after a fixed number of requests. The simulator's ZGC filled over 80% of its
+maximum heap before its first collection. That collection took 1.6 s, and raised the store's CPU use from 0.66 to 1.59 of the three cores that it shares with the server. The simulator now collects its young generation every 3 s.
+The third trial passed in both `objects` searches since, which does not prove the cause.
+
 ## The set-up for `peer.json`
 
 With 12 task partitions, 16 follow-up partitions and 16 shards, `packed` made 17,500 store writes/s at 8,000 cycles/s: without store

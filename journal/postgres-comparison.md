@@ -48,7 +48,7 @@ Figures in parentheses are from a second machine, which did not run PostgreSQL.
   Without batches, `packed` shows no gain, and on one machine a loss. It makes 2.6 to 2.7 calls a cycle, where 7ed5091 makes 2.4.
 - **The search was wrong at first.** One failed probe ended it: a9a3d14 got 9,102 in `packed`, 9,885 and 8,807 with batches, and 3,199 in `objects`.
   7ed5091 got 10,096, 8,865 and 3,202. A bound must now fail twice.
-- In `objects`, the third trial stalled for seconds in all six searches, on both releases, and passed when it was repeated. The cause is unknown.
+- In `objects`, the third trial stalled for seconds in all six searches, on both releases, and passed when it was repeated. The likely cause is [the simulator's collector](load-generator.md#the-third-trial).
 - **No batched `complete` was built.** A batch's completions already share a frame and a commit. Decoding, validating and answering them is about 15% of the server, and only a part of that would go.
 - **The bottleneck.** A batched cycle takes 0.16 ms in the server and 0.05 ms in the store, and PostgreSQL's takes 0.17 to 0.21. The aim needs at most 0.18 in all, with the three cores fully used. No part of the profile dominates. In `objects`, the
   store alone takes 0.3 to 0.45 ms for its three requests, and 2.5 times PostgreSQL's rate allows 0.32 in all.

@@ -39,6 +39,15 @@ That flatters the first three rows.
 Two runs of the whole HTTP fleet, with 3.5 and 2.6 calls a cycle, gave smaller differences: fingerprints 1.12 → 1.07, SHA-256 0.35 → 0.21, call metrics 0.45 → 0.27 and scrapes 0.75 → 0.11.
 There, parsing JSON fell from 6.6 to 5.0%, because a field is checked for duplicates by reflection only if its name has occurred before.
 
+Two later changes affect only HTTP:
+
+| Change | Before, % | After |
+|---|---|---|
+| Base64 is decoded straight from the body's bytes. Its `char[]` and `String` were 13% of all allocations | 4.5 to 5.0 for parsing | 3.8 and 5.3: **no gain shown** |
+| JSON is printed from the response's binary encoding, not by reflection | 2.7 to 2.8 for printing | 2.0 |
+
+The shares add up to 2 or 3% of a server on gRPC, and about 5% on HTTP. That is less than two runs differ by, so the time of a cycle does not show it.
+
 ## Tried without gain
 
 **Huge pages for `malloc`,** which holds BoringSSL's state (`glibc.malloc.hugetlb=1` with a `top_pad` of 64 MiB, for all processes). BoringSSL took 0.43 times the kernel's share without, and 0.44 with. The cold start of that run
@@ -54,7 +63,7 @@ passed byte arrays to the control loop and parsed the responses itself, without 
 | `send` and `recv`, for clients, peers and the store | 18% |
 | BoringSSL, without handshakes | 7% |
 | The control loop | 8% |
-| Parsing and printing JSON | 9% |
+| Parsing and printing JSON | 6 to 7% |
 | The frontend | 5% |
 
 Encrypting a cycle's 60 KB would take about 15 µs at 4 GB/s, and BoringSSL takes 85. The rest is probably [cache misses](memory-latency.md) on the state of a connection that was last used hundreds of milliseconds ago.
