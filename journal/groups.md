@@ -59,6 +59,11 @@ With real servers, a shared machine of 8 cores carried only `wayline bench --wor
 | `packed` | 294 / 509 ms | 293 / 568 ms | 492 ms |
 | `objects` | 345 / 559 ms | 348 / 563 ms | 344 ms |
 
+## Many groups that finish together
+
+Closing 36 groups with 8 MiB of follow-ups each exhausted a 256 MiB heap, and again after each restart. A request's memory limits a task's follow-ups, but nothing limited a group's. Now a
+group reserves their size in a pool of the server, until the outbox has relayed them. Groups with at most 1 KiB bypass the pool, so the usual ones never wait.
+
 ## A planted bug that the simulation did not catch
 
 Answering a close or a cancel before its round passed 600 seeds. The round needs one network hop, and the client's next request at least two, so only a delayed round exposes it. A directed test

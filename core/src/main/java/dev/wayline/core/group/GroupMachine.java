@@ -62,6 +62,7 @@ final class GroupMachine {
       CommandSender sender,
       Tallies tallies,
       RetainedRows retained,
+      FollowUpReader followUpReader,
       ObjLongConsumer<ByteString> outbox,
       Consumer<String> onArchived) {}
 
@@ -215,17 +216,33 @@ final class GroupMachine {
   }
 
   private void readFollowUpsAndEnd(Deque<Call> calls) {
-    root.readPayload(
-        getGroup().getPhase() == GroupPhase.CLOSED
-            ? getEntry().getPayload()
-            : Payload.getDefaultInstance(),
-        root.getScope()
-            .guardCallback(
-                followUps -> {
-                  endGroup(followUps);
-                  finishRound(calls);
-                }),
-        root.getScope().guardCallback(_ -> repeatRoundLater(calls)));
+    boolean isAdmitted =
+        context.followUpReader.tryReadFollowUps(
+            getGroup().getPhase() == GroupPhase.CLOSED
+                ? getEntry().getPayload()
+                : Payload.getDefaultInstance(),
+            GroupIds.hashName(getGroup().getName()).high(),
+            followUps -> {
+              endGroup(followUps);
+              finishRound(calls);
+            },
+            () -> repeatRoundLater(calls));
+    if (isAdmitted) {
+      return;
+    }
+    sendStatus(calls);
+    calls.clear();
+    root.getScope()
+        .scheduleTask(
+            FollowUpReader.POLL_INTERVAL_MILLIS,
+            () -> {
+              // The group is still empty, so only a call needs another round.
+              if (waitingCalls.isEmpty()) {
+                readFollowUpsAndEnd(calls);
+              } else {
+                finishRound(calls);
+              }
+            });
   }
 
   /** A cancel can arrive during the last round or the read, so the present row decides. */

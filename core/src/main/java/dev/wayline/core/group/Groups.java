@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -52,11 +53,20 @@ public final class Groups implements StateMachine {
       CommandSender sender,
       Tallies tallies,
       RetainedRows retained,
-      ObjLongConsumer<ByteString> outbox) {
+      ObjLongConsumer<ByteString> outbox,
+      LongPredicate hasOutgoing) {
     this.root = root;
     this.tallies = tallies;
     this.retained = retained;
-    context = new GroupMachine.Context(root, sender, tallies, retained, outbox, machines::remove);
+    context =
+        new GroupMachine.Context(
+            root,
+            sender,
+            tallies,
+            retained,
+            new FollowUpReader(root, hasOutgoing),
+            outbox,
+            machines::remove);
     for (Row row : root.getTable().listResident(RowKind.GROUP.toKey())) {
       machines.put(row.getEntry().getGroup().getName(), new GroupMachine(context, row.getKey()));
     }

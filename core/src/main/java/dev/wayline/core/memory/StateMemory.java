@@ -25,6 +25,7 @@ public final class StateMemory {
   private final AtomicLong mergeBytes = new AtomicLong();
   private final long budgetBytes;
   private final MemoryPool replyPool;
+  private final MemoryPool followUpPool;
   private final LoadLimit loadLimit;
   private final TenantUsage tenants;
   private final MemoryReserve renewalReserve;
@@ -34,6 +35,8 @@ public final class StateMemory {
   public StateMemory(long budgetBytes) {
     this.budgetBytes = budgetBytes;
     this.replyPool = new MemoryPool(Math.max(budgetBytes / 2, 4L * Limits.MAX_BATCH_BYTES));
+    // Follow-ups to many queues take far more memory than their serialized size.
+    this.followUpPool = new MemoryPool(budgetBytes / 256 + 1);
     this.loadLimit = new LoadLimit(2 * budgetBytes, usedBytes::get);
     this.tenants = new TenantUsage(budgetBytes);
     this.renewalReserve = new MemoryReserve(budgetBytes / 16);
@@ -54,6 +57,11 @@ public final class StateMemory {
   /** Returns the pool of the bodies and states that are read for replies, until those are sent. */
   public MemoryPool getReplyPool() {
     return replyPool;
+  }
+
+  /** Returns the pool of finished groups' serialized follow-ups, until those are relayed. */
+  public MemoryPool getFollowUpPool() {
+    return followUpPool;
   }
 
   public LoadLimit getLoadLimit() {

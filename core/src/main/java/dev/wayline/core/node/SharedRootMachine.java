@@ -31,7 +31,9 @@ final class SharedRootMachine implements StateMachine {
     retained = new RetainedRows(root);
     tallies = new Tallies(root, sender);
     partitions = new Partitions(root, sender, directory, keys, tallies, retained);
-    groups = new Groups(root, sender, tallies, retained, partitions::addFollowUps);
+    groups =
+        new Groups(
+            root, sender, tallies, retained, partitions::addFollowUps, partitions::hasOutgoing);
     queues = root.getId().equals(RootId.CATALOG) ? new CatalogMachine(root) : partitions;
   }
 

@@ -122,6 +122,10 @@ public final class Partitions implements StateMachine {
     root.requestCommit();
   }
 
+  public boolean hasOutgoing(long sourceHash) {
+    return outbox.countOutgoing(sourceHash) > 0;
+  }
+
   /** Applies the result of a task whose key is in this root. */
   public void applyResult(Command.HandOver handOver) {
     PartitionMachine machine = machines.get(getDigest(handOver.getResult().getTask()));

@@ -22,6 +22,7 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
@@ -156,6 +157,34 @@ final class GroupsTest {
     script.cluster.setStoreRequestFilter((_, _) -> true);
     script.measureMillisUntil(() -> !responses.isEmpty());
     assertThat(enqueueTasks(GROUP, 1).getFailure().getCode()).isEqualTo(FailureCode.GROUP_CLOSED);
+  }
+
+  @Test
+  void groupsWithLargeFollowUpsFinishOneAtATimeOnEachServer() {
+    List<String> groups = IntStream.range(0, 12).mapToObj(index -> "large" + index).toList();
+    for (String group : groups) {
+      var request = CreateGroupRequest.newBuilder().setGroup(group);
+      for (int index = 0; index < 4; index++) {
+        request
+            .addFollowUpsBuilder()
+            .setQueue(QUEUE)
+            .setBody(script.clients.createPayload(1 << 20));
+      }
+      script.clients.createCall(request).awaitSuccess();
+    }
+
+    groups.forEach(
+        group ->
+            script
+                .clients
+                .createCall(CloseGroupRequest.newBuilder().setGroup(group))
+                .start(_ -> {}));
+    script.measureMillisUntil(() -> script.cluster.sumCounter(Counter.FINISHED_GROUPS) > 0);
+    script.scheduler.runForMillis(90);
+    assertThat(script.cluster.sumCounter(Counter.FINISHED_GROUPS)).isLessThanOrEqualTo(3);
+
+    script.scheduler.runForMillis(30_000);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(4L * groups.size());
   }
 
   /** Kills or pauses each server, during each step from the last completion to the report. */
