@@ -239,7 +239,8 @@ final class Claimer {
 
   private Outcome claimMessages(Call call, List<Candidate> candidates, DequeueReply reply) {
     long deadlineMillis = root.getClockMillis() + call.getCommand().getDequeue().getVisibilityMs();
-    reply.setHasIdleConsumers(listener.hasSpareConsumers());
+    boolean skipsNext = shouldSkipNext(candidates);
+    reply.setTasksSkipNext(skipsNext);
     List<Entry> claimedRows = new ArrayList<>(candidates.size());
     for (Candidate candidate : candidates) {
       TakenMessage message = candidate.message;
@@ -254,6 +255,15 @@ final class Claimer {
       claimedRows.add(claimed);
     }
     prefetcher.recordDemand(call.getCommand().getDequeue(), claimedRows);
-    return ClaimRules.encodeDeliveries(claimedRows);
+    Outcome outcome = ClaimRules.encodeDeliveries(claimedRows);
+    // The record keeps the flag, because a replay must return identical receipts.
+    return skipsNext ? outcome.toBuilder().setSkipsNext(true).build() : outcome;
+  }
+
+  /** A {@code next} is empty among idle consumers, unless its completion is in the same root. */
+  private boolean shouldSkipNext(List<Candidate> candidates) {
+    return listener.hasSpareConsumers()
+        && candidates.stream().anyMatch(candidate -> MessageRules.isTask(candidate.message.entry()))
+        && candidates.stream().allMatch(candidate -> candidate.grant.localKey() == null);
   }
 }

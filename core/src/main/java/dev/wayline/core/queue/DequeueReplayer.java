@@ -43,7 +43,7 @@ final class DequeueReplayer {
         deliveries,
         this::checkLease,
         partition.scope.guardCallback(
-            (List<CheckedDelivery> checked) -> finishReplay(call, checked)),
+            (List<CheckedDelivery> checked) -> finishReplay(call, outcome, checked)),
         partition.scope.guardCallback(call::sendFailure));
   }
 
@@ -82,12 +82,13 @@ final class DequeueReplayer {
         });
   }
 
-  private void finishReplay(Call call, List<CheckedDelivery> deliveries) {
+  private void finishReplay(Call call, Outcome outcome, List<CheckedDelivery> deliveries) {
     if (!partition.root.getStorage().stateMemory().hasReplySpace()) {
       call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for replies");
       return;
     }
     DequeueReply reply = new DequeueReply(partition, keys, call);
+    reply.setTasksSkipNext(outcome.getSkipsNext());
     boolean isEmpty = true;
     for (CheckedDelivery checked : deliveries) {
       QueuedMessage message = checked.entry.getMessage();

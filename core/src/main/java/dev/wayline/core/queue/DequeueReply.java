@@ -39,7 +39,7 @@ final class DequeueReply {
   private final long initialUnsentEndCount;
   private long validityEndMillis = Long.MAX_VALUE;
   private @Nullable Failure failure;
-  private boolean hasIdleConsumers;
+  private boolean tasksSkipNext;
 
   /** The commit, each read, and the completion that a speculative claim awaits. */
   private int pendingCount = 1;
@@ -78,8 +78,7 @@ final class DequeueReply {
       }
       return;
     }
-    // A `next` in its completion's root goes before the idle consumers, so it is worth sending.
-    boolean skipsNext = hasIdleConsumers && MessageRules.isTask(entry) && grant.localKey() == null;
+    boolean skipsNext = tasksSkipNext && MessageRules.isTask(entry);
     Delivery.Builder delivery =
         addMessage(message, message.getSequence(), skipsNext).setValidForMs(validMillis);
     if (MessageRules.isTask(entry)) {
@@ -100,8 +99,8 @@ final class DequeueReply {
   }
 
   /** Marks the receipts of the tasks added afterwards, so that their {@code next} is skipped. */
-  void setHasIdleConsumers(boolean hasIdleConsumers) {
-    this.hasIdleConsumers = hasIdleConsumers;
+  void setTasksSkipNext(boolean tasksSkipNext) {
+    this.tasksSkipNext = tasksSkipNext;
   }
 
   List<ClaimRules.DeliveryId> listDeliveryIds() {

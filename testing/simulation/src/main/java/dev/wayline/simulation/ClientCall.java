@@ -34,6 +34,7 @@ final class ClientCall {
   private final Clients clients;
   private final String name;
   private final Message.Builder operation;
+  private final ReplayedReceipts replayedReceipts = new ReplayedReceipts();
   private Request retryRequest = Request.getDefaultInstance();
   private IdKind idKind = IdKind.CHOSEN;
   private List<Delivery> deliveries = List.of();
@@ -209,6 +210,7 @@ final class ClientCall {
                   + (response.hasFailure() ? " " + response.getFailure().getCode() : " OK"));
           clients.addOpenAttempts(-1);
           verify(isPlausible(response), "A valid request was refused: %s %s", request, response);
+          replayedReceipts.verifyResponse(response);
           clients.getIdGenerator().observeResponse(response);
           attempt.end(response, deadlineMicros);
           clients

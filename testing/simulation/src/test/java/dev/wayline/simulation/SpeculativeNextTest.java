@@ -120,6 +120,25 @@ final class SpeculativeNextTest {
     assertThat(script.cluster.sumCounter(Counter.DEQUEUE_REDIRECTS)).isZero();
   }
 
+  @Test
+  void replayReturnsTheReceiptOfADeliveryAmongIdleConsumers() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(2));
+    List<Response> responses = new ArrayList<>();
+    ClientCall dequeue = script.clients.createCall(newDequeue(QUEUE).setPartition(0));
+    dequeue.start(responses::add);
+    script.scheduler.runForMillis(500);
+    script.clients.createCall(newDequeue(QUEUE).setPartition(0)).start(_ -> {});
+    script.scheduler.runForMillis(500);
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(0);
+    script.clients.createCall(enqueue.addMessages(script.createMessage("a"))).awaitSuccess();
+    script.measureMillisUntil(() -> !responses.isEmpty());
+
+    Response replay = dequeue.awaitSuccess();
+
+    assertThat(replay.getDequeue().getMessages(0).getReceipt())
+        .isEqualTo(responses.getFirst().getDequeue().getMessages(0).getReceipt());
+  }
+
   private Delivery receiveFirstTask(String key, String nextKey) {
     script.enqueueMessages(List.of(key, nextKey));
     return script.dequeueMessages(newDequeue(QUEUE)).getFirst();
