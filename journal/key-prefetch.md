@@ -11,7 +11,8 @@ the claim on a partition that commits continuously (1.5 W).
 | **Acquire the keys of the coming tasks in advance** | 2.5 W | Chosen wherever a key is in another root |
 | **Move the task to its key's shard** | 1.5 to 2 W | Chosen in `packed`, where the prefetch then only reads the key's row and state |
 
-The claim cannot be made in advance too, because it commits the request record from which a retry gets the same deliveries. So 2.5 W is the floor in `objects`.
+The claim cannot be made in advance too, because it commits the request record from which a retry gets the same deliveries. So 2.5 W was the floor in `objects`, until the claim
+[overlapped the completion](overlapping-next.md).
 
 | Gap p50 / p99 in ms, virtual clock, one run each | `objects` | `packed` |
 |---|---|---|

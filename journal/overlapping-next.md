@@ -25,6 +25,9 @@ Only a first attempt speculates. A retry must not replay deliveries before its c
 | Before | 153 / 237 | 308 |
 | After | 98 / 234 | 206 |
 
+300 Python worker processes in `objects` shared eight saturated cores with three servers and other jobs. Their median gap was 166, 327 and 393 ms on tasks enqueued in batches, and 160 and 249 ms on
+follow-ups. These runs do not show whether the aim of 180 ms is met.
+
 The price is that a refused completion whose partition still believes in the lease, as after a revocation, is answered after 1 s.
 
 ## Mistakes
@@ -36,10 +39,14 @@ The price is that a refused completion whose partition still believes in the lea
   has the partition withdraw the claim by its record. That is safe only if `FENCED` proves that no attempt succeeded, so a request with a caller's own ID no longer speculates.
 - I tied the prefetch lead to the lease's retention, which turned it off for short visibilities. Now an open prefetch counts as half, which doubles the lead only while keys answer slowly. Its gain was not measured alone.
 
+One case remains. If a completion is refused with another code than `FENCED`, and its partition is reloaded within that second, the claimed tasks stay hidden until their visibility ends.
+
 ## Skipping `next` among idle consumers
 
 While a partition has idle consumers, every `next` from another root is empty, and costs a command. The receipt now records that state, and the frontend answers with a hint.
 A cache in the frontend would be fresher, but only the receipt gives every attempt the same answer without a record. With batches this took the commands of a cycle from 7.26 to 6.49 (virtual clock).
+
+At first a replayed dequeue omitted the flag, and so returned a different receipt for the same delivery. Both were valid, and no simulation compared them. The request record now keeps the flag, and the simulation compares receipts.
 
 ## The floor of the wait
 
@@ -47,6 +54,12 @@ The bench counts a call that ends one task and delivers the next toward both tas
 
 A root has one write in flight, and at 12,000 cycles/s every shard and partition writes continuously. A call waits for the rest of the present write and for its own, or 1.5 W.
 **The wait of `stored-night.json` therefore cannot be below 3 W, about 190 ms, in either layout.** Its aims are 150 ms in `packed` and 180 in `objects`.
+
+| `stored-night.json`, real servers, shortened, no preload, one run each | Cycles/s | CPU a cycle, ms | Wait p50 / p99, ms |
+|---|--:|--:|---|
+| `packed`, before | 12,748 | | 257 / 570 |
+| `objects`, before | About 10,700 | 1.0 | |
+| `objects`, after, with other changes of that hour; the backlog ended within the window | 11,741 | 0.87 | 458 / 1,502 |
 
 | Way below 3 W | Why not |
 |---|---|

@@ -50,3 +50,17 @@ A single task's first partition may depend only on its request, so no server can
 | **The client states a higher `partition_count`,** under which the key's hash selects a partition on its server | Chosen. Every library pins the count, and every server honours it |
 
 For 12 partitions on three servers, about 12 of the counts up to 256 fit. Only a client that [routes](owner-routing.md) has the table, so Python does not do this.
+
+## On real servers
+
+`fleet.json` in `objects` for 30 s, without a preload or a start-up cache, one run each. The builds also differ by other changes.
+
+| Build | Calls | Commands | CPU a cycle, ms | $ per million | Cycle p50 / p99, ms |
+|---|--:|--:|--:|--:|---|
+| Before | 3.31 | 7.17 | 1.07 | 12.70 | 599 / 1,113 |
+| After | 3.01 | 5.93 | 1.08 | 12.28 | 568 / 2,204 |
+
+The counts fell, but **the row still fails, and the runs show no gain in CPU time.** The store's CPU time suggests that the host was about 17% slower in the second run. There the cold start's backlog
+reached into the window; in the later seconds the wait p99 was 625 to 834 ms.
+
+The next step is the relay of moved tasks, which has one request in flight. A second should save 50 to 100 ms of the cycle (calculated).

@@ -54,3 +54,17 @@ steps are proportional to its size, so the windows of one queue do not converge,
 | **Smaller steps for larger windows** | 27 to 183 | 103 | 1,821 to 1,844 |
 
 The mean is 153, so this halves the gap and does not close it. Weighting a window by the age of its oldest task needs the other partitions' ages, and was not built.
+
+## On real servers
+
+`objects`, shortened rows without a preload, one run each on a shared host.
+
+| Row | Build and options | Steal | Result |
+|---|---|--:|---|
+| `burst.json` | An earlier build, `--task-partitions 24` | 0.2% | p99 of 3,117 ms; warm servers drain 12,500 to 13,500 cycles/s |
+| | Defaults, circulating consumers, eager compilation from the start-up cache | 7% | 10,682 ms |
+| | Defaults, throttled partitions | 6% | 8,536 ms |
+| `scarce-workers.json` | Defaults, the first 25 s | 5% | 8,272 cycles/s, 6.83 commands a cycle, delivery p99 of 2,148 ms and falling (limit: 2,000) |
+
+**`burst.json` still fails.** Until the JIT has compiled the cycle, which takes about 10 s, the servers finish only 4,000 to 8,000 cycles/s. Both runs with defaults used a changed training of the
+start-up cache. The steal hid any effect of that, so I did not keep it.
