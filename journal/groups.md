@@ -64,6 +64,8 @@ With real servers, a shared machine of 8 cores carried only `wayline bench --wor
 Closing 36 groups with 8 MiB of follow-ups each exhausted a 256 MiB heap, and again after each restart. A request's memory limits a task's follow-ups, but nothing limited a group's. Now a
 group reserves their size in a pool of the server, until the outbox has relayed them. Groups with at most 1 KiB bypass the pool, so the usual ones never wait.
 
+That was not enough for follow-ups to 10,000 queues in `objects`: the server survived a short test, and ran out of memory within a minute. The outbox relayed to all destinations at once, and now relays to at most 512 queue roots.
+
 ## A planted bug that the simulation did not catch
 
 Answering a close or a cancel before its round passed 600 seeds. The round needs one network hop, and the client's next request at least two, so only a delayed round exposes it. A directed test

@@ -31,7 +31,9 @@ import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.Table;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -51,6 +53,9 @@ import java.util.function.Consumer;
 final class Outbox {
   static final RowKey COUNTER_KEY = RowKind.OUTGOING_COUNTER.toKey();
 
+  /** Each relay keeps its destination in memory, and follow-ups can name 10,000 queues. */
+  private static final int MAX_OPEN_QUEUE_RELAY_COUNT = 512;
+
   private final Root root;
   private final Table table;
   private final CommandSender sender;
@@ -61,10 +66,12 @@ final class Outbox {
 
   private final Map<RootId, RelayQueue> relayQueues = new HashMap<>();
   private final Map<RootId, Cancellable> pauseTimers = new HashMap<>();
+  private final Deque<Runnable> deferredRelays = new ArrayDeque<>(0);
   private final PendingMoves moves = new PendingMoves();
   private final Map<Long, Long> messageCountsBySource = new HashMap<>();
   private List<RowKey> uncommittedRows = new ArrayList<>();
   private long lastNumber;
+  private int openQueueRelayCount;
 
   private record Address(long sourceQueue, String queue, int partition, boolean isInShard) {
     Outgoing.Builder newOutgoing(int messageCount) {
@@ -237,7 +244,7 @@ final class Outbox {
     switch (requireNonNull(relayQueues.get(destination))
         .pollEffect(root.getClockMillis(), computeIntervalMillis(destination))) {
       case RelayQueue.Send(List<Long> numbers) ->
-          relayRows(destination, Lists.transform(numbers, Outbox::toRowKey), 0);
+          startRelay(destination, Lists.transform(numbers, Outbox::toRowKey));
       case RelayQueue.Pause(long delayMillis) ->
           pauseTimers.put(
               destination,
@@ -254,6 +261,25 @@ final class Outbox {
         : RelayQueue.computeAlignedIntervalMillis(
             root.getStorage().clusterClock().getTimeMillis(root.getLoop())
                 + destination.hashCode());
+  }
+
+  /** Shards are always loaded, so only the relays to other roots are limited. */
+  private void startRelay(RootId destination, List<RowKey> rows) {
+    if (destination.kind() == RootRef.Kind.SHARD
+        || ++openQueueRelayCount <= MAX_OPEN_QUEUE_RELAY_COUNT) {
+      relayRows(destination, rows, 0);
+    } else {
+      deferredRelays.add(() -> relayRows(destination, rows, 0));
+    }
+  }
+
+  private void endRelay(RootId destination) {
+    if (destination.kind() != RootRef.Kind.SHARD) {
+      openQueueRelayCount--;
+      if (!deferredRelays.isEmpty()) {
+        deferredRelays.remove().run();
+      }
+    }
   }
 
   private void relayRows(RootId destination, List<RowKey> rows, int failureCount) {
@@ -273,6 +299,7 @@ final class Outbox {
           reply.getQueuesList().forEach(directory::updateQueue);
           rows.forEach(this::removeRow);
           requireNonNull(relayQueues.get(destination)).confirmRelay();
+          endRelay(destination);
           pollRelayQueue(destination);
         };
     Join.<RowKey, Command.Relay.Part>runAll(

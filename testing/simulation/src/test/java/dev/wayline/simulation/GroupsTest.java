@@ -187,6 +187,22 @@ final class GroupsTest {
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(4L * groups.size());
   }
 
+  @Test
+  void followUpsReachMoreQueuesThanTheOutboxRelaysToAtOnce() {
+    var request = CreateGroupRequest.newBuilder().setGroup("wide");
+    for (int index = 0; index < 700; index++) {
+      request.addFollowUps(createFollowUp(GROUP).setQueue("queue" + index));
+    }
+    script.clients.createCall(request).awaitSuccess();
+    closeGroup("wide");
+    script.scheduler.runForMillis(10_000);
+
+    // A cancel removes a message only once it is in its queue.
+    cancelGroup();
+    script.scheduler.runForMillis(10_000);
+    assertStatus("cancelled", 0, 0, 0, request.getFollowUpsCount());
+  }
+
   /** Kills or pauses each server, during each step from the last completion to the report. */
   static Stream<Arguments> listFaults() {
     return Lists.<Object>cartesianProduct(
