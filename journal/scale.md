@@ -23,6 +23,16 @@ Without it they carry 1,074, and the wait p99 rises past 5.5 s. `JobCycleModelTe
 
 The first version compared CPU percentages. On real servers it fired during compilation, when every server is busy for a different reason.
 
+### What remains
+
+On 6360fcd1 the rate of tasks held in all runs, but they measured only 30 s, and the earlier decline began after about a minute. [Performance](../docs/performance.md#more-servers) has the figures.
+Two more runs never started: servers of an earlier run were still using the new store's address.
+
+- **The cold start decides the result.** Twelve servers have a backlog of about 3 million messages after the warm-up. Sixteen with a ramp of 25 s had a wait p99 of 440 to 830 ms. Six cleared their backlog 40 s after the load began.
+- **`ShareLimit` acts too readily in a general overload.** One run of twelve logged 38 limited shares, and nine servers had one at once. Each step moves roots. No control ran without it, so its net effect on real servers is unknown.
+- **A saturated server commits ever more rarely.** The slowest had 9 commits/s, writes of 5 MB, and 0.7 cores of collections.
+- **Two returning servers became the busiest.** They applied 28,000 and 36,000 commands/s against their peers' 20,000. Another machine then had 27% steal time, so the cause of that run's 78 lost leases is not isolated.
+
 ## Ten and twenty times the peak, from a cold start
 
 **No run was within the limits.** The workload is `peak-small.json` with `--scale`, and `packed` has 16 shards for each server. Each server had 4 cores of its own virtual
