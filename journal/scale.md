@@ -29,7 +29,7 @@ On 6360fcd1 the rate of tasks held in all runs, but they measured only 30 s, and
 Two more runs never started: servers of an earlier run were still using the new store's address.
 
 - **The cold start decides the result.** Twelve servers have a backlog of about 3 million messages after the warm-up. Sixteen with a ramp of 25 s had a wait p99 of 440 to 830 ms. Six cleared their backlog 40 s after the load began.
-- **`ShareLimit` acts too readily in a general overload.** One run of twelve logged 38 limited shares, and nine servers had one at once. Each step moves roots. No control ran without it, so its net effect on real servers is unknown.
+- **`ShareLimit` acts too readily in a general overload.** One run of twelve logged 38 limited shares, and eight servers had one at once. Each step moves roots. No control ran without it, so its net effect on real servers is unknown.
 - **A saturated server commits ever more rarely.** The slowest had 9 commits/s, writes of 5 MB, and 0.7 cores of collections.
 - **Two returning servers became the busiest.** They applied 28,000 and 36,000 commands/s against their peers' 20,000. Another machine then had 27% steal time, so the cause of that run's 78 lost leases is not isolated.
 
