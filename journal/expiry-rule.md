@@ -36,7 +36,8 @@ expired it. A server's stall is now taken to begin a quarter of its length earli
 
 ## Check
 
-`testing/audit/run local --faults brief-outages --seconds 70`, real servers on a shared 8-core machine, half of the runs in each layout. Before: 31 grants ended early, in 11 of 20 outages. After: none, in 60 outages.
+`testing/audit/run local --faults brief-outages --seconds 70`, real servers on a shared 8-core machine, half of the runs in each layout. Before: 31 grants ended early, in 11 of 20 outages. After: none, in 60 outages, and none in 20 more with the final rule.
+8,000 random outages on the virtual clock interrupted no job.
 
 Seeds catch `outage-no-grace` and `outage-unproven-expiry` within the first ten. With a threshold of 1 s, 600 seeds missed `outage-threshold`; it now has the 2 s of the original bug.
 1,500 seeds missed the older `outage-clock-catches-up`, so some now have a second outage under a longer lease.

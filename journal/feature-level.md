@@ -36,6 +36,8 @@ before it can meet a new root and report it as corrupted.
 The resumed server exited by itself. In `objects` it first logged two roots as unreadable, 0.6 s earlier. A client that calls it in that interval can get
 `DATA_CORRUPTED` for intact data; no new release can change that.
 
+`testing/check-upgrade` now repeats both. Its rolling upgrade on 9db75678 had no violation, failed call or interrupted job, in 657,000 events for each layout.
+
 ## Simulation
 
 One seed in eight starts at level 1. At first the long pause of an old server ran under the usual faults, and in 600 seeds no such server
