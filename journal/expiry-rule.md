@@ -34,6 +34,8 @@ peer that returns is a stall too. A later seed lost a TTL of 627 ms to the crash
 One seed with little memory evicted a held key during its grace period. Its deadline was 1 ms before the server's stall, which the commit for that deadline had started, so the next load
 expired it. A server's stall is now taken to begin a quarter of its length earlier.
 
+A reading of the code then found that a commit which is abandoned leaves the server's stall open, so that nothing expired on an idle server. After a second, an overdue root now commits again to end it.
+
 ## Check
 
 `testing/audit/run local --faults brief-outages --seconds 70`, real servers on a shared 8-core machine, half of the runs in each layout. Before: 31 grants ended early, in 11 of 20 outages. After: none, in 60 outages, and none in 20 more with the final rule.

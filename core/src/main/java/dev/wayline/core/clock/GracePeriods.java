@@ -20,7 +20,7 @@ public final class GracePeriods {
   public static final long UNKNOWN_START = Long.MIN_VALUE;
 
   /** A stall of this length gets {@link #MAX_GRACE_MILLIS}. */
-  private static final long LONG_STALL_MILLIS = 1000;
+  static final long LONG_STALL_MILLIS = 1000;
 
   /** Rounding ends up to this bounds the list, however many commits end in a second. */
   private static final long END_STEP_MILLIS = 20;

@@ -50,6 +50,10 @@ public final class ServerStalls {
     return Math.min(estimateStartMillis(timeMillis), gracePeriods.getHorizonMillis(timeMillis));
   }
 
+  public synchronized boolean isInLongStall(long nowMillis) {
+    return stallStartMillis <= nowMillis - GracePeriods.LONG_STALL_MILLIS;
+  }
+
   /** Returns when the grace periods of all stalls that have ended will be over. */
   public synchronized long getGraceEndMillis() {
     return gracePeriods.getLatestEndMillis();

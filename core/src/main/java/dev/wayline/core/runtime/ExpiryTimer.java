@@ -52,7 +52,7 @@ final class ExpiryTimer implements Cancellable {
     while (expiries.getNextMillis() <= clock.getMillis()) {
       long deadlineMillis = clock.toMonotonicMillis(expiries.getNextMillis());
       if (deadlineMillis > horizonMillis) {
-        if (stalls.needsCommit(deadlineMillis)) {
+        if (stalls.needsCommit(deadlineMillis, loop.getMonotonicMillis())) {
           requestCommit.run();
         }
         return;

@@ -70,8 +70,10 @@ final class RootStalls {
   }
 
   /** Returns whether {@code deadlineMillis} waits for a commit that nothing has started. */
-  boolean needsCommit(long deadlineMillis) {
-    return deadlineMillis > provenMillis && pendingSinceMillis == NONE;
+  boolean needsCommit(long deadlineMillis, long nowMillis) {
+    // The commit that began the server's stall may have been abandoned, so only another can end it.
+    return pendingSinceMillis == NONE
+        && (deadlineMillis > provenMillis || serverStalls.isInLongStall(nowMillis));
   }
 
   /** Returns the latest deadline whose row may expire now. */
