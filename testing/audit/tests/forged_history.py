@@ -1,12 +1,22 @@
 """Builds histories in which calls follow each other at intervals of 1 s."""
 
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 
+from wayline_audit.checks.model import Model, Violation
 from wayline_audit.checks.outcomes import HTTP_STATUSES
 from wayline_audit.history import Attempt, Json
 
 KEY = "audit/fifo"
-QUEUE = "queue"
+QUEUE = "audit/priorities"
+
+Check = Callable[[Model], Iterator[Violation]]
+Scenario = Callable[["ForgedHistory", bool], None]
+SCENARIOS: list[tuple[Check, Scenario]] = []
+
+
+def register_scenario(check: Check) -> Callable[[Scenario], None]:
+    return lambda scenario: SCENARIOS.append((check, scenario))
 
 
 def forge_bytes(label: str) -> Json:

@@ -12,7 +12,7 @@ from contextlib import closing
 from pathlib import Path
 
 from .checks import check_directory
-from .cluster import Cluster
+from .cluster import Cluster, MinioCluster
 from .counters import sum_counters
 from .faults import FAULT_PLANS, MILD_STORE_FAULTS, inject_faults, restore_backup
 from .load import run_load
@@ -23,10 +23,17 @@ REPOSITORY = Path(__file__).resolve().parents[3]
 def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
     # In a checkout this builds, which must not count towards the first process's start timeout.
     subprocess.run([options.launcher, "--version"], check=True)
+    plan = FAULT_PLANS[options.faults]
+    cluster_type = MinioCluster if options.minio else Cluster
     with closing(
-        Cluster(options.launcher, options.layout, directory, options.libfaketime)
+        cluster_type(options.launcher, options.layout, directory, options.libfaketime)
     ) as cluster:
-        cluster.store.command += [f"--tags={options.tags}", f"--profile={options.profile}"]
+        if isinstance(cluster, MinioCluster):
+            cluster.use_executable(options.minio)
+            plan = plan.exclude_simulator_faults()
+        else:
+            cluster.store.command += [f"--tags={options.tags}", f"--profile={options.profile}"]
+        tls_ca = cluster.enable_tls() if options.tls else None
         cluster.start_store(MILD_STORE_FAULTS)
         cluster.initialize_bucket()
         cluster.start_servers()
@@ -36,10 +43,10 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
             f"--endpoints={','.join(server.address for server in cluster.servers)}",
             f"--seconds={options.seconds}",
             *([] if options.libfaketime else ["--delays"]),
+            *([f"--tls-ca={tls_ca}"] if tls_ca else []),
         ]
         stop = threading.Event()
         with subprocess.Popen(load_command) as load, ThreadPoolExecutor() as executor:
-            plan = FAULT_PLANS[options.faults]
             first_seed = options.seed * plan.concurrent_count
             log_path = directory / "faults.jsonl"
             injectors = [
@@ -48,7 +55,7 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
             ]
             load_ended = threading.Event()
             addresses = [server.address for server in cluster.servers]
-            counters = executor.submit(sum_counters, addresses, load_ended)
+            counters = executor.submit(sum_counters, addresses, tls_ca, load_ended)
             try:
                 end = time.monotonic() + options.seconds
                 if options.restore:
@@ -103,12 +110,23 @@ def parse_options() -> argparse.Namespace:
         default="/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1",
         help="version 0.9.10 or later, or empty for correct wall clocks; default: %(default)s",
     )
+    local.add_argument(
+        "--minio", type=parse_existing_file, help="this MinIO executable is the store"
+    )
+    local.add_argument("--tls", action="store_true", help="servers use TLS; needs openssl")
+    load.add_argument("--tls-ca", type=parse_existing_file, help="connects with TLS")
     load.add_argument("--endpoints", required=True, metavar="HOST:PORT,...")
     load.add_argument(
         "--delays", action="store_true", help="uses delay_ms, which needs correct wall clocks"
     )
     check.add_argument("output", type=Path, help="the directory with history.jsonl")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.command == "local":
+        if options.minio and not FAULT_PLANS[options.faults].exclude_simulator_faults().faults:
+            parser.error(f"--faults {options.faults} needs the simulator, and excludes --minio")
+        if options.tls and options.libfaketime:
+            parser.error('--tls needs --libfaketime "": wrong clocks invalidate the certificate')
+    return options
 
 
 def main() -> int:
@@ -122,7 +140,9 @@ def main() -> int:
     if options.command == "load":
         print(f"Recording into {directory}", flush=True)
         endpoints = options.endpoints.split(",")
-        run_load(endpoints, options.seconds, directory / "history.jsonl", options.delays)
+        run_load(
+            endpoints, options.seconds, directory / "history.jsonl", options.delays, options.tls_ca
+        )
         return 0
     run_local_cluster(options, directory)
     if not check_directory(directory):

@@ -6,10 +6,12 @@ import http.client
 import itertools
 import json
 import random
+import ssl
 import threading
 import time
 import uuid
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
+from pathlib import Path
 from typing import TextIO
 from urllib.parse import quote, urlencode
 
@@ -21,6 +23,15 @@ ROUTES = {
         name: ("POST", "queues/{}/" + name)
         for name in ("enqueue", "dequeue", "ack", "nack", "extend", "complete", "redrive", "purge")
     },
+    "delete_messages": ("POST", "queues/{}/delete-messages"),
+    "list_messages": ("GET", "queues/{}/messages"),
+    "create_group": ("PUT", "groups/{}"),
+    "get_group": ("GET", "groups/{}"),
+    "close_group": ("POST", "groups/{}/close"),
+    "cancel_group": ("POST", "groups/{}/cancel"),
+    "list_keys": ("GET", "keys"),
+    "list_state_versions": ("GET", "state/versions"),
+    "put_key_policy": ("PUT", "key-policies"),
     "get_time": ("GET", "time"),
     "get_lease": ("GET", "leases"),
     "put_state": ("PUT", "state"),
@@ -44,6 +55,15 @@ class Request:
     fields: Json
 
 
+def create_connection(
+    endpoint: str, tls_ca: Path | None, timeout: float
+) -> http.client.HTTPConnection:
+    if tls_ca is None:
+        return http.client.HTTPConnection(endpoint, timeout=timeout)
+    context = ssl.create_default_context(cafile=tls_ca)
+    return http.client.HTTPSConnection(endpoint, timeout=timeout, context=context)
+
+
 def summarize_bytes(value: bytes) -> Json:
     label = value[:80].partition(b"\n")[0].decode(errors="replace")
     return {"label": label, "size": len(value), "sha256": hashlib.sha256(value).hexdigest()}
@@ -52,7 +72,8 @@ def summarize_bytes(value: bytes) -> Json:
 def encode_request(request: Request) -> tuple[str, str, bytes | None]:
     method, path = ROUTES[request.operation]
     parameters = dict(request.fields)
-    url = "/v1/" + path.format(quote(parameters.pop("queue", ""), safe=""))
+    name = parameters.pop("group" if path.startswith("groups") else "queue", "")
+    url = "/v1/" + path.format(quote(name, safe=""))
     if method in ("GET", "DELETE") or path == "state":
         data = parameters.pop("data", None)
         query = {name: "true" if value is True else value for name, value in parameters.items()}
@@ -72,6 +93,8 @@ def decode_fields(message: Json) -> Json:
 
 def decode_response(operation: str, response: http.client.HTTPResponse) -> tuple[str, Json]:
     body = response.read()
+    if response.status == 304:
+        return "NOT_MODIFIED", {"outcome": "not_applied"}
     try:
         if operation == "get_state" and response.status == 200:
             version, sha256 = (
@@ -92,7 +115,8 @@ def decode_response(operation: str, response: http.client.HTTPResponse) -> tuple
 class Client:
     """Thread-safe. Each attempt goes to a random endpoint."""
 
-    def __init__(self, endpoints: list[str], history_file: TextIO) -> None:
+    def __init__(self, endpoints: list[str], history_file: TextIO, tls_ca: Path | None) -> None:
+        self._tls_ca = tls_ca
         self.endpoints = endpoints
         self._history_file = history_file
         self._call_ids = itertools.count()
@@ -101,18 +125,23 @@ class Client:
         self._replays: list[tuple[float, Request]] = []
 
     def run_operation(
-        self, operation: str, *, is_unreliable: bool = True, **fields: object
+        self,
+        operation: str,
+        *,
+        is_unreliable: bool = True,
+        first_attempt: bool = False,
+        **fields: object,
     ) -> Attempt:
         """Retries under one request ID until the outcome is settled.
 
         With `is_unreliable`, some first attempts are disconnected early, and some settled
-        mutations are scheduled for `send_due_replay`.
+        mutations are scheduled for `send_due_replay`. Retries omit `first_attempt`.
         """
         request = self.create_request(operation, **fields)
         start = time.monotonic()
         endpoints = itertools.cycle(random.sample(self.endpoints, len(self.endpoints)))
         timeout = random.uniform(0.001, 0.05) if is_unreliable and random.random() < 0.1 else None
-        attempt = self.send_attempt(request, next(endpoints), timeout)
+        attempt = self.send_attempt(request, next(endpoints), timeout, first_attempt)
         while not attempt.is_settled and time.monotonic() < start + CALL_TIMEOUT_SECONDS:
             # The server has refused the time in a generated ID, which a retry must keep.
             if "cluster_time_ms" in attempt.response:
@@ -128,11 +157,12 @@ class Client:
                 self._replays.append((start + delay, request))
         return attempt
 
-    def call_once(self, operation: str, **fields: object) -> Attempt:
+    def call_once(
+        self, operation: str, *, first_attempt: bool = False, **fields: object
+    ) -> Attempt:
         """Does not retry, so that the checker can test the outcomes `not_applied` and `unknown`."""
-        return self.send_attempt(
-            self.create_request(operation, **fields), random.choice(self.endpoints)
-        )
+        request = self.create_request(operation, **fields)
+        return self.send_attempt(request, random.choice(self.endpoints), None, first_attempt)
 
     def send_due_replay(self) -> None:
         """Sends the replay that is due first, if any is."""
@@ -158,15 +188,22 @@ class Client:
         return Request(next(self._call_ids), operation, fields)
 
     def send_attempt(
-        self, request: Request, endpoint: str, timeout: float | None = None
+        self,
+        request: Request,
+        endpoint: str,
+        timeout: float | None = None,
+        first_attempt: bool = False,
     ) -> Attempt:
         """Records one attempt. The returned copy has the bytes instead of their summaries."""
         if timeout is None:
             is_long = random.random() < 0.15
             timeout = LONG_ATTEMPT_TIMEOUT_SECONDS if is_long else ATTEMPT_TIMEOUT_SECONDS
             timeout += request.fields.get("wait_ms", 0) / 1000
+        marked_request = replace(request, fields=request.fields | {"first_attempt": True})
         start = time.monotonic()
-        reply = self._exchange_messages(request, endpoint, timeout)
+        reply = self._exchange_messages(
+            marked_request if first_attempt else request, endpoint, timeout
+        )
         end = time.monotonic()
         attempt = Attempt(
             request.call_id, request.operation, endpoint, start, end, request.fields, *reply
@@ -183,7 +220,7 @@ class Client:
         connection_key = (threading.get_ident(), endpoint)
         connection = self._connections.pop(connection_key, None)
         if connection is None or connection.sock is None:
-            connection = http.client.HTTPConnection(endpoint, timeout=ATTEMPT_TIMEOUT_SECONDS)
+            connection = create_connection(endpoint, self._tls_ca, ATTEMPT_TIMEOUT_SECONDS)
             try:
                 connection.connect()
             except OSError as error:

@@ -21,10 +21,16 @@ BACKUP_URL = "s3://wayline/backup"
 START_TIMEOUT_SECONDS = 180
 ENVIRONMENT = {
     "AWS_ACCESS_KEY_ID": "audit",
-    "AWS_SECRET_ACCESS_KEY": "audit",
+    "AWS_SECRET_ACCESS_KEY": "audit-secret",
     "AWS_EC2_METADATA_DISABLED": "true",
     # Processes are short-lived, so optimizing compilation would take most of their CPU time.
     "WAYLINE_JAVA_OPTS": "-Xmx2g -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1",
+}
+MINIO_ENVIRONMENT = {
+    "MINIO_ROOT_USER": ENVIRONMENT["AWS_ACCESS_KEY_ID"],
+    "MINIO_ROOT_PASSWORD": ENVIRONMENT["AWS_SECRET_ACCESS_KEY"],
+    "MINIO_BROWSER": "off",
+    "MINIO_UPDATE": "off",
 }
 
 
@@ -45,7 +51,7 @@ class Process:
         self.environment = ENVIRONMENT | {
             name: value
             for name, value in os.environ.items()
-            if not name.startswith(("AWS_", "WAYLINE_"))
+            if not name.startswith(("AWS_", "MINIO_", "WAYLINE_"))
         }
         self.log_path = log_path
         # Held by the fault that stops or freezes this process.
@@ -117,9 +123,23 @@ class Cluster:
         ]
         self._launcher = launcher
         self._layout = layout
+        self._directory = directory
         # One server evicts constantly, so that it reads from the stale store more often.
         self.servers[0].command.append("--cache-bytes=1048576")
         self.processes = [*self.servers, self.store]
+
+    def enable_tls(self) -> Path:
+        """Gives all servers one self-signed certificate, and returns its path."""
+        certificate, key = self._directory / "certificate.pem", self._directory / "key.pem"
+        command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=audit"]
+        command += ["-addext", f"subjectAltName=IP:{HOST}"]
+        subprocess.run(
+            [*command, "-out", certificate, "-keyout", key], capture_output=True, check=True
+        )
+        for server in self.servers:
+            server.command += [f"--tls-cert={certificate}", f"--tls-key={key}"]
+            server.command.append(f"--tls-ca={certificate}")
+        return certificate
 
     def start_store(self, faults: Json) -> None:
         self.store.start_process(
@@ -160,3 +180,22 @@ class Cluster:
     def close(self) -> None:
         for process in self.processes:
             process.kill_process()
+
+
+class MinioCluster(Cluster):
+    """MinIO has no fault injection of its own, so it is only killed and disconnected."""
+
+    def use_executable(self, executable: Path) -> None:
+        data_directory = self._directory / "store"
+        # With one drive, a directory is a bucket.
+        (data_directory / "wayline").mkdir(parents=True)
+        self.store.command = [str(executable), "server", f"--address={self.store.address}"]
+        self.store.command += [f"--certs-dir={self._directory / 'certs'}", str(data_directory)]
+        self.store.environment |= MINIO_ENVIRONMENT
+
+    def start_store(self, faults: Json) -> None:
+        self.store.start_process()
+        self.store.wait_until_listening()
+
+    def set_store_faults(self, faults: Json) -> None:
+        pass

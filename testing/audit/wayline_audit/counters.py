@@ -5,18 +5,21 @@ import http.client
 import re
 import threading
 from collections import Counter
+from pathlib import Path
+
+from .client import create_connection
 
 COUNTER_PATTERN = re.compile(
-    r"^wayline_(moved_messages|spread_runs|prefetched_leases|same_root_tasks|cas_conflicts)"
-    r"_total (\S+)$",
+    r"^wayline_(moved_messages|spread_runs|prefetched_leases|same_root_tasks|cas_conflicts"
+    r"|speculative_claims|withdrawn_claims|expired_keys)_total (\S+)$",
     re.MULTILINE,
 )
 
 
-def read_counters(address: str) -> dict[str, int]:
+def read_counters(address: str, tls_ca: Path | None) -> dict[str, int]:
     """Returns no counters if the server does not answer."""
     try:
-        with contextlib.closing(http.client.HTTPConnection(address, timeout=0.5)) as connection:
+        with contextlib.closing(create_connection(address, tls_ca, timeout=0.5)) as connection:
             connection.request("GET", "/metrics")
             text = connection.getresponse().read().decode()
     except (OSError, http.client.HTTPException):
@@ -24,13 +27,13 @@ def read_counters(address: str) -> dict[str, int]:
     return {name: int(float(value)) for name, value in COUNTER_PATTERN.findall(text)}
 
 
-def sum_counters(addresses: list[str], stop: threading.Event) -> Counter[str]:
+def sum_counters(addresses: list[str], tls_ca: Path | None, stop: threading.Event) -> Counter[str]:
     """The sums are lower bounds: a restart loses what was counted after the last sample."""
     totals: Counter[str] = Counter()
     samples: Counter[tuple[str, str]] = Counter()
     while not stop.wait(1):
         for address in addresses:
-            for name, value in read_counters(address).items():
+            for name, value in read_counters(address, tls_ca).items():
                 previous = samples[address, name]
                 totals[name] += value - previous if value >= previous else value
                 samples[address, name] = value

@@ -6,7 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
 
@@ -84,12 +84,25 @@ def kill_all_servers(cluster: Cluster, _: Random) -> Iterator[str]:
 
 
 @contextmanager
+def freeze_servers(servers: list[Server]) -> Iterator[str]:
+    with ExitStack() as stack:
+        for server in servers:
+            stack.enter_context(server.lock)
+            server.get_child().send_signal(signal.SIGSTOP)
+            stack.callback(server.get_child().send_signal, signal.SIGCONT)
+        yield ", ".join(server.address for server in servers)
+
+
+@contextmanager
 def freeze_server(cluster: Cluster, random: Random) -> Iterator[str]:
-    server = random.choice(cluster.servers)
-    with server.lock:
-        server.get_child().send_signal(signal.SIGSTOP)
-        yield server.address
-        server.get_child().send_signal(signal.SIGCONT)
+    with freeze_servers([random.choice(cluster.servers)]) as description:
+        yield description
+
+
+@contextmanager
+def freeze_all_servers(cluster: Cluster, _: Random) -> Iterator[str]:
+    with freeze_servers(cluster.servers) as description:
+        yield description
 
 
 @contextmanager
@@ -161,6 +174,10 @@ class FaultPlan:
     min_gap_seconds: float
     concurrent_count: int
 
+    def exclude_simulator_faults(self) -> "FaultPlan":
+        faults = [fault for fault in self.faults if fault not in (degrade_store, interrupt_store)]
+        return replace(self, faults=faults)
+
 
 FAULT_PLANS = {
     "mixed": FaultPlan(
@@ -178,6 +195,12 @@ FAULT_PLANS = {
     ),
     "brief-outages": FaultPlan(
         faults=[interrupt_store], durations_seconds=[1.6, 2], min_gap_seconds=4, concurrent_count=1
+    ),
+    "brief-pauses": FaultPlan(
+        faults=[freeze_all_servers],
+        durations_seconds=[1.6, 2, 4],
+        min_gap_seconds=4,
+        concurrent_count=1,
     ),
 }
 
@@ -202,7 +225,7 @@ def inject_faults(
                 "start": start,
                 "end": end,
                 "is_store_outage": fault is kill_store,
-                "stops_commits": fault in (kill_store, kill_all_servers)
+                "stops_commits": fault in (kill_store, kill_all_servers, freeze_all_servers)
                 or description == str(STORE_OUTAGE),
             }
             with log_path.open("a") as log:

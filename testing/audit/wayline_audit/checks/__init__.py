@@ -6,7 +6,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 from ..history import Attempt, group_by, group_calls, read_json_lines
-from . import leases, outcomes, queues, state, tasks
+from . import groups, keys, leases, messages, outcomes, queues, scheduling, state, tasks
 from .model import Model
 
 CHECKS = (
@@ -43,6 +43,24 @@ CHECKS = (
     tasks.check_atomic_completion,
     tasks.check_completion_counts,
     tasks.check_unknown_completions,
+    groups.check_group_finish,
+    groups.check_group_close,
+    groups.check_group_cancel,
+    groups.check_group_counts,
+    scheduling.check_unique_ids,
+    scheduling.check_key_order,
+    scheduling.check_in_flight_limit,
+    scheduling.check_priorities,
+    messages.check_attributes,
+    messages.check_message_listings,
+    messages.check_listed_messages,
+    messages.check_deletions,
+    messages.check_redrives,
+    keys.check_key_listings,
+    keys.check_version_listings,
+    keys.check_version_reads,
+    keys.check_conditional_reads,
+    keys.check_key_retention,
     outcomes.check_replays,
     outcomes.check_replayed_deliveries,
     outcomes.check_request_id_conflicts,
@@ -61,7 +79,7 @@ def check_directory(directory: Path) -> bool:
     )
     for operation, group in sorted(group_by(attempts, lambda each: each.operation).items()):
         counts = Counter(attempt.code for attempt in group).most_common()
-        print(f"{operation:16}", ", ".join(f"{code} {count}" for code, count in counts))
+        print(f"{operation:20}", ", ".join(f"{code} {count}" for code, count in counts))
     violation_count = 0
     with (directory / "violations.jsonl").open("w") as report:
         for check in CHECKS:

@@ -3,11 +3,13 @@
 from collections.abc import Iterator
 
 from ..history import Attempt, group_by
+from .groups import COUNT_FIELDS
 from .model import Model, Violation, is_unordered_write
 
 # The codes that this load can legitimately get. DATA_CORRUPTED is absent: no fault alters bytes.
 HTTP_STATUSES = {
     "OK": 200,
+    "NOT_MODIFIED": 304,
     "INVALID_ARGUMENT": 400,
     "NOT_FOUND": 404,
     "LEASE_HELD": 409,
@@ -15,6 +17,7 @@ HTTP_STATUSES = {
     "VERSION_MISMATCH": 409,
     "SUPERSEDED": 409,
     "REQUEST_ID_CONFLICT": 409,
+    "GROUP_CLOSED": 409,
     "OVERLOADED": 429,
     "UNAVAILABLE": 503,
     "OUTCOME_UNKNOWN": 504,
@@ -27,6 +30,7 @@ RECOMPUTED_FIELDS = (
     "hint_partition",
     "next",
     "partition_count",
+    *COUNT_FIELDS,
 )
 REQUIRED_OPERATIONS = ("acquire", "put_state", "get_state", "enqueue", "ack", "complete")
 
@@ -44,7 +48,7 @@ def get_receipts(attempt: Attempt) -> set[str]:
 
 
 def check_replays(model: Model) -> Iterator[Violation]:
-    for call in model.calls:
+    for call in (call for call in model.calls if call.operation != "list_messages"):
         for attempt in call.attempts:
             if attempt.is_settled and (
                 get_stable_result(attempt) != get_stable_result(call.result)

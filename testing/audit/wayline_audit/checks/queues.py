@@ -6,9 +6,8 @@ from collections.abc import Iterable, Iterator
 
 from ..history import UNKNOWN_CODES, Call, group_by
 from ..load.queues import count_messages
-from .model import Grant, Model, Violation
+from .model import REMOVING_OPERATIONS, Grant, Model, Violation
 
-REMOVING_OPERATIONS = ("ack", "complete")
 WALL_CLOCK_TOLERANCE_SECONDS = 0.05
 
 
@@ -37,7 +36,9 @@ def check_message_identity(model: Model) -> Iterator[Violation]:
         for attempt in call.successes:
             pairs = zip(call.request["messages"], attempt.response["message_ids"], strict=True)
             for message, message_id in pairs:
-                calls[message["body"]["sha256"], (call.request["queue"], message_id)] = call
+                # A duplicate has another message's ID, which `check_unique_ids` verifies.
+                if "unique_id" not in message:
+                    calls[message["body"]["sha256"], (call.request["queue"], message_id)] = call
     for description, groups in (
         ("one message was enqueued twice", group_by(calls, lambda pair: pair[0]).values()),
         ("two messages have one message_id", group_by(calls, lambda pair: pair[1]).values()),
@@ -81,18 +82,9 @@ def check_removal(model: Model) -> Iterator[Violation]:
                 )
 
 
-def get_attempt_limits(model: Model) -> dict[str, int]:
-    """The load configures each queue once, before its first use."""
-    return {
-        call.request["queue"]: limit
-        for call in model.get_calls("configure_queue")
-        if call.is_applied and (limit := call.request["settings"].get("max_attempts"))
-    }
-
-
 def check_delays(model: Model) -> Iterator[Violation]:
     """A nack of the last attempt makes a dead letter, which a redrive makes ready at once."""
-    limits = get_attempt_limits(model)
+    limits = model.get_queue_settings("max_attempts")
     redrives = group_by(model.get_calls("redrive"), lambda call: call.request["queue"])
     for body, (sender, message) in model.senders_by_body.items():
         deliveries = model.deliveries_by_body.get(body, [])
@@ -181,7 +173,7 @@ def may_have_delivered(dequeue: Call) -> bool:
 def check_dead_letters(model: Model) -> Iterator[Violation]:
     calls = group_by(model.calls, lambda call: (call.operation, call.request.get("queue")))
     deliveries = group_by(model.grants, lambda grant: grant.call.request.get("queue"))
-    for queue, limit in get_attempt_limits(model).items():
+    for queue, limit in model.get_queue_settings("max_attempts").items():
         redrive_time = min((call.start for call in calls["redrive", queue]), default=math.inf)
         for delivery in deliveries[queue]:
             refund_count = count_refunds(list_earlier_nacks(model, delivery))
@@ -217,22 +209,13 @@ def check_purges(model: Model) -> Iterator[Violation]:
 
 def check_no_loss(model: Model) -> Iterator[Violation]:
     purges = group_purges(model)
-    for body, (sender, message) in model.senders_by_body.items():
-        if any(
-            each.may_be_applied and sender.start < each.end for each in purges[message["queue"]]
-        ):
+    for message in model.messages:
+        sender = message.sender
+        if any(each.may_be_applied and sender.start < each.end for each in purges[message.queue]):
             continue
-        deliveries = model.deliveries_by_body.get(body, [])
-        last_start = max((delivery.call.start for delivery in deliveries), default=0)
-        may_be_removed = any(
-            use.operation in REMOVING_OPERATIONS and use.may_be_applied
-            for delivery in deliveries
-            if delivery.received_at > last_start
-            for use in delivery.uses
-        )
-        if (sender.is_applied or deliveries) and not may_be_removed:
-            calls = [call for each in deliveries for call in (each.call, *each.uses)]
-            yield Violation(f"body {body} was not delivered until its ack", [sender, *calls])
+        if message.is_added and message.earliest_end == math.inf and not message.cancels:
+            calls = [call for each in message.deliveries for call in (each.call, *each.uses)]
+            yield Violation(f"{message} was not delivered until its ack", [sender, *calls])
 
 
 def check_message_counts(model: Model) -> Iterator[Violation]:

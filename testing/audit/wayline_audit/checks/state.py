@@ -61,7 +61,9 @@ def check_freshness(model: Model) -> Iterator[Violation]:
             + [(read.end, read.state["version"], read.call) for read in reads if read.state]
         )
         deletes = [write for write in writes if not write.sha256 and write.call.may_be_applied]
-        for read in reads:
+        # `check_key_retention` judges the absence of a state that can expire.
+        can_expire = model.get_policy(key).get("retention_ms")
+        for read in (read for read in reads if read.state or not can_expire):
             newest, evidence = versions.get_before(read.call.start)
             is_deleted = not read.state and any(
                 delete.call.start < read.end and (delete.version or newest) >= newest

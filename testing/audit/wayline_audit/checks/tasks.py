@@ -10,26 +10,23 @@ from .model import Grant, Model, Violation
 def find_completions(model: Model) -> Iterator[tuple[Grant, Call]]:
     """Yields each `complete` that was confirmed, or of which a client saw any effect."""
     published = {write.call for write in model.writes if write.version}
+    sent = group_by(model.messages, lambda message: message.sender)
     for grant in model.grants:
         for use in grant.uses:
             if use.operation == "complete" and (
-                use.is_applied or use in published or any(find_delivered_follow_ups(model, use))
+                use.is_applied or use in published or any(each.is_added for each in sent[use])
             ):
                 yield grant, use
 
 
-def find_delivered_follow_ups(model: Model, call: Call) -> list[bool]:
-    follow_ups = call.request["follow_ups"]
-    return [message["body"]["sha256"] in model.deliveries_by_body for message in follow_ups]
-
-
 def check_atomic_completion(model: Model) -> Iterator[Violation]:
     by_body = group_by(find_completions(model), lambda pair: pair[0].fields["body"]["sha256"])
+    sent = group_by(model.messages, lambda message: message.sender)
     for body, completions in by_body.items():
         if len(completions) > 1:
             yield Violation(f"task {body} completed twice", [call for _, call in completions])
         for grant, call in completions:
-            if not all(find_delivered_follow_ups(model, call)):
+            if not all(each.deliveries or each.deletions or each.cancels for each in sent[call]):
                 yield Violation(f"a follow-up of task {body} was never delivered", [call])
             for delivery in model.deliveries_by_body[body]:
                 if delivery.token > grant.token:
@@ -49,14 +46,13 @@ def check_completion_counts(model: Model) -> Iterator[Violation]:
 
 
 def check_unknown_completions(model: Model) -> Iterator[Violation]:
-    """A task that never returned must have been acknowledged, or have had its effects."""
-    completed = {grant for grant, _ in find_completions(model)}
+    """A task that never returned was acknowledged or removed, or has had its effects."""
+    ended = {grant for grant, _ in find_completions(model)}
+    for message in model.messages:
+        if message.deletions or message.cancels:
+            ended.update(message.deliveries)
     for body, deliveries in model.deliveries_by_body.items():
         uses = [use for delivery in deliveries for use in delivery.uses if use.may_be_applied]
         operations = {use.operation for use in uses}
-        if (
-            "complete" in operations
-            and "ack" not in operations
-            and completed.isdisjoint(deliveries)
-        ):
+        if "complete" in operations and "ack" not in operations and ended.isdisjoint(deliveries):
             yield Violation(f"task {body} disappeared without its checkpoint or follow-ups", uses)

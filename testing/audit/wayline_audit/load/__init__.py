@@ -8,7 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from ..client import Client
-from . import backlogs, leases, queues
+from . import backlogs, keys, leases, pipelines, queues
 from .context import Context
 
 Worker = Callable[[Context], None]
@@ -21,6 +21,11 @@ PRODUCER_THREAD_COUNTS: dict[Worker, int] = {
     queues.clear_queue: 2,
     queues.exhaust_attempts: 2,
     backlogs.run_backlog: 1,
+    pipelines.run_pipeline: 4,
+    pipelines.refuse_completion: 1,
+    keys.create_key: 2,
+    keys.read_versions: 2,
+    keys.use_expiring_key: 3,
     lambda context: context.client.send_due_replay(): 10,
 }
 CONSUMER_THREAD_COUNTS: dict[Worker, int] = {
@@ -32,11 +37,15 @@ DRAIN_TIMEOUT_SECONDS = 180
 
 
 def run_load(
-    endpoints: list[str], duration_seconds: float, history_path: Path, uses_delays: bool
+    endpoints: list[str],
+    duration_seconds: float,
+    history_path: Path,
+    uses_delays: bool,
+    tls_ca: Path | None,
 ) -> None:
     """Faults must end within `duration_seconds`, so that the queues can drain afterwards."""
     with history_path.open("x") as history_file, ThreadPoolExecutor(100) as executor:
-        context = Context(Client(endpoints, history_file), uses_delays)
+        context = Context(Client(endpoints, history_file, tls_ca), uses_delays)
         drained = threading.Event()
 
         def repeat_worker(worker: Worker, stop: threading.Event) -> None:
@@ -51,6 +60,7 @@ def run_load(
             reply = context.client.run_operation("configure_queue", queue=queue, settings=settings)
             if reply.code != "OK":
                 raise RuntimeError(f"configure_queue failed on {endpoints}: {reply.response}")
+        keys.put_policies(context)
         try:
             producers = start_workers(PRODUCER_THREAD_COUNTS, context.draining)
             consumers = start_workers(CONSUMER_THREAD_COUNTS, drained)
@@ -65,6 +75,7 @@ def run_load(
         for consumer in consumers:
             consumer.result()
         leases.queue_waiters(context)
-        for key in context.lease_keys + context.task_keys:
+        pipelines.drain_priorities(context)
+        for key in context.lease_keys + context.task_keys + context.expiring_keys:
             context.client.run_operation("acquire", is_unreliable=False, key=key, wait_ms=60_000)
             context.client.run_operation("get_state", key=key)

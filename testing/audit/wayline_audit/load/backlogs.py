@@ -23,12 +23,16 @@ def create_label(completion_count: int = 0) -> bytes:
     return f"{completion_count} {uuid.uuid4().hex}\n".encode()
 
 
+def create_checkpoint(previous_checkpoint: bytes) -> bytes:
+    return create_label(int(previous_checkpoint.split(maxsplit=1)[0]) + 1)
+
+
 def create_messages(keys: list[str], message_count: int) -> list[Json]:
     return [{"body": create_label(), "key": key} for key in random.choices(keys, k=message_count)]
 
 
 def run_backlog(context: Context) -> None:
-    """Fills a new queue, reads its counts while messages move, and drains or purges it."""
+    """Fills a new queue, counts and lists it while messages move, and drains or purges it."""
     client, queue = context.client, f"{context.prefix}backlog-{uuid.uuid4().hex[:8]}"
     keys = [f"{context.prefix}backlog-key-{index}" for index in range(KEY_COUNT)]
     fill_queue = random.choice([enqueue_large_batch, complete_fan_out, *[grow_stored_backlog] * 2])
@@ -36,6 +40,8 @@ def run_backlog(context: Context) -> None:
     fill_queue(context, queue, [*keys, *context.task_keys[:3], *[""] * 10])
     for _ in range(random.randint(0, 5)):
         client.run_operation("get_queue", queue=queue)
+    if random.random() < 0.5:
+        context.read_pages("list_messages", queue=queue, state="ready", page_size=200)
     # A follow-up may arrive after a purge that started after its `complete` had returned.
     if fill_queue is not complete_fan_out and random.random() < 0.4:
         client.run_operation("purge", queue=queue)
@@ -114,7 +120,9 @@ def finish_delivery(context: Context, queue: str, delivery: Json) -> list[Json]:
             state = client.run_operation("get_state", key=delivery["key"]).response
         if not state.get("data"):
             return []
-        checkpoint = create_label(int(state["data"].split(maxsplit=1)[0]) + 1)
+        checkpoint = create_checkpoint(state["data"])
+        if random.random() < 0.5:
+            fields |= context.generate_id_fields()
         fields |= {"receipt": delivery["receipt"], "state": checkpoint, "follow_ups": []}
         reply = client.run_operation("complete", **fields)
     else:

@@ -4,6 +4,8 @@ import random
 import threading
 import time
 import uuid
+from collections.abc import Iterator
+from typing import Any
 
 from ..client import Client
 from ..history import Attempt, Json
@@ -18,6 +20,7 @@ class Context:
         # Names are new for each load, and need percent-encoding.
         self.prefix = f"audit {uuid.uuid4().hex[:6]}/é+%/"
         self.lease_keys = [f"{self.prefix}lease-{index}" for index in range(8)]
+        self.expiring_keys = [f"{self.prefix}expiring-{index}" for index in range(10)]
         self.task_keys = [f"{self.prefix}task-{index}" for index in range(24)]
         self.message_queues = {
             self.prefix + "messages": {"partitions": 4},
@@ -45,9 +48,32 @@ class Context:
         is_paused = self.should_misbehave(0.03)
         time.sleep(ttl_ms / 1000 * random.uniform(0.8, 2) if is_paused else random.uniform(0, 0.02))
 
-    def call_with_optional_retry(self, operation: str, **fields: object) -> Attempt:
-        if random.random() < 0.5 and (request_id := self.client.generate_request_id()):
-            fields["request_id"] = request_id
+    def repeat_until_timeout(self, timeout_seconds: float) -> Iterator[None]:
+        """Yields every 0.1 s. `timeout_seconds` counts only once the faults have ended."""
+        deadline = time.monotonic() + timeout_seconds
+        while time.monotonic() < deadline:
+            yield
+            time.sleep(0.1)
+            if not self.draining.is_set():
+                deadline = time.monotonic() + timeout_seconds
+
+    def read_pages(self, operation: str, **fields: Any) -> list[Json]:
+        pages = []
+        while (reply := self.client.run_operation(operation, **fields)).code == "OK":
+            pages.append(reply.response)
+            fields["page_token"] = reply.response["next_page_token"]
+            if not fields["page_token"]:
+                break
+        return pages
+
+    def generate_id_fields(self) -> Json:
+        """With these fields, a task's `next` overlaps its completion."""
+        request_id = self.client.generate_request_id()
+        return {"request_id": request_id, "first_attempt": True} if request_id else {}
+
+    def call_with_optional_retry(self, operation: str, **fields: Any) -> Attempt:
+        if random.random() < 0.5:
+            fields |= self.generate_id_fields() | {"first_attempt": random.random() < 0.5}
         if self.should_misbehave(0.2):
             return self.client.call_once(operation, **fields)
         return self.client.run_operation(operation, is_unreliable=True, **fields)

@@ -80,7 +80,7 @@ def queue_waiters(context: Context) -> None:
     client, key, waiter_count = context.client, context.prefix + "fifo", 5
 
     def acquire_key(overrides: Json) -> int:
-        fields = {"key": key, "ttl_ms": 60_000, "wait_ms": 60_000} | overrides
+        fields: Json = {"key": key, "ttl_ms": 60_000, "wait_ms": 60_000} | overrides
         reply = client.run_operation("acquire", is_unreliable=False, **fields)
         return int(reply.response.get("token", 0))
 
