@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.util.JsonFormat;
+import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestBatch;
 import dev.wayline.api.v1.Response;
@@ -68,12 +69,14 @@ class CodecTest {
                         operation.resultField(),
                         result.toBuilder().setUnknownFields(UNKNOWN_FIELDS).build())
                     .build();
+        // A redrive with an empty message_ids is refused.
+        boolean omitsDefaults = round % 2 == 0 || request instanceof RedriveQueueRequest;
         http.sendRequest(
             operation.options().getMethod()
                 + " "
                 + operation.options().getPath().replaceFirst("\\{\\w+}", "q"),
             ByteString.copyFromUtf8(
-                (round % 2 == 0 ? JsonFormat.printer() : responsePrinter).print(request)));
+                (omitsDefaults ? JsonFormat.printer() : responsePrinter).print(request)));
         assertThat(http.readReply().parseJson())
             .isEqualTo(JsonParser.parseString(responsePrinter.print(result)));
         assertThat(server.node.requests.remove().getField(operation.requestField()))

@@ -162,6 +162,8 @@ class HttpTest {
             "POST /v1/queues/q/complete", "{\"state\":\"eHl6\\\"\"}", 400, "must be base64"),
         Arguments.of("POST /v1/queues/q/complete", "{\"state\":\"eHl6", 400, "not valid JSON"),
         Arguments.of("POST /v1/queues/q/complete", "{\"state\":\"", 400, "not valid JSON"),
+        Arguments.of("POST /v1/queues/q/redrive", "{\"message_ids\":[]}", 400, "omit the field"),
+        Arguments.of("POST /v1/queues/q/redrive", "{\"messageIds\":null}", 400, "omit the field"),
         Arguments.of("POST /v1/queues/a/b/purge", "", 400, "%2F"),
         Arguments.of("GET /v1/leases/acquire", "", 400, "Use POST"),
         Arguments.of("GET /v1/leases?key=%FF", "", 400, "UTF-8"),

@@ -17,6 +17,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.gateway.RequestMemory;
@@ -42,6 +43,9 @@ final class RequestParser {
 
   private static final int FIELDS_PER_RESERVATION = 16;
   private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
+  private static final FieldDescriptor REDRIVE_IDS =
+      RedriveQueueRequest.getDescriptor()
+          .findFieldByNumber(RedriveQueueRequest.MESSAGE_IDS_FIELD_NUMBER);
   private static final JsonFactory FACTORY =
       new JsonFactoryBuilder()
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
@@ -180,6 +184,11 @@ final class RequestParser {
         }
       } else {
         message.setField(field, readValue(message, field));
+      }
+      // After parsing, an empty selection is indistinguishable from a redrive of all dead letters.
+      if (field.equals(REDRIVE_IDS) && message.getRepeatedFieldCount(field) == 0) {
+        throw new InvalidFieldException(
+            "message_ids is empty; to redrive every dead letter, omit the field");
       }
     }
   }
