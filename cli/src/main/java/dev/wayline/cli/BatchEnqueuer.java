@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class BatchEnqueuer {
   private static final int REQUESTS_PER_ROUND = 4;
 
+  /** A server parses 200,000 values of a request: 3 for an attribute, and up to 8 for a message. */
+  private static final int MAX_ATTRIBUTES_PER_REQUEST = 32_000;
+
   private final ClientCommand command;
   private final String queue;
   private final String requestId;
@@ -44,6 +47,7 @@ final class BatchEnqueuer {
   private EnqueueRequest.Builder openRequest = EnqueueRequest.newBuilder();
   private final Set<String> openGroups = new HashSet<>();
   private long openBytes;
+  private int openAttributeCount;
   private long messageCount;
   private long requestCount;
 
@@ -84,6 +88,7 @@ final class BatchEnqueuer {
                     + MessageFile.countAttributeBytes(message.getAttributesMap());
             if (openRequest.getMessagesCount() == Limits.MAX_BATCH_COUNT
                 || openBytes + byteCount > Limits.MAX_BATCH_BYTES
+                || openAttributeCount + message.getAttributesCount() > MAX_ATTRIBUTES_PER_REQUEST
                 || (openGroups.size() == Limits.MAX_GROUPS_PER_REQUEST
                     && !openGroups.contains(message.getGroup()))) {
               closeRequest(output);
@@ -91,6 +96,7 @@ final class BatchEnqueuer {
             }
             openRequest.addMessages(message);
             openBytes += byteCount;
+            openAttributeCount += message.getAttributesCount();
             openGroups.add(message.getGroup());
             messageCount++;
           });
@@ -105,6 +111,7 @@ final class BatchEnqueuer {
     openRequest.build().writeDelimitedTo(output);
     openRequest = EnqueueRequest.newBuilder();
     openBytes = 0;
+    openAttributeCount = 0;
     openGroups.clear();
     requestCount++;
   }

@@ -118,6 +118,16 @@ class CliCommandsTest extends CliFixture {
   }
 
   @Test
+  void splitsABatchWithManyAttributes() throws Exception {
+    shell.runScript(
+        """
+        jq -nc 'range(10000) | {body_text: "", attributes: ([range(7) | {(tostring): "x"}] | add)}' |
+          wayline queue enqueue-batch attributed >ids
+        test "$(sort -u ids | wc -l)" = 10000
+        """);
+  }
+
+  @Test
   void completesATaskWithStagedStateAndFollowUps() throws Exception {
     shell.runScript(
         """
