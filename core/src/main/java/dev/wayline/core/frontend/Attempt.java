@@ -16,6 +16,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
@@ -43,6 +44,7 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
   private long arrivalMillis;
   private int waitMillis;
   private @Nullable RequestKey requestKey;
+  private MemoryPool.@Nullable Reservation responseMemory;
   private Cancellable openWait = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
   private boolean recordMayBeExpired;
@@ -124,6 +126,12 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
             && requestKey.getTimeMs() == 0
             && !requestKey.getFirstAttempt();
     arrivalMillis = Math.min(monotonicMillis, nowMillis);
+  }
+
+  /** Returns a reservation in {@code pool} that ends with the attempt. Call it at most once. */
+  MemoryPool.Reservation openReservation(MemoryPool pool) {
+    responseMemory = pool.openReservation();
+    return responseMemory;
   }
 
   Storage getStorage() {
@@ -235,6 +243,9 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
     if (!isFinished) {
       isFinished = true;
       timer.cancel();
+      if (responseMemory != null) {
+        responseMemory.releaseAll();
+      }
       callback.accept(response.build());
     }
   }

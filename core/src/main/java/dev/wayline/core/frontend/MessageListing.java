@@ -6,7 +6,9 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListedMessage;
@@ -15,6 +17,7 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
@@ -77,10 +80,23 @@ final class MessageListing {
     attempt.requireLatestLevel("ListMessages");
   }
 
+  void start() {
+    MemoryPool pool = attempt.getStorage().stateMemory().getListingPool();
+    long memoryBytes =
+        ListingRules.computeMaxMemoryBytes(pageSize, MAX_PAGE_BYTES, /* mustAdvance= */ true);
+    if (attempt.openReservation(pool).tryGrowTo(memoryBytes, /* maxFraction= */ 0.5)) {
+      startRound();
+    } else {
+      attempt.sendFailure(
+          Failures.create(
+              FailureCode.OVERLOADED, "Too many message listings are in progress; retry"));
+    }
+  }
+
   /**
    * Each round reads the catalog, because moves can have reached partitions beyond an older span.
    */
-  void startRound() {
+  private void startRound() {
     attempt.sendCommand(
         RootId.CATALOG,
         QueueDirectory.newCommand(queue.entry().getName())

@@ -94,7 +94,7 @@ final class QueueAdministration {
   }
 
   void listMessages(Attempt attempt, ListMessagesRequest request) {
-    new MessageListing(directory, attempt, request).startRound();
+    new MessageListing(directory, attempt, request).start();
   }
 
   void deleteMessages(Attempt attempt, DeleteMessagesRequest request) {

@@ -15,6 +15,9 @@ import java.util.Map;
  *     data}
  */
 public record MessageContent(ByteString data, int attributeBytes) {
+  /** The objects of one decoded attribute. */
+  public static final long ATTRIBUTE_MEMORY_BYTES = 150;
+
   /** Returns the content of {@code message}, which is not a batch, from its {@code payload}. */
   public static MessageContent of(QueuedMessage message, ByteString payload) {
     return new MessageContent(

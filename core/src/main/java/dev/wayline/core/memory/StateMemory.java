@@ -26,6 +26,7 @@ public final class StateMemory {
   private final long budgetBytes;
   private final MemoryPool replyPool;
   private final MemoryPool followUpPool;
+  private final MemoryPool listingPool;
   private final LoadLimit loadLimit;
   private final TenantUsage tenants;
   private final MemoryReserve renewalReserve;
@@ -37,6 +38,7 @@ public final class StateMemory {
     this.replyPool = new MemoryPool(Math.max(budgetBytes / 2, 4L * Limits.MAX_BATCH_BYTES));
     // Follow-ups to many queues take far more memory than their serialized size.
     this.followUpPool = new MemoryPool(budgetBytes / 256 + 1);
+    this.listingPool = new MemoryPool(Math.max(budgetBytes / 4, 4L * Limits.MAX_BATCH_BYTES));
     this.loadLimit = new LoadLimit(2 * budgetBytes, usedBytes::get);
     this.tenants = new TenantUsage(budgetBytes);
     this.renewalReserve = new MemoryReserve(budgetBytes / 16);
@@ -62,6 +64,14 @@ public final class StateMemory {
   /** Returns the pool of finished groups' serialized follow-ups, until those are relayed. */
   public MemoryPool getFollowUpPool() {
     return followUpPool;
+  }
+
+  /**
+   * Returns the pool of the pages of messages. Frontends may use half of it, so that the partitions
+   * can always fill the pages that those have reserved.
+   */
+  public MemoryPool getListingPool() {
+    return listingPool;
   }
 
   public LoadLimit getLoadLimit() {

@@ -28,9 +28,6 @@ final class DequeueReply {
   /** A shorter visibility timeout can end during a normal commit, so it is judged as this one. */
   private static final int MIN_CHECKED_VISIBILITY_MILLIS = 500;
 
-  /** The objects of one decoded attribute. */
-  private static final long ATTRIBUTE_MEMORY_BYTES = 150;
-
   private final Partition partition;
   private final KeyClient keys;
   private final Call call;
@@ -143,7 +140,7 @@ final class DequeueReply {
     delivery.setBody(content.getBody());
     if (content.attributeBytes() > 0) {
       delivery.putAllAttributes(content.decodeAttributes());
-      addReplyBytes(delivery.getAttributesCount() * ATTRIBUTE_MEMORY_BYTES);
+      addReplyBytes(delivery.getAttributesCount() * MessageContent.ATTRIBUTE_MEMORY_BYTES);
     }
   }
 

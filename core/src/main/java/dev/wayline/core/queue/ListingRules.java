@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.ListedMessage;
 import dev.wayline.core.lane.MessageContent;
 import dev.wayline.core.lane.MessageIds;
@@ -23,7 +24,23 @@ import java.util.List;
  * message moves at most once, so one of the rounds finds it.
  */
 public final class ListingRules {
+  /** The objects of a listed message with the most attributes. */
+  private static final long MESSAGE_MEMORY_BYTES =
+      500 + Limits.MAX_ATTRIBUTE_COUNT * MessageContent.ATTRIBUTE_MEMORY_BYTES;
+
+  private static final int MAX_ROW_BYTES = Runs.MAX_RUN_BYTES + Limits.MAX_MESSAGE_BYTES;
+
   private ListingRules() {}
+
+  /**
+   * Returns the most memory that a page can take. It is reserved in advance, because the page's
+   * size is known only after its reads.
+   *
+   * @param mustAdvance whether the page has a row even if that exceeds {@code maxBytes}
+   */
+  public static long computeMaxMemoryBytes(int maxCount, long maxBytes, boolean mustAdvance) {
+    return maxCount * MESSAGE_MEMORY_BYTES + maxBytes + (mustAdvance ? MAX_ROW_BYTES : 0);
+  }
 
   /** Only runs outside the keys' lanes move. */
   public static boolean mayMove(MessageFilter.State state) {

@@ -11,6 +11,7 @@ import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.RowRange;
 import dev.wayline.core.objectstore.PayloadReader;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessageFilter;
@@ -80,10 +81,17 @@ final class PartitionListing {
     page.setLastSequence(partition.state.getLastSequence());
     if (request.getMaxCount() == 0) {
       callback.accept(page.setEstimatedCount(estimateCount()));
-    } else if (root.getStorage().stateMemory().hasReplySpace()) {
+      return;
+    }
+    MemoryPool pool = root.getStorage().stateMemory().getListingPool();
+    long memoryBytes =
+        ListingRules.computeMaxMemoryBytes(
+            request.getMaxCount(), request.getMaxBytes(), request.getMustAdvance());
+    if (pool.hasSpace(memoryBytes, 1)) {
+      call.addReplyBytes(pool, memoryBytes);
       scanLanes(startKey);
     } else {
-      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for replies");
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for listings");
     }
   }
 
@@ -205,7 +213,6 @@ final class PartitionListing {
     int end = fits ? Math.min(count, first + request.getMaxCount() - messages.size()) : first;
     if (end > first) {
       byteCount += rowBytes;
-      call.addReplyBytes(root.getStorage().stateMemory().getReplyPool(), rowBytes);
       readMessages(entry, first, end);
     }
     if (end < count) {

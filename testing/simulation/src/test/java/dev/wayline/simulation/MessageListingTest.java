@@ -9,6 +9,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
@@ -57,6 +58,26 @@ final class MessageListingTest {
         .extracting(ListedMessage::getKey, ListedMessage::getAttempt, ListedMessage::getLastError)
         .containsExactly("failing", 1, "division by zero");
     assertThat(listMessages("delayed").getFirst().getDelayMs()).isPositive();
+  }
+
+  /** A page can take 9 MB once decoded, and each of the three servers has a heap of 1 GiB. */
+  @Test
+  void concurrentListingsAreLimitedByMemory() {
+    List<String> ids = enqueueMessages(List.of(script.createMessage("")));
+    var list =
+        ListMessagesRequest.newBuilder().setQueue(QUEUE).setPageSize(Limits.MAX_MESSAGE_PAGE_SIZE);
+    List<FailureCode> codes = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      script
+          .clients
+          .createCall(list)
+          .withRetries(false)
+          .start(response -> codes.add(response.getFailure().getCode()));
+    }
+    script.measureMillisUntil(() -> codes.size() == 100);
+
+    assertThat(codes).filteredOn(FailureCode.OVERLOADED::equals).hasSizeBetween(85, 97);
+    assertThat(listIds("ready")).isEqualTo(ids);
   }
 
   @Test
