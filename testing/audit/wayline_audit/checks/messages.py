@@ -11,7 +11,7 @@ def check_attributes(model: Model) -> Iterator[Violation]:
     ordered_queues = model.get_queue_settings("ordered_by_key")
     for message in model.messages:
         sent = {"attributes": {}, "group": "", "key": "", "priority": "normal"} | message.fields
-        if message.key and message.queue in ordered_queues:
+        if message.queue in ordered_queues:
             sent["priority"] = "normal"
         # A delivery has no `priority`.
         copies = message.listings + [
