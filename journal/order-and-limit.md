@@ -9,7 +9,7 @@ The cost, from `JobCycleModel --ordered-by-key --rate 5000 --initial-tasks 10000
 ## Order
 
 One lane and `BlockedTasks` already kept a key's tasks in order. A task was overtaken only when it left for another lane: as a retry, a delayed task or a dead letter. Now it keeps its key's lock there, in a
-resident row, which survives a failover. A dead letter blocks its key, because skipping an update silently is the failure that the setting exists to prevent. The locks may take a tenth of the memory budget.
+resident row, which survives a failover. A dead letter blocks its key, because skipping an update silently is the failure that the setting exists to prevent. The locks may take about a fifth of the memory budget.
 
 The simulation found one bug after the feature had passed 600 seeds. A delayed task that was enqueued under the setting, and read after the setting was removed, kept a lock in memory that had no row. It then
 waited for its own lock for ever. `OrderAndLimitTest` has the case.

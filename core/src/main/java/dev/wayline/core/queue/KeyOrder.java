@@ -1,6 +1,8 @@
 package dev.wayline.core.queue;
 
+import com.google.common.base.Utf8;
 import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyLock;
@@ -18,8 +20,14 @@ import java.util.Map;
  * it is there, in a resident row.
  */
 final class KeyOrder {
-  /** With about 800 bytes each, one partition's locks take a tenth of the memory budget. */
+  /** With short keys, one partition's locks take about a fifth of the memory budget. */
   private static final int BUDGET_BYTES_PER_LOCK = 8000;
+
+  /** A lock's objects here and in {@link BlockedTasks}. The table counts only its row. */
+  private static final int LOCK_MEMORY_BYTES = 400;
+
+  /** Locks can last for days, so they must leave part of the memory to leases and deliveries. */
+  private static final int LOCK_LIMIT_UNDER_PRESSURE = 32;
 
   private final Partition partition;
   private final BlockedTasks blocked;
@@ -68,9 +76,14 @@ final class KeyOrder {
 
   /** Returns whether new tasks must wait until a lock has been released. */
   boolean isFull() {
-    return !locksByKey.isEmpty()
-        && (locksByKey.size() >= partition.getLimits().stateBytes() / BUDGET_BYTES_PER_LOCK
-            || partition.root.getStorage().stateMemory().isFull());
+    if (locksByKey.isEmpty()) {
+      return false;
+    }
+    StateMemory memory = partition.root.getStorage().stateMemory();
+    return locksByKey.size() >= partition.getLimits().stateBytes() / BUDGET_BYTES_PER_LOCK
+        || (locksByKey.size() >= LOCK_LIMIT_UNDER_PRESSURE
+            ? memory.isUnderPressure()
+            : memory.isFull());
   }
 
   void loadLock(Entry row) {
@@ -83,6 +96,7 @@ final class KeyOrder {
             .build();
     locksByKey.put(row.getKeyLock().getKey(), task);
     blocked.lockKey(task);
+    partition.root.getMemory().addBytes(estimateMemoryBytes(task));
   }
 
   /** Stores the lock of a task that enters a lane, if the queue is ordered. */
@@ -113,6 +127,7 @@ final class KeyOrder {
       return false;
     }
     locksByKey.remove(task.getMessage().getKey());
+    partition.root.getMemory().addBytes(-estimateMemoryBytes(task));
     partition.table.removeResident(toRowKey(task.getMessage().getKey()));
     return true;
   }
@@ -130,6 +145,11 @@ final class KeyOrder {
 
   int getLockCount() {
     return locksByKey.size();
+  }
+
+  /** While their rows are flushed, locks with keys of 1,000 bytes take 4.8 KB of heap each. */
+  private static long estimateMemoryBytes(Entry task) {
+    return LOCK_MEMORY_BYTES + 2L * Utf8.encodedLength(task.getMessage().getKey());
   }
 
   private RowKey toRowKey(String key) {
