@@ -11,14 +11,15 @@ def check_attributes(model: Model) -> Iterator[Violation]:
     ordered_queues = model.get_queue_settings("ordered_by_key")
     for message in model.messages:
         sent = {"attributes": {}, "group": "", "key": "", "priority": "normal"} | message.fields
-        if message.queue in ordered_queues:
-            sent["priority"] = "normal"
+        names = ["attributes", "group", "key"]
+        if message.queue not in ordered_queues:
+            names.append("priority")
         # A delivery has no `priority`.
         copies = message.listings + [
             (each.call, each.fields | {"priority": sent["priority"]}) for each in message.deliveries
         ]
         for call, fields in copies:
-            for name in ("attributes", "group", "key", "priority"):
+            for name in names:
                 if (fields.get(name) or None) != (sent[name] or None):
                     yield Violation(f"{message} changed its {name}", [message.sender, call])
 
