@@ -1,6 +1,7 @@
 package dev.wayline.core.lane;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.proto.Attributes;
@@ -16,7 +17,16 @@ import java.util.Map;
  */
 public record MessageContent(ByteString data, int attributeBytes) {
   /** The objects of one decoded attribute. */
-  public static final long ATTRIBUTE_MEMORY_BYTES = 150;
+  private static final long ATTRIBUTE_MEMORY_BYTES = 150;
+
+  /** An attribute with a name of one byte and an empty value. */
+  private static final int MIN_ATTRIBUTE_BYTES = 7;
+
+  /** Returns the most memory that attributes of {@code attributeBytes} add once decoded. */
+  public static long computeMaxDecodedBytes(int attributeBytes) {
+    return Math.min(attributeBytes / MIN_ATTRIBUTE_BYTES, Limits.MAX_ATTRIBUTE_COUNT)
+        * ATTRIBUTE_MEMORY_BYTES;
+  }
 
   /** Returns the content of {@code message}, which is not a batch, from its {@code payload}. */
   public static MessageContent of(QueuedMessage message, ByteString payload) {

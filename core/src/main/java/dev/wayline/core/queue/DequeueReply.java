@@ -28,6 +28,9 @@ final class DequeueReply {
   /** A shorter visibility timeout can end during a normal commit, so it is judged as this one. */
   private static final int MIN_CHECKED_VISIBILITY_MILLIS = 500;
 
+  /** The objects of one message in a reply. */
+  private static final long DELIVERY_MEMORY_BYTES = 400;
+
   private final Partition partition;
   private final KeyClient keys;
   private final Call call;
@@ -57,7 +60,7 @@ final class DequeueReply {
   /** Adds a message or a batch that is in flight, and for a task its key's reply. */
   void addDelivery(Entry entry, @Nullable ByteString body, KeyReply grant) {
     QueuedMessage message = entry.getMessage();
-    addReplyBytes(Payloads.getSize(entry.getPayload()));
+    addReplyBytes(estimateReplyBytes(entry));
     entries.add(entry);
     int validMillis =
         MessageRules.isTask(entry)
@@ -140,7 +143,6 @@ final class DequeueReply {
     delivery.setBody(content.getBody());
     if (content.attributeBytes() > 0) {
       delivery.putAllAttributes(content.decodeAttributes());
-      addReplyBytes(delivery.getAttributesCount() * MessageContent.ATTRIBUTE_MEMORY_BYTES);
     }
   }
 
@@ -190,6 +192,18 @@ final class DequeueReply {
     return row != null
         && MessageRules.isInFlight(row)
         && row.getMessage().getAttempt() == entry.getMessage().getAttempt();
+  }
+
+  /** Precedes the payload's read, during which further replies would be admitted. */
+  private static long estimateReplyBytes(Entry entry) {
+    long byteCount =
+        Payloads.getSize(entry.getPayload())
+            + MessageRules.countMessages(entry) * DELIVERY_MEMORY_BYTES;
+    for (int index = 0; index < entry.getMessage().getAttributeLengthsCount(); index++) {
+      byteCount +=
+          MessageContent.computeMaxDecodedBytes(entry.getMessage().getAttributeLengths(index));
+    }
+    return byteCount;
   }
 
   private void addReplyBytes(long byteCount) {

@@ -26,7 +26,7 @@ import java.util.List;
 public final class ListingRules {
   /** The objects of a listed message with the most attributes. */
   private static final long MESSAGE_MEMORY_BYTES =
-      500 + Limits.MAX_ATTRIBUTE_COUNT * MessageContent.ATTRIBUTE_MEMORY_BYTES;
+      500 + MessageContent.computeMaxDecodedBytes(Limits.MAX_ATTRIBUTE_BYTES);
 
   private static final int MAX_ROW_BYTES = Runs.MAX_RUN_BYTES + Limits.MAX_MESSAGE_BYTES;
 
