@@ -72,6 +72,8 @@ A write must not wait for the catalog, so each server caches the policies by a l
   A visit of a held key now commits, and the root's clock continues from that commit.
 - The manual's example set a retention and then an exemption. Earlier idle time counts and a pass started at once, so old keys were removed between the two commands.
   A change that exposes keys now delays the policy's removals by up to 10 minutes. The delay is stored for each policy, because programs that set their policies at every start would renew a common one for ever.
+- Every commit of the catalog saved the clock. In one of 5,000 seeds, with a full memory budget and a flush size of 100 bytes, that row started a flush, whose commit saved it again.
+  Commits that do not report the clock now save it at most every 10 s.
 - `--retention 30d`, the first example of the manual, was refused: the CLI parsed every duration into 32 bits of milliseconds.
 
 ## Not solved

@@ -28,6 +28,9 @@ public final class PolicyMachine implements StateMachine {
   /** Bounds what a pause, or a jump of the monotonic clock, adds to the retention clock. */
   private static final long MAX_STEP_MILLIS = 2 * TICK_MILLIS;
 
+  /** A flush causes a commit, so saving the clock in every commit could cause the next flush. */
+  private static final long MIN_SAVE_INTERVAL_MILLIS = 10_000;
+
   /** Lets the other servers get a changed policy before its author writes under it. */
   private static final long PROPAGATION_MILLIS = 250;
 
@@ -55,9 +58,16 @@ public final class PolicyMachine implements StateMachine {
 
   @Override
   public void prepareCommit() {
+    if (advanceClock() - getEntry(CLOCK_KEY).getRetentionClockMs() >= MIN_SAVE_INTERVAL_MILLIS) {
+      saveClock();
+    }
+  }
+
+  private void saveClock() {
     if (root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
       root.getTable()
-          .putResident(CLOCK_KEY, Entry.newBuilder().setRetentionClockMs(advanceClock()).build());
+          .putResident(
+              CLOCK_KEY, Entry.newBuilder().setRetentionClockMs(retentionClockMillis).build());
     }
   }
 
@@ -104,11 +114,13 @@ public final class PolicyMachine implements StateMachine {
   }
 
   private void confirmPolicies(Call call) {
+    advanceClock();
+    saveClock();
     root.confirmReply(
         call,
         Reply.newBuilder()
             .setKeyPolicies(getPolicies())
-            .setRetentionClockMs(advanceClock())
+            .setRetentionClockMs(retentionClockMillis)
             .build());
   }
 

@@ -7,6 +7,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -148,6 +149,31 @@ final class KeyExpiryTest {
     scripted.scheduler.runForMillis(130_000);
 
     assertThat(keys.listKeys()).containsExactly("k/exempt", "k/new");
+  }
+
+  @Test
+  void retentionClockDoesNotKeepAFullServersCatalogFlushing() {
+    Scenario scenario = cluster.getScenario().withStateBytes(2 << 10);
+    int rootFlushBytes = 64;
+    cluster.setScenario(
+        new Scenario(
+            scenario.layout(),
+            scenario.serverCount(),
+            scenario.shardCount(),
+            scenario.storeProfile(),
+            scenario.tagKind(),
+            scenario.hasMd5Tags(),
+            scenario.hasSeedAddresses(),
+            scenario.cacheBytes(),
+            scenario.cleanupIntervalMillis(),
+            rootFlushBytes,
+            scenario.chunkBytes(),
+            scenario.limits()));
+    keys.restartServers();
+
+    scripted.scheduler.runForMillis(300_000);
+
+    assertThat(cluster.sumCounter(Counter.FLUSHES)).isLessThan(100);
   }
 
   private ByteString readObject(String name) {
