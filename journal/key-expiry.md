@@ -74,6 +74,7 @@ A write must not wait for the catalog, so each server caches the policies by a l
   A change that exposes keys now delays the policy's removals by up to 10 minutes. The delay is stored for each policy, because programs that set their policies at every start would renew a common one for ever.
 - Every commit of the catalog saved the clock. In one of 5,000 seeds, with a full memory budget and a flush size of 100 bytes, that row started a flush, whose commit saved it again.
   Commits that do not report the clock now save it at most every 10 s.
+- The feature level guards only new servers. Over gRPC an old one discards `version`, so `state restore` could write the newest value again and succeed. The Java client now checks the reply's version.
 - `--retention 30d`, the first example of the manual, was refused: the CLI parsed every duration into 32 bits of milliseconds.
 
 ## Not solved
