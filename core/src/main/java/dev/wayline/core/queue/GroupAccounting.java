@@ -108,6 +108,7 @@ final class GroupAccounting {
 
   /** Counts every message as removed, except the {@code remainingTasks}. */
   void countPurge(List<Entry> remainingTasks) {
+    clearDeadCounts();
     Multiset<String> remainingCounts =
         HashMultiset.create(
             Lists.transform(remainingTasks, task -> task.getMessage().getTraits().getGroup()));
@@ -122,7 +123,8 @@ final class GroupAccounting {
                     counts.getStoredCount() - remainingCounts.count(group)));
   }
 
-  void countRedriveOfAll() {
+  /** Follows a redrive or a purge of all dead letters. */
+  void clearDeadCounts() {
     tallies
         .getCounts(member.get())
         .forEach(

@@ -410,7 +410,7 @@ final class PartitionMachine {
   }
 
   private long redriveDeadLetters() {
-    partition.groups.countRedriveOfAll();
+    partition.groups.clearDeadCounts();
     return backlog.getLanes().redriveDeadLetters();
   }
 

@@ -18,6 +18,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GetGroupRequest;
 import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Response;
@@ -124,6 +125,19 @@ final class GroupsTest {
     assertStatus("closed", 1, 0, 0, 3);
     completeTask(running);
     assertStatus("finished", 0, 1, 0, 3);
+  }
+
+  @Test
+  void purgeOfADeadLetterKeepsARunningTaskPending() {
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
+    enqueueTasks(GROUP, 2);
+    script.createNack(dequeueTask(), 0).awaitSuccess();
+    dequeueTask();
+    assertStatus("open", 1, 0, 1, 0);
+
+    sendCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
+
+    assertStatus("open", 1, 0, 0, 1);
   }
 
   @Test
