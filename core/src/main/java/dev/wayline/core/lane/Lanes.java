@@ -173,6 +173,21 @@ public final class Lanes {
     cursor.lane.replaceFirst(first, null);
   }
 
+  public boolean isFresh(LaneCursor cursor) {
+    return Iterables.any(laneSets, lanes -> cursor.equals(lanes.fresh));
+  }
+
+  /** Moves a cursor's {@code first} run, which must be due, to the lane of new messages. */
+  public void moveToFreshLane(LaneCursor cursor, Entry first) {
+    removeFirst(cursor, first);
+    Entry.Builder ready = first.toBuilder();
+    ready
+        .getRunBuilder()
+        .clearDueWallMs()
+        .setEnqueuedWallMs(MessageRules.getReadyWallMillis(first));
+    addEntry(ready.build());
+  }
+
   /** Delays a cursor's first run, which must not block the rows behind it. */
   public void postponeUnreadable(LaneCursor cursor) {
     // The run can have tasks of any key, so in an ordered queue nothing may overtake it.

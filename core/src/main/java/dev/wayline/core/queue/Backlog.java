@@ -52,6 +52,7 @@ final class Backlog {
   private final int[] turns = new int[PriorityRules.HIGHEST_FIRST.size()];
 
   private Lanes lanes;
+  private int delayedReturnCount;
   private int lookAheadWindow;
   private int lookAheadCount;
   private boolean isAwaitingFlush;
@@ -88,6 +89,22 @@ final class Backlog {
     boolean keepsBody = Payloads.getSize(message.entry().getPayload()) <= MAX_RETURNED_BODY_BYTES;
     returnedMessages.add(keepsBody ? message : new TakenMessage(message.entry(), null));
     listener.onMessagesReady();
+  }
+
+  int getDelayedReturnCount() {
+    return delayedReturnCount;
+  }
+
+  /** Frees the task's quota meanwhile, so that an unavailable key does not stop the whole queue. */
+  void returnDeliveryLater(TakenMessage task) {
+    delayedReturnCount++;
+    limit.onDeliveryEnded();
+    partition.scope.scheduleTask(
+        ClaimRules.RETRY_MILLIS,
+        () -> {
+          delayedReturnCount--;
+          returnDelivery(task);
+        });
   }
 
   /**
@@ -135,14 +152,14 @@ final class Backlog {
             .mapToLong(message -> MessageRules.countMessages(message.entry()))
             .sum();
     return Math.clamp(
-        limit.getQuota() + returnedCount - partition.getDeliveryCount(),
+        limit.getQuota() + returnedCount + delayedReturnCount - partition.getDeliveryCount(),
         0,
         Math.max(0, limit.getQuota() - partition.getInFlightCount()));
   }
 
   private @Nullable Entry peekReady(LaneCursor cursor) {
     Entry first = lanes.peekReady(cursor);
-    return first != null && first.hasRun() && order.isFull() ? null : first;
+    return first != null && order.isFull() && lanes.isFresh(cursor) ? null : first;
   }
 
   private long countReady() {
@@ -321,6 +338,12 @@ final class Backlog {
     Entry first = isAwaitingFlush ? null : peekReady(cursor);
     if (first == null) {
       return false;
+    }
+    // The run must wait for a free lock, and the tasks that would free one can be behind it.
+    if (first.hasRun() && order.isFull()) {
+      lanes.moveToFreshLane(cursor, first);
+      partition.root.requestCommit();
+      return true;
     }
     String commonKey = first.getRun().getCommonKey();
     if (!commonKey.isEmpty() && blocked.isBusy(commonKey)) {

@@ -42,7 +42,6 @@ final class Claimer {
   private final Backlog backlog;
   private final SpeculativeDequeues speculations;
   private final Listener listener;
-  private int delayedRetryCount;
 
   /** Is told how an attempt has ended. */
   interface Listener extends Lane.Listener {
@@ -95,7 +94,7 @@ final class Claimer {
    * Returns the number of tasks that no call has taken, and that will soon return to the backlog.
    */
   int countPending() {
-    return prefetcher.getOpenCount() + delayedRetryCount;
+    return prefetcher.getOpenCount() + backlog.getDelayedReturnCount();
   }
 
   void releaseRetainedLeases() {
@@ -222,15 +221,7 @@ final class Claimer {
         backlog.blocked.addRefused(row);
       }
       case RetryNow _ -> backlog.returnDelivery(message);
-      case RetryLater _ -> {
-        delayedRetryCount++;
-        partition.scope.scheduleTask(
-            ClaimRules.RETRY_MILLIS,
-            () -> {
-              delayedRetryCount--;
-              backlog.returnDelivery(message);
-            });
-      }
+      case RetryLater _ -> backlog.returnDeliveryLater(message);
       case Drop _ -> backlog.blocked.unlockKey(message.entry());
     }
     acquirer.abandonKey(message, candidate.grant);

@@ -149,10 +149,12 @@ final class InFlightLimit {
     if (quotas[0] > ownQuota.getMessageCount()) {
       onSpaceFreed.run();
     }
+    // A rollback can lower the root's term, so the recovery's floor keeps the order rising.
+    long term = root.getNumberFloor() + root.getTerm();
     ownQuota =
         ownQuota.toBuilder()
             .setMessageCount(quotas[0])
-            .setOrder(ClaimId.newBuilder().setTerm(root.getTerm()).setNumber(++roundNumber))
+            .setOrder(ClaimId.newBuilder().setTerm(term).setNumber(++roundNumber))
             .build();
     Runnable sendQuotas =
         () ->

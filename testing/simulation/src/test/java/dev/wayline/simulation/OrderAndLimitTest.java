@@ -4,16 +4,23 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +126,63 @@ final class OrderAndLimitTest {
     }
     assertThat(highestCount).isEqualTo(limit);
     assertThat(script.getStatistics().getPartitionCount()).isOne();
+  }
+
+  @Test
+  void delayedPlainMessageDoesNotBlockTheTasksThatHoldAllLocks() {
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+    NewMessage plain = script.createMessage("").toBuilder().setDelayMs(30_000).build();
+    script.createEnqueue(QUEUE, List.of(plain)).awaitSuccess();
+    // A heap of 1 GiB allows 33,554 locks.
+    List<NewMessage> tasks =
+        IntStream.range(0, 34_000)
+            .mapToObj(index -> script.createMessage("key" + index))
+            .map(task -> task.toBuilder().setDelayMs(40_000).build())
+            .toList();
+    Lists.partition(tasks, Limits.MAX_BATCH_COUNT)
+        .forEach(batch -> script.createEnqueue(QUEUE, batch).awaitSuccess());
+    assertThat(script.dequeueMessages(newDequeue(QUEUE))).isEmpty();
+    script.scheduler.runForMillis(25_000);
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(10)))
+        .extracting(Delivery::getBody)
+        .contains(tasks.getFirst().getBody(), plain.getBody());
+  }
+
+  @Test
+  void quotaFromBeforeARecoveryDoesNotStopDeliveries() throws CorruptObjectException {
+    int lostCommitCount = 1000;
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(2));
+    NewMessage message = script.createMessage("");
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(1).addMessages(message);
+    script.clients.createCall(enqueue).awaitSuccess();
+    script.rewriteRoots(root -> root.setSequence(root.getSequence() + lostCommitCount));
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
+    script.scheduler.runForMillis(2_000);
+
+    // As after a rollback of partition 0, its term falls below that of partition 1's quota.
+    script.rewriteRoots(root -> root.setSequence(root.getSequence() % lostCommitCount));
+    script.cluster.killAllServers();
+    RecoveryRun recovery = new RecoveryRun(script.simulation);
+    recovery.recoverBucket(RollbackRun.HEALTHY);
+    recovery.restartServers();
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(2));
+
+    dequeueExpected(message.getBody());
+  }
+
+  @Test
+  void taskWithAnUnavailableKeyDoesNotUseTheWholeLimit() {
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
+    List<ByteString> bodies = script.enqueueMessages(List.of("unavailable", "available"));
+    String rootName =
+        ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), "unavailable"));
+    script.cluster.setStoreRequestFilter((_, request) -> !request.names().contains(rootName));
+
+    List<ByteString> deliveredBodies = script.startConsumer();
+    script.scheduler.runForMillis(60_000);
+
+    assertThat(deliveredBodies).containsExactly(bodies.getLast());
   }
 
   private Delivery dequeueExpected(ByteString expectedBody) {
