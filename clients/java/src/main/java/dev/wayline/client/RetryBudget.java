@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * server. The reserve therefore follows the peak number of attempts in flight.
  *
  * <p>An outage exhausts the budget. Some retries still probe for its end, and each retry that
- * succeeds pays for ten more, so the waiting calls resume as fast as the servers answer them.
+ * succeeds allows ten more, so the waiting calls resume as fast as the servers answer them.
  */
 final class RetryBudget {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -56,7 +56,7 @@ final class RequestFingerprints {
     }
   }
 
-  /** Spares {@link #serializeInOrder} a copy of the state, which is ignored anyway. */
+  /** Keeps {@link #serializeInOrder} from copying the state, which the checksum ignores. */
   private static Request removeValue(Request request) {
     return switch (request.getOperationCase()) {
       case COMPLETE ->

@@ -40,7 +40,7 @@ import java.util.function.Predicate;
 final class GroupMachine {
   private static final int ROUND_CONCURRENCY = 256;
 
-  /** A report postpones the idle deadline only in steps of this size, which spares the row. */
+  /** A report postpones the idle deadline only in these steps, so the row rarely changes. */
   private static final long DEADLINE_STEP_MILLIS = 3_600_000;
 
   private final Context context;

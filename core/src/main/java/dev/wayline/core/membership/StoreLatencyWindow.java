@@ -30,7 +30,7 @@ final class StoreLatencyWindow {
     samples.removeIf(sample -> nowMillis - sample.timeMillis > MAX_AGE_MILLIS);
   }
 
-  /** Returns whether at least every second tick has lately added a sample. */
+  /** Returns whether at least every second tick has recently added a sample. */
   boolean isBusy(long nowMillis) {
     return !samples.isEmpty() && nowMillis - samples.element().timeMillis < MAX_BUSY_AGE_MILLIS;
   }

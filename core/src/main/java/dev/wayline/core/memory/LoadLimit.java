@@ -67,7 +67,7 @@ public final class LoadLimit {
 
   /** Returns whether {@code waiter} and those before it fit, and otherwise records a shortage. */
   public synchronized boolean tryAdmitWaiter(Object waiter, long nowMillis) {
-    // The needed bytes are lower bounds. Without a margin, many roots would be read in vain.
+    // The needed bytes are lower bounds. Without a margin, many loads would be aborted.
     long byteCount = headroomBytes / 8;
     for (var entry : Iterables.limit(bytesByWaiter.entrySet(), MAX_ADMITTED_WAITER_COUNT)) {
       byteCount += entry.getValue();

@@ -121,7 +121,7 @@ final class RequestScheduler {
     return true;
   }
 
-  /** Returns whether the store's rate limit has delayed a request lately. */
+  /** Returns whether the store's rate limit has delayed a request recently. */
   boolean isPacing() {
     return loop.getMonotonicMillis() < pacedUntilMillis && !controller.isCatchingUp();
   }

@@ -52,10 +52,6 @@ public record RootId(RootRef.Kind kind, long high, long low, int index) {
     return RootRef.newBuilder().setKind(kind).setHigh(high).setLow(low).setIndex(index).build();
   }
 
-  public RootId withIndex(int otherIndex) {
-    return new RootId(kind, high, low, otherIndex);
-  }
-
   /** Returns whether the root holds a single key, so that there may be millions like it. */
   public boolean isSingleKey() {
     return kind == RootRef.Kind.KEY;

@@ -57,7 +57,7 @@ public final class MatchingRules {
             / activeCount;
     int batchSize = getBatchSize(loads);
     boolean isAllServed = loads.stream().allMatch(load -> load.getUnservedCount() == 0);
-    boolean isLargeFleet =
+    boolean hasManyIdleConsumers =
         evenCount >= SizingRules.MAX_OPEN_ACQUISITIONS / 2
             && loads.stream().anyMatch(PartitionLoad::getConsumersStay);
     int[] neededCounts = new int[loads.size()];
@@ -76,7 +76,7 @@ public final class MatchingRules {
         neededCounts[index] = Math.max(evenCount, usefulCount);
       } else if (isAllServed
           && index < activeCount
-          && (load.getWorkPerSecond() > 0 || isLargeFleet)
+          && (load.getWorkPerSecond() > 0 || hasManyIdleConsumers)
           && idleCount < evenCount / 2) {
         neededCounts[index] = evenCount - idleCount;
       } else {

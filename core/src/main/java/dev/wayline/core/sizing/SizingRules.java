@@ -87,7 +87,7 @@ public final class SizingRules {
         Math.max(
             countForBacklog,
             arrivalCount > count ? countForArrivals : Math.min(count, countForArrivals));
-    // An idle fleet spreads ahead of its next burst, in which each move would cost scarce CPU time.
+    // Idle consumers spread before the next burst, in which each move would compete for CPU time.
     double stayingCount =
         sum.applyAsDouble(load -> load.getConsumersStay() ? load.getIdleConsumerCount() : 0);
     long countForConsumers =

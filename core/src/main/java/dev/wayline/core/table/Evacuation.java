@@ -52,7 +52,7 @@ final class Evacuation {
 
   private record Copy(Reference original, Payload payload) {}
 
-  /** {@code sources} has the objects by nonce, and the most worthwhile first. */
+  /** {@code sources} has the objects by nonce, the sparsest or smallest first. */
   Evacuation(
       RootContent content,
       Storage storage,

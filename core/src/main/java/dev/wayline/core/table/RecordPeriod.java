@@ -91,7 +91,7 @@ final class RecordPeriod {
   }
 
   @Nullable Outcome findOutcome(RequestKey request) {
-    // This spares a new request the cache misses in all older periods.
+    // For a new request, this avoids the cache misses in all older periods.
     if (hasPublicFingerprints && request.getTimeMs() > maxRequestTimeMillis) {
       return null;
     }

@@ -68,10 +68,12 @@ class PlacementTest {
     }
 
     for (int queue = 0; queue < 512; queue++) {
-      RootId first = new RootId(RootRef.Kind.QUEUE, 2L * queue, 0, 0);
+      long queueHash = 2L * queue;
       assertThat(
               countValues(
-                  IntStream.range(0, 12).mapToObj(first::withIndex).map(placement::findOwner)))
+                  IntStream.range(0, 12)
+                      .mapToObj(index -> new RootId(RootRef.Kind.QUEUE, queueHash, 0, index))
+                      .map(placement::findOwner)))
           .hasSize(3)
           .allMatch(count -> count <= 5);
     }
