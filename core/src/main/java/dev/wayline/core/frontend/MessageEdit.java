@@ -2,9 +2,7 @@ package dev.wayline.core.frontend;
 
 import com.google.common.collect.Sets;
 import dev.wayline.api.Limits;
-import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.MessageCountResponse;
-import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
@@ -44,7 +42,7 @@ final class MessageEdit {
   private QueueRoutes queue;
   private int roundCount;
 
-  private MessageEdit(
+  MessageEdit(
       QueueDirectory directory,
       Attempt attempt,
       String queueName,
@@ -67,33 +65,7 @@ final class MessageEdit {
     attempt.requireLatestLevel("message_ids");
   }
 
-  static void redriveMessages(
-      QueueDirectory directory, Attempt attempt, RedriveQueueRequest request) {
-    attempt.identifyQueueRequest(
-        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    new MessageEdit(
-            directory,
-            attempt,
-            request.getQueue(),
-            request.getMessageIdsList(),
-            /* isDeletion= */ false)
-        .start();
-  }
-
-  static void deleteMessages(
-      QueueDirectory directory, Attempt attempt, DeleteMessagesRequest request) {
-    attempt.identifyQueueRequest(
-        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    new MessageEdit(
-            directory,
-            attempt,
-            request.getQueue(),
-            request.getMessageIdsList(),
-            /* isDeletion= */ true)
-        .start();
-  }
-
-  private void start() {
+  void start() {
     attempt.sendCommand(
         RootId.CATALOG,
         QueueDirectory.newCommand(queue.entry().getName())

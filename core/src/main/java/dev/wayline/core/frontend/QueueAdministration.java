@@ -98,7 +98,15 @@ final class QueueAdministration {
   }
 
   void deleteMessages(Attempt attempt, DeleteMessagesRequest request) {
-    MessageEdit.deleteMessages(directory, attempt, request);
+    attempt.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    new MessageEdit(
+            directory,
+            attempt,
+            request.getQueue(),
+            request.getMessageIdsList(),
+            /* isDeletion= */ true)
+        .start();
   }
 
   void purgeQueue(Attempt attempt, PurgeQueueRequest request) {
@@ -112,12 +120,18 @@ final class QueueAdministration {
   }
 
   void redriveQueue(Attempt attempt, RedriveQueueRequest request) {
-    if (request.getMessageIdsCount() > 0) {
-      MessageEdit.redriveMessages(directory, attempt, request);
-      return;
-    }
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    if (request.getMessageIdsCount() > 0) {
+      new MessageEdit(
+              directory,
+              attempt,
+              request.getQueue(),
+              request.getMessageIdsList(),
+              /* isDeletion= */ false)
+          .start();
+      return;
+    }
     runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
