@@ -114,3 +114,36 @@ that does not listen.
 A first version let the kernel choose a port, and then bound its neighbours. It passed, and half an hour later failed 7 Python tests.
 Linux gives outgoing connections the even ephemeral ports, so a busy machine has no two consecutive free ones. After 40,000 short
 connections in a private network namespace, 100 of 100 reservations of three ports failed. With random ports below that range, none did.
+
+## The features of 0.3.0, read together
+
+Groups, single messages, priorities, order, limits, key policies and the new expiry rule were written in parallel. A model that wrote none of them read
+every change to the product since afeb95f, and looked for defects where two of them meet. No seed had shown any of the first four. Each of their tests failed in both layouts before its fix.
+
+| Features | Defect | Fix | Test |
+|---|---|---|---|
+| Groups and purge | The dead count was only limited to the stored count, so after a purge a running task counted as dead, and not as pending | A purge clears the dead count | `purgeOfADeadLetter...` |
+| `ordered_by_key` and delays | At the lock limit no run was taken from any lane. One due plain message then blocked the delayed tasks behind it, which held all locks. The queue stopped permanently | Such a run moves to the fresh lane | `delayedPlainMessage...` |
+| `max_in_flight` and unavailable keys | A task whose acquisition failed kept its quota for the 1 s until its next attempt, and then went first again. As many such tasks as the limit stopped the queue | The quota is free during that second | `taskWithAnUnavailableKey...` |
+| `max_in_flight` and recovery | Quotas are ordered by partition 0's term. After a rollback of that root alone, a retired partition refused every quota, so no partition got one | The term includes the generation's floor | `quotaFromBeforeARecovery...` |
+| The expiry rule and abandoned commits | A commit that was never repeated left the server's stall open. A root that had already committed after its deadline requested no further commit, so on a quiet server the deadline waited indefinitely | After a stall of 1 s the root commits again | See [expiry-rule.md](expiry-rule.md) |
+
+Exempting the delayed lane from the lock limit would have been shorter. But that lane can hold any number of tasks from before the setting, and each can add a lock.
+
+A wrong guess: the first test of the recovery passed without the fix, because the stored quota stays valid until the queue's version changes. The test now changes it.
+
+These were followed through the code and found correct: tallies under moves, deletions, redrives and withdrawn claims; holds across a change of owner; the name index against expiry and
+re-acquisition; history against blob cleanup and a change of layout; and what is stored or sent below feature level 2.
+
+### Not settled
+
+Each comes from reading, and none was reproduced.
+
+| Suspicion | Effect |
+|---|---|
+| A cancelled group ends after 14 idle days even while another open group's follow-ups name it | Those follow-ups are later delivered, and not removed |
+| After a rollback that loses a group's home but not a member, the group is created again under its name | The member keeps the old tally until its next report, so the new group misses the messages of that first commit |
+| An evacuation stops at its first unreadable source, which can be an object whose rows have all died since the scan | Space is freed later than it could be |
+| `backup` does not salvage a root whose inline value is damaged | It fails until a server has committed that root |
+| A retired partition of an ordered queue keeps late follow-ups while its outbox is full | Until they move, they can be delivered out of order with their key's tasks in partition 0 |
+| An acquisition that times out uses its quota for 4 s in every 5 | With `max_in_flight` 1, one unreachable key leaves the other tasks a fifth of the time, and several can leave none |
