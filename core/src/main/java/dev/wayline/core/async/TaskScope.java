@@ -33,6 +33,12 @@ public final class TaskScope {
     List.copyOf(closeListeners).forEach(Runnable::run);
   }
 
+  /** Runs {@code listener} when the scope closes, unless the result is cancelled before. */
+  public Cancellable addCloseListener(Runnable listener) {
+    closeListeners.add(listener);
+    return () -> closeListeners.remove(listener);
+  }
+
   /**
    * Starts a long poll that is cancelled when the scope closes. After a cancellation {@code
    * callback} does not run, and is not retained.

@@ -27,6 +27,7 @@ public final class StateMemory {
   private final MemoryPool replyPool;
   private final MemoryPool followUpPool;
   private final MemoryPool listingPool;
+  private final MemoryPool relayPool;
   private final LoadLimit loadLimit;
   private final TenantUsage tenants;
   private final MemoryReserve renewalReserve;
@@ -39,6 +40,7 @@ public final class StateMemory {
     // Follow-ups to many queues take far more memory than their serialized size.
     this.followUpPool = new MemoryPool(budgetBytes / 256 + 1);
     this.listingPool = new MemoryPool(Math.max(budgetBytes / 4, 4L * Limits.MAX_BATCH_BYTES));
+    this.relayPool = new MemoryPool(Math.max(budgetBytes / 8, Limits.MAX_BATCH_BYTES));
     this.loadLimit = new LoadLimit(2 * budgetBytes, usedBytes::get);
     this.tenants = new TenantUsage(budgetBytes);
     this.renewalReserve = new MemoryReserve(budgetBytes / 16);
@@ -72,6 +74,11 @@ public final class StateMemory {
    */
   public MemoryPool getListingPool() {
     return listingPool;
+  }
+
+  /** Returns the pool of the follow-ups and moved messages that outboxes are sending. */
+  public MemoryPool getRelayPool() {
+    return relayPool;
   }
 
   public LoadLimit getLoadLimit() {

@@ -16,6 +16,7 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.FollowUps;
@@ -55,6 +56,9 @@ final class Outbox {
 
   /** Each relay keeps its destination in memory, and follow-ups can name 10,000 queues. */
   private static final int MAX_OPEN_QUEUE_RELAY_COUNT = 512;
+
+  /** A relay of up to this size never waits for the memory that a stalled destination holds. */
+  private static final int MAX_UNRESERVED_RELAY_BYTES = 64 << 10;
 
   private final Root root;
   private final Table table;
@@ -282,20 +286,58 @@ final class Outbox {
     }
   }
 
+  /** Each attempt reserves its memory anew, so that the waiting relays take turns. */
   private void relayRows(RootId destination, List<RowKey> rows, int failureCount) {
+    long byteCount = 0;
+    for (RowKey key : rows) {
+      byteCount += Payloads.getSize(getEntry(key).getPayload());
+    }
+    if (byteCount <= MAX_UNRESERVED_RELAY_BYTES) {
+      sendRows(destination, rows, failureCount, () -> {});
+      return;
+    }
+    MemoryPool.Reservation reservation =
+        root.getStorage().stateMemory().getRelayPool().openReservation();
+    // One relay may exceed the pool, so that smaller ones cannot starve it.
+    if (root.getScope().isClosed() || !reservation.tryGrowTo(1, 1)) {
+      scheduleRelay(destination, rows, /* failureCount= */ 1);
+      return;
+    }
+    reservation.addBytes(byteCount);
+    Cancellable closeListener = root.getScope().addCloseListener(reservation::releaseAll);
+    sendRows(
+        destination,
+        rows,
+        failureCount,
+        () -> {
+          closeListener.cancel();
+          reservation.releaseAll();
+        });
+  }
+
+  private void scheduleRelay(RootId destination, List<RowKey> rows, int failureCount) {
+    TaskScope scope = root.getScope();
+    Backoff.scheduleRetry(
+        root.getLoop(),
+        failureCount + 2,
+        () -> scope.runTask(() -> relayRows(destination, rows, failureCount)));
+  }
+
+  private void sendRows(
+      RootId destination, List<RowKey> rows, int failureCount, Runnable releaseMemory) {
     TaskScope scope = root.getScope();
     Runnable retry =
-        () ->
-            Backoff.scheduleRetry(
-                root.getLoop(),
-                failureCount + 3,
-                () -> scope.runTask(() -> relayRows(destination, rows, failureCount + 1)));
+        () -> {
+          releaseMemory.run();
+          scheduleRelay(destination, rows, failureCount + 1);
+        };
     Consumer<Reply> onReply =
         reply -> {
           if (reply.hasFailure()) {
             retry.run();
             return;
           }
+          releaseMemory.run();
           reply.getQueuesList().forEach(directory::updateQueue);
           rows.forEach(this::removeRow);
           requireNonNull(relayQueues.get(destination)).confirmRelay();
