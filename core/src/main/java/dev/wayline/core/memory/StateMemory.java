@@ -20,6 +20,11 @@ public final class StateMemory {
   /** A tenant with less than this has not caused a shortage. */
   private static final int MIN_SHARE_BYTES = 16 << 10;
 
+  /** An outbox's row and relay for one destination. */
+  private static final long DESTINATION_BYTES = 1500;
+
+  private static final int MAX_UNLIMITED_DESTINATION_COUNT = 100;
+
   private final AtomicLong recordBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong mergeBytes = new AtomicLong();
@@ -33,6 +38,7 @@ public final class StateMemory {
   private final MemoryReserve renewalReserve;
   private final MemoryReserve urgentReserve;
   private final MemoryReserve normalReserve;
+  private final MemoryReserve fanOutReserve;
 
   public StateMemory(long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -46,6 +52,7 @@ public final class StateMemory {
     this.renewalReserve = new MemoryReserve(budgetBytes / 16);
     this.urgentReserve = new MemoryReserve(budgetBytes / 8);
     this.normalReserve = new MemoryReserve(budgetBytes / 16);
+    this.fanOutReserve = new MemoryReserve(budgetBytes / 16);
   }
 
   /** Returns the tenant hash of a lease owner. That of a queue is the first half of its digest. */
@@ -145,6 +152,12 @@ public final class StateMemory {
   /** Admits an enqueue, whose messages are in memory only until the next flush. */
   public boolean tryAdmitMessages(long nowMillis) {
     return !isFull() || normalReserve.tryTakeBytes(NEW_WORK_BYTES, nowMillis);
+  }
+
+  /** Admits a completion to a full server. One with follow-ups to many queues adds memory. */
+  public boolean tryAdmitFanOut(int destinationCount, long nowMillis) {
+    return destinationCount <= MAX_UNLIMITED_DESTINATION_COUNT
+        || fanOutReserve.tryTakeBytes(destinationCount * DESTINATION_BYTES, nowMillis);
   }
 
   /** Admits a step that adds memory to admitted work: a task's key, or a staged value. */

@@ -14,28 +14,20 @@ import dev.wayline.core.proto.QueueEntry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Follow-ups whose destinations do not answer wait in the store, not in memory. */
 final class RelayMemoryTest {
-  private final ScriptedCluster script =
-      new ScriptedCluster(
-          Layout.OBJECTS,
-          cluster -> cluster.setScenario(cluster.getScenario().withStateBytes(64 << 20)));
   private final Set<String> stalledRoots = new HashSet<>();
   private final Set<String> requestedRoots = new HashSet<>();
 
   /** The server has 8 MiB for relays, and each destination gets 1 MiB. */
   @Test
   void openRelaysAreLimitedInBytes() {
-    script.cluster.setStoreRequestFilter(
-        (_, request) -> {
-          List<String> names = request.names().stream().filter(stalledRoots::contains).toList();
-          requestedRoots.addAll(names);
-          return names.isEmpty();
-        });
-    for (String key : List.of("a", "b", "c")) {
-      completeTask(key);
+    ScriptedCluster script = startCluster(/* budgetBytes= */ 64 << 20);
+    for (Delivery task : receiveTasks(script, 3)) {
+      createComplete(script, task, task.getKey(), 8, Limits.MAX_MESSAGE_BYTES).awaitSuccess();
     }
     script.scheduler.runForMillis(1_000);
 
@@ -46,20 +38,52 @@ final class RelayMemoryTest {
     assertThat(script.getStatistics().getOutgoingCount()).isZero();
   }
 
-  private void completeTask(String key) {
-    script.enqueueMessage(key);
-    List<Delivery> tasks = script.dequeueMessages(newDequeue(QUEUE));
-    var complete =
-        CompleteRequest.newBuilder().setQueue(QUEUE).setReceipt(tasks.getFirst().getReceipt());
-    for (int index = 0; index < 8; index++) {
-      QueueEntry queue = QueueEntry.newBuilder().setName(key + index).setPartitionCount(1).build();
+  @Test
+  void fullServerSlowsFanOutsToManyQueues() {
+    ScriptedCluster script = startCluster(/* budgetBytes= */ 1 << 20);
+    for (Delivery task : receiveTasks(script, 16)) {
+      createComplete(script, task, "shared", 300, 8).start(_ -> {});
+      script.scheduler.runForMillis(500);
+    }
+
+    assertThat(script.getStatistics().getOutgoingCount()).isBetween(600L, 3000L);
+  }
+
+  private ScriptedCluster startCluster(long budgetBytes) {
+    var script =
+        new ScriptedCluster(
+            Layout.OBJECTS,
+            cluster -> cluster.setScenario(cluster.getScenario().withStateBytes(budgetBytes)));
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> {
+          List<String> names = request.names().stream().filter(stalledRoots::contains).toList();
+          requestedRoots.addAll(names);
+          return names.isEmpty();
+        });
+    return script;
+  }
+
+  private static List<Delivery> receiveTasks(ScriptedCluster script, int count) {
+    script.enqueueMessages(IntStream.range(0, count).mapToObj(index -> "key" + index).toList());
+    List<Delivery> tasks = script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(count));
+    assertThat(tasks).hasSize(count);
+    return tasks;
+  }
+
+  /** Sends one follow-up to each of {@code queueCount} queues, and stalls their roots. */
+  private ClientCall createComplete(
+      ScriptedCluster script, Delivery task, String queuePrefix, int queueCount, int bodyBytes) {
+    var complete = CompleteRequest.newBuilder().setQueue(QUEUE).setReceipt(task.getReceipt());
+    for (int index = 0; index < queueCount; index++) {
+      QueueEntry queue =
+          QueueEntry.newBuilder().setName(queuePrefix + index).setPartitionCount(1).build();
       stalledRoots.add(
           ObjectNames.getRootName(QueueRoutes.of(script.cluster.getFormat(), queue).getRoot(0)));
       complete
           .addFollowUpsBuilder()
           .setQueue(queue.getName())
-          .setBody(script.clients.createPayload(Limits.MAX_MESSAGE_BYTES));
+          .setBody(script.clients.createPayload(bodyBytes));
     }
-    script.clients.createCall(complete).withDeliveries(tasks).awaitSuccess();
+    return script.clients.createCall(complete).withDeliveries(List.of(task));
   }
 }
