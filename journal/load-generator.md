@@ -109,7 +109,7 @@ The growing steps also make the result coarse: the limit of `packed` lies betwee
 
 In six `objects` searches of `peer.json`, the third trial stalled. Three more searches did not reproduce that, but they showed an event that comes after a fixed number of requests. The simulator's ZGC filled over 80% of its
 maximum heap before its first collection. That collection took 1.6 s, and raised the store's CPU use from 0.66 to 1.59 of the three cores that it shares with the server. The simulator now collects its young generation every 3 s.
-The third trial passed in both `objects` searches since, which does not prove the cause.
+That this caused the stalls is likely, but not proven.
 
 ## The set-up for `peer.json`
 

@@ -52,3 +52,21 @@ Figures in parentheses are from a second machine, which did not run PostgreSQL.
 - **No batched `complete` was built.** A batch's completions already share a frame and a commit. Decoding, validating and answering them is about 15% of the server, and only a part of that would go.
 - **The bottleneck.** A batched cycle takes 0.16 ms in the server and 0.05 ms in the store, and PostgreSQL's takes 0.17 to 0.21. The aim needs at most 0.18 in all, with the three cores fully used. No part of the profile dominates. In `objects`, the
   store alone takes 0.3 to 0.45 ms for its three requests, and 2.5 times PostgreSQL's rate allows 0.32 in all.
+
+## Repeated after the cheaper calls
+
+The same method on two faster machines, with builds of about 5f0ad16 and one search each. PostgreSQL's log was limited to fit the disks, and an fsync took 0.2 ms. **All three aims are still missed, and no ratio improved.**
+
+| | Machine | PostgreSQL, three runs | Wayline | CPU a cycle, ms: PostgreSQL's best; server + store | Against PostgreSQL's best |
+|---|--:|---|--:|---|--:|
+| `packed` | 1 | 7,817 to 8,633 | 26,069 | 0.27; 0.076 + 0.024 | 3.0 |
+| | 2 | 5,268 to 6,302 | 13,681 | 0.36; 0.142 + 0.038 | 2.2 |
+| `packed`, batched | 1 | 44,427 to 44,770 | 37,188 | 0.062; 0.052 + 0.022 | 0.83 |
+| | 2 | 21,043 to 25,873 | 25,230 | 0.109; 0.081 + 0.029 | 0.98 |
+| `objects` | 1 | 7,817 to 8,633 | 10,055 | 0.27; 0.134 + 0.10 | 1.2 |
+| | 2 | 5,268 to 6,302 | 6,795 in a probe; the search was stopped | 0.36; 0.251 + 0.16 | At most 1.1 |
+
+- The machines' speed changed by up to a factor of two within an hour, and no earlier build ran beside this one. So the lower ratios neither show nor exclude a regression.
+- Other work shared machine 1. Its generator had a heap of only 3 GB, and paused for up to half of the time in the `packed` trials that failed.
+- **The bottleneck.** With batches, building commits takes 24% of the server, decoding calls and the frontend 13%, applying them 13%, flushing 10%, evacuation 6% and responses 6%. The store adds over a third, and computes an MD5 hash of 11 KB a cycle.
+  Nothing here changed the commits.
