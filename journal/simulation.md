@@ -164,3 +164,12 @@ At d631c74, 2 of 8,052 seeds failed, at 204 ms of thread CPU time each on a busy
 - Seed 6053: an injected exception escaped while a closed root abandoned a key. That path no longer reads the clock, which it did not need.
 - Seed 4115 is open: unreferenced objects, all of one epoch, remain at the audit's deadline after a long run with 1 KB segments and a
   402-byte cache. They may be the output of a merge that is still running; that has not been confirmed.
+
+## Two seeds in 100,000
+
+Both are from 668d27c2, and pass there with only their fix.
+
+- **Seed 100073: a revoked lease was reported as valid.** A dequeue's first reply was withheld as late, the lease was revoked, and the retry waited 194 ms for its partition. The key answered with a validity of 0, which the
+  partition added to its own send time. The client got 194 ms, all of it already past. The check for late replies normally withholds that, but it is lenient with a visibility below 500 ms. A key's 0 now stays 0.
+- **Seed 13342: a loop fell a second behind.** A lossy link changed the view 837 times, and each change made every member of a closed group ask for its home to be loaded. Those commands stayed open, and each later change forwarded them all again:
+  57,000 forwards in 6 s. A loop now keeps one such command for each root.

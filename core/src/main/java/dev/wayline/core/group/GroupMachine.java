@@ -144,7 +144,7 @@ final class GroupMachine {
       talliesByKey.values().stream()
           .map(tally -> GroupIds.getRoot(root.getFormat(), tally.getMember()))
           .filter(isSelected)
-          .forEach(member -> Tallies.loadRoot(context.sender, member));
+          .forEach(context.sender::requestLoad);
     }
   }
 

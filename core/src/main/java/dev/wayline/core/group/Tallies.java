@@ -205,16 +205,11 @@ public final class Tallies {
         .map(tally -> tally.home)
         .distinct()
         .filter(hasMoved)
-        .forEach(home -> loadRoot(sender, home));
+        .forEach(sender::requestLoad);
   }
 
   public boolean hasBackgroundWork() {
     return reporter.isReporting() || !membersToClean.isEmpty();
-  }
-
-  static void loadRoot(CommandSender sender, RootId root) {
-    sender.sendCommand(
-        root, Command.newBuilder().setConfirm(Command.Empty.getDefaultInstance()), _ -> {});
   }
 
   private void joinGroup(

@@ -63,8 +63,7 @@ final class RootScanner {
       if (previous != null
           && !view.isOwning(previous.address())
           && view.isOwner(storage.config().address(), home)) {
-        router.sendCommand(
-            home, Command.newBuilder().setConfirm(Empty.getDefaultInstance()), _ -> {});
+        router.requestLoad(home);
       }
     }
     previousView = view;

@@ -147,12 +147,12 @@ final class DequeueReply {
   }
 
   private void addGrant(Delivery.Builder delivery, Entry task, KeyReply grant) {
-    // A revoked or overdue lease is reported as such only if a consumer may already have it.
-    boolean isReportedAsEnded =
-        grant.localKey() == null
-            && grant.reply().getValidForMs() == 0
-            && !partition.unsent.containsDelivery(task);
-    delivery.setValidForMs(isReportedAsEnded ? 0 : reportValidity(grant.endMillis()));
+    if (grant.localKey() != null || grant.reply().getValidForMs() > 0) {
+      delivery.setValidForMs(reportValidity(grant.endMillis()));
+    } else if (partition.unsent.containsDelivery(task)) {
+      // A revoked or overdue lease has a valid_for_ms of 0. If no consumer has it, it is also late.
+      validityEndMillis = Math.min(validityEndMillis, grant.endMillis());
+    }
     pendingCount++;
     addReplyBytes(keys.getStateBytes(grant));
     keys.readState(

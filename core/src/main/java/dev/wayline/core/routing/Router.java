@@ -1,5 +1,7 @@
 package dev.wayline.core.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.RoutingTable;
@@ -27,8 +29,10 @@ import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.MachineFactory;
 import dev.wayline.core.runtime.RootHost;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -53,6 +57,10 @@ public final class Router implements CommandSender {
   private final StoreAdmission storeAdmission;
   private final QueueDirectory directory;
   private final Set<Forwarding> forwardings = new LinkedHashSet<>();
+
+  /** The roots with an open {@link #requestLoad}, and whether it must be repeated. */
+  private final Map<RootId, Boolean> requestedLoads = new HashMap<>();
+
   private View view = View.EMPTY;
 
   public Router(
@@ -153,6 +161,22 @@ public final class Router implements CommandSender {
     Call call = new Call(loop, command, arrivalMillis, callback);
     routeCall(call);
     return call::cancelWait;
+  }
+
+  @Override
+  public void requestLoad(RootId root) {
+    if (requestedLoads.merge(root, false, (_, _) -> true)) {
+      return;
+    }
+    sendCommand(
+        root,
+        Command.newBuilder().setConfirm(Command.Empty.getDefaultInstance()),
+        _ -> {
+          // The reply may be from an owner that the later request was meant to replace.
+          if (requireNonNull(requestedLoads.remove(root))) {
+            requestLoad(root);
+          }
+        });
   }
 
   public Cancellable receiveForward(Forward forward, Consumer<Reply> callback) {

@@ -23,6 +23,12 @@ public interface CommandSender {
    */
   Cancellable sendCommand(RootId root, Command.Builder command, Consumer<Reply> callback);
 
+  /**
+   * Asks the owner of {@code root} to load it. Requests are coalesced, so that a view that keeps
+   * changing leaves at most one open command for each root.
+   */
+  void requestLoad(RootId root);
+
   RootId getKeyRoot(String key);
 
   /** Returns the empty string while no server owns roots. */

@@ -59,6 +59,11 @@ class QueueDirectoryTest implements CommandSender {
   }
 
   @Override
+  public void requestLoad(RootId root) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public RootId getKeyRoot(String key) {
     throw new UnsupportedOperationException();
   }
