@@ -1,5 +1,7 @@
 package dev.wayline.simulation;
 
+import static com.google.common.base.Verify.verify;
+
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
@@ -63,8 +65,7 @@ final class SuspendingJob {
             .setMaxMessages(1)
             .setVisibilityMs(visibilityMillis)
             .setWaitMs(20_000);
-    List<Delivery> deliveries =
-        clients.createCall(dequeue).awaitSuccess().getDequeue().getMessagesList();
+    List<Delivery> deliveries = awaitFirstDelivery(simulation, dequeue);
     Delivery delivery = deliveries.getFirst();
     var extend =
         ExtendRequest.newBuilder()
@@ -77,6 +78,28 @@ final class SuspendingJob {
         (delivery.getKey().isEmpty() ? "the message of " : "the task of ") + queue,
         () -> clients.createCall(extend).withDeliveries(deliveries),
         clients.createCall(ack).withDeliveries(deliveries));
+  }
+
+  /**
+   * The retry of a dequeue omits a delivery that expired before its commit. That delivery uses no
+   * attempt, so the next dequeue must return the message.
+   */
+  private static List<Delivery> awaitFirstDelivery(
+      Simulation simulation, DequeueRequest.Builder dequeue) {
+    long startMillis = simulation.scheduler.getMillis();
+    ClientCall call = simulation.clients.createCall(dequeue);
+    Response response = call.awaitSuccess();
+    boolean wasRetried = call.getAttemptMillis() > startMillis;
+    if (wasRetried && response.getDequeue().getMessagesCount() == 0) {
+      response = simulation.clients.createCall(dequeue).awaitSuccess();
+    }
+    List<Delivery> deliveries = response.getDequeue().getMessagesList();
+    verify(
+        deliveries.size() == 1 && deliveries.getFirst().getAttempt() == 1,
+        "Missing delivery: expected attempt 1 of the message of %s, but got %s",
+        dequeue.getQueue(),
+        deliveries);
+    return deliveries;
   }
 
   boolean isSuspended() {
