@@ -75,6 +75,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private @Nullable MemoryWait memoryWait;
   private boolean isCommitRequested;
   private boolean isRetiring;
+  private boolean isLoadingForDeadline;
 
   private long knownSequence;
   private long minSequence;
@@ -115,6 +116,13 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     moveMillis.ifPresent(millis -> stalls.recordMove(millis, loop.getMonotonicMillis()));
     loadRoot(priority);
     eviction.start();
+  }
+
+  /** Loads a root that was evicted at {@code evictionMillis}, and whose deadline has come. */
+  void startForDeadline(long evictionMillis) {
+    isLoadingForDeadline = true;
+    stalls.requireCommitAfter(evictionMillis);
+    start(Priority.NORMAL, OptionalLong.empty());
   }
 
   void submitCall(Call call, int byteCount) {
@@ -211,12 +219,19 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   @Override
   public boolean tryEvict() {
     Root newestRoot = root != null ? root : discardedRoot;
+    long nowMillis = loop.getMonotonicMillis();
+    long deadlineMillis = newestRoot == null ? Long.MAX_VALUE : newestRoot.getNextDeadlineMillis();
     boolean isEvictable =
         (phase == Phase.READY || phase == Phase.LOADING)
             && openCalls.isEmpty()
+            && !isLoadingForDeadline
+            && !stalls.mayDelayDeadline(deadlineMillis, nowMillis)
             && (newestRoot == null || newestRoot.isEvictable());
     if (isEvictable) {
-      stalls.recordEviction(loop.getMonotonicMillis());
+      stalls.recordEviction(nowMillis);
+      if (deadlineMillis != Long.MAX_VALUE) {
+        context.evictedDeadlines().scheduleReload(id, deadlineMillis);
+      }
       close();
     }
     return isEvictable;
@@ -280,6 +295,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
             storage,
             machines,
             version -> new Root(id, context, this, stalls, version),
+            stalls::recordFailedRequest,
             this::onLoaded,
             this::onLoadFailure);
     activity = loader;
@@ -289,6 +305,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
 
   private void onLoaded(Root loaded, Precondition loadedPrecondition) {
     root = loaded;
+    isLoadingForDeadline = false;
     precondition = loadedPrecondition;
     recordSequence(loaded.getTerm() - 1);
     loaded.start(discardedRoot, machines::createMachine);
@@ -333,6 +350,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   }
 
   private void reloadAfterBackoff() {
+    isLoadingForDeadline = false;
     phase = Phase.LOADING;
     activity = Backoff.scheduleRetry(loop, failureCount++, () -> loadRoot(getPriority(openCalls)));
   }
@@ -376,6 +394,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
             id,
             storage,
             commit,
+            stalls::recordFailedRequest,
             result -> {
               switch (result) {
                 case Committed(String tag) -> {

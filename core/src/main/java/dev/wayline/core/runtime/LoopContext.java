@@ -10,6 +10,7 @@ record LoopContext(
     Format format,
     ServiceClock serviceClock,
     KnownVersions knownVersions,
+    EvictedDeadlines evictedDeadlines,
     BlockCache blockCache,
     CleanupRateLimiter cleanupLimiter,
     CommitPacer pacer) {}

@@ -18,6 +18,7 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.Compactor;
 import dev.wayline.core.table.ContentLoader;
+import dev.wayline.core.table.ExpiryIndex;
 import dev.wayline.core.table.MemoryAccount;
 import dev.wayline.core.table.ObjectStager;
 import dev.wayline.core.table.RootCodec;
@@ -312,11 +313,17 @@ public final class Root {
     return machine.isClosed() && !content.hasDataObjects();
   }
 
+  /** Returns the monotonic time of the earliest deadline, or {@link Long#MAX_VALUE} without one. */
+  long getNextDeadlineMillis() {
+    ExpiryIndex expiries = getTable().getExpiries();
+    return expiries.isEmpty() ? Long.MAX_VALUE : clock.toMonotonicMillis(expiries.getNextMillis());
+  }
+
   boolean isEvictable() {
     StateMemory memory = getStorage().stateMemory();
     boolean isKey = getId().isSingleKey();
     // A task result would keep the memory that its partition needs in order to accept it. That
-    // partition loads the key again, and a lease expires at the next load, as after a crash.
+    // partition loads the key again, and EvictedDeadlines does so for a lease.
     if (isKey && memory.getLoadLimit().hasShortage(getLoop().getMonotonicMillis())) {
       return true;
     }

@@ -72,6 +72,9 @@ public final class RootHost {
             format,
             new ServiceClock(storage.loop(), storage.stalls()),
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
+            new EvictedDeadlines(
+                storage.loop(),
+                (id, evictionMillis) -> addCommitter(id).startForDeadline(evictionMillis)),
             new BlockCache(cacheBytes / 2),
             new CleanupRateLimiter(storage.loop()),
             new CommitPacer(storage.loop()));
@@ -87,11 +90,8 @@ public final class RootHost {
       return;
     }
     if (committer == null) {
-      RootId id = call.getRootId();
-      committer =
-          new Committer(id, context, machines, (closed, calls) -> onClosed(id, closed, calls));
-      committers.put(call.getRootId(), committer);
-      committer.start(call.getPriority(), findMoveMillis(id));
+      committer = addCommitter(call.getRootId());
+      committer.start(call.getPriority(), findMoveMillis(call.getRootId()));
     }
     Committer target = committer;
     openBytes += dataBytes + CALL_OVERHEAD_BYTES;
@@ -117,6 +117,7 @@ public final class RootHost {
 
   /** Retires the cached roots that match {@code isForeign}. */
   public void retireRoots(Predicate<RootId> isForeign) {
+    context.evictedDeadlines().cancelReloads(isForeign);
     List<RootId> ids = committers.keySet().stream().filter(isForeign).toList();
     ids.forEach(id -> requireNonNull(committers.remove(id)).retireRoot());
   }
@@ -155,6 +156,14 @@ public final class RootHost {
         .putMemoryBytes(
             "cache", context.blockCache().getUsedBytes() + storage.reader().getCacheMemoryBytes())
         .build();
+  }
+
+  private Committer addCommitter(RootId id) {
+    context.evictedDeadlines().cancelReload(id);
+    Committer committer =
+        new Committer(id, context, machines, (closed, calls) -> onClosed(id, closed, calls));
+    committers.put(id, committer);
+    return committer;
   }
 
   private OptionalLong findMoveMillis(RootId id) {

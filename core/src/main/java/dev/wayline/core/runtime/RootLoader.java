@@ -44,6 +44,7 @@ final class RootLoader implements Cancellable {
   private final Storage storage;
   private final MachineFactory machines;
   private final Function<RootVersion, Root> rootFactory;
+  private final Runnable onFailedRequest;
   private final BiConsumer<Root, Precondition> onLoaded;
   private final Consumer<Failure> onFailure;
   private Cancellable rootRead = Cancellable.NONE;
@@ -57,12 +58,14 @@ final class RootLoader implements Cancellable {
       Storage storage,
       MachineFactory machines,
       Function<RootVersion, Root> rootFactory,
+      Runnable onFailedRequest,
       BiConsumer<Root, Precondition> onLoaded,
       Consumer<Failure> onFailure) {
     this.id = id;
     this.storage = storage;
     this.machines = machines;
     this.rootFactory = rootFactory;
+    this.onFailedRequest = onFailedRequest;
     this.onLoaded = onLoaded;
     this.onFailure = onFailure;
   }
@@ -81,7 +84,11 @@ final class RootLoader implements Cancellable {
                 ObjectNames.getRootName(id),
                 priority,
                 (result, request) -> {
-                  RootVersion version = result instanceof Failed ? null : decodeVersion(result);
+                  if (result instanceof Failed) {
+                    onFailedRequest.run();
+                    return isFinished;
+                  }
+                  RootVersion version = decodeVersion(result);
                   if (version == null) {
                     return isFinished;
                   }

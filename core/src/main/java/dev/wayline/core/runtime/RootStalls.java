@@ -22,6 +22,9 @@ final class RootStalls {
 
   private long pendingSinceMillis = NONE;
 
+  /** Whether the pending load or commit continues a stall of unknown length. */
+  private boolean isStallInherited;
+
   /** The grace periods that end by this time do not apply to the root. */
   private long skippedGraceEndMillis = Long.MIN_VALUE;
 
@@ -35,6 +38,16 @@ final class RootStalls {
   void recordMove(long moveMillis, long nowMillis) {
     provenMillis = GracePeriods.UNKNOWN_START;
     gracePeriods.addPeriod(provenMillis, moveMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
+  }
+
+  /** Makes the deadlines after {@code timeMillis} wait for the next commit. */
+  void requireCommitAfter(long timeMillis) {
+    provenMillis = Math.min(provenMillis, timeMillis);
+  }
+
+  /** A store error before a new owner's first commit shows that the earlier stall has not ended. */
+  void recordFailedRequest() {
+    isStallInherited = provenMillis == GracePeriods.UNKNOWN_START;
   }
 
   /** After a failure, the stall counts from the first load or commit. */
@@ -76,6 +89,11 @@ final class RootStalls {
         && (deadlineMillis > provenMillis || serverStalls.isInLongStall(nowMillis));
   }
 
+  /** Returns whether an eviction, which discards this object, could shorten a grace period. */
+  boolean mayDelayDeadline(long deadlineMillis, long nowMillis) {
+    return deadlineMillis <= Math.max(nowMillis, gracePeriods.getLatestEndMillis());
+  }
+
   /** Returns the latest deadline whose row may expire now. */
   long getHorizonMillis(long nowMillis) {
     long timeMillis = Math.max(nowMillis, skippedGraceEndMillis);
@@ -88,9 +106,12 @@ final class RootStalls {
   private void endStall(long nowMillis) {
     gracePeriods.addPeriod(provenMillis, computeGraceEndMillis(nowMillis), nowMillis);
     pendingSinceMillis = NONE;
+    isStallInherited = false;
   }
 
   private long computeGraceEndMillis(long nowMillis) {
-    return GracePeriods.computeGraceEndMillis(pendingSinceMillis, nowMillis);
+    return isStallInherited
+        ? nowMillis + GracePeriods.MAX_GRACE_MILLIS
+        : GracePeriods.computeGraceEndMillis(pendingSinceMillis, nowMillis);
   }
 }

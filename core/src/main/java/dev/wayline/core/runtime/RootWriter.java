@@ -30,6 +30,7 @@ final class RootWriter implements Cancellable {
   private final String name;
   private final Storage storage;
   private final Root.Commit commit;
+  private final Runnable onFailedRequest;
   private final Consumer<Result> callback;
   private @Nullable StoreRequest<PutResult> write;
   private Cancellable read = Cancellable.NONE;
@@ -53,10 +54,16 @@ final class RootWriter implements Cancellable {
   /** The store will never take these bytes. */
   record Refused(String reason) implements Result {}
 
-  RootWriter(RootId id, Storage storage, Root.Commit commit, Consumer<Result> callback) {
+  RootWriter(
+      RootId id,
+      Storage storage,
+      Root.Commit commit,
+      Runnable onFailedRequest,
+      Consumer<Result> callback) {
     this.name = ObjectNames.getRootName(id);
     this.storage = storage;
     this.commit = commit;
+    this.onFailedRequest = onFailedRequest;
     this.callback = callback;
   }
 
@@ -81,6 +88,7 @@ final class RootWriter implements Cancellable {
 
   private boolean handleWrite(PutResult result, StoreRequest<PutResult> request) {
     if (result instanceof Failed failed) {
+      onFailedRequest.run();
       if (failed.cause() != Failed.Cause.PERMANENT) {
         return false;
       }

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Time in which no server could commit does not count toward expiry, and other time does. */
 @ParameterizedClass
@@ -78,6 +79,19 @@ final class OutageTest {
   @EnumSource
   void idleHoldersCanRenewAfterABriefOutage(Outage outage) {
     run.runIdleHolders(outage, OutageRun.MIN_IDLE_OUTAGE_MILLIS, KEYS);
+    script.clients.checkFinalHistory();
+  }
+
+  /** One of the servers owns the key. Its successor sees only the end of the outage. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void idleHolderCanRenewIfItsRootMovesDuringAnOutage(int serverIndex) {
+    ServerProcess server = script.cluster.getProcesses().get(serverIndex);
+    ClientCall read = script.clients.createCall(GetLeaseRequest.newBuilder().setKey("key"));
+    script.scheduler.scheduleMillis(1_200, () -> server.getNode().leaveCluster(() -> {}));
+    script.scheduler.scheduleMillis(1_900, () -> read.start(_ -> {}));
+
+    run.runIdleHolders(Outage.STORE, OutageRun.MIN_IDLE_OUTAGE_MILLIS, List.of("key"));
     script.clients.checkFinalHistory();
   }
 
