@@ -36,6 +36,22 @@ expired it. A server's stall is now taken to begin a quarter of its length earli
 
 A reading of the code then found that a commit which is abandoned leaves the server's stall open, so that nothing expired on an idle server. After a second, an overdue root now commits again to end it.
 
+## Evictions and moves
+
+A long sweep failed eight seeds in the outage run, for four causes. The first three were bugs of the server.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 8449 | A shard moved 0.9 s before the end of an outage, so 2.1 s of its 3 s remained. Its new owner's load had waited only 0.5 s | A store error before a new owner's first commit continues the stall, and the 3 s count from its end |
+| 58997 | A key's write took 9.8 s, and ended 3.5 s after the outage. The key was evicted right after the reply, with its grace period, and the next load expired the lease | A root stays loaded while a deadline is overdue, or falls in its own grace period |
+| 31419, 36749 | A server without memory had evicted the held key, so no commit at the deadline revealed the outage | `EvictedDeadlines` reloads the key at its deadline, which then waits for a commit |
+| 14433, 27938, 70765, 97338 | A task's grant took longer than its visibility. The retry of the dequeue omitted the ended delivery, as the API allows, and the run assumed a message | After an empty retry, the run requires the next dequeue to return attempt 1. These seeds then passed with the server unchanged |
+
+The fixes change a seed's schedule, so a passing seed proves little. Three cases of `EvictedLeaseTest` and one of `idleHolderCanRenewIfItsRootMovesDuringAnOutage` failed before them, and pass now.
+
+Two options were not built. Counting every move's 3 s from the first commit would delay expiry by up to 6 s with a healthy store. Making every overdue lease wait for a commit
+after its load would refuse an acquire without a wait, hours after the holder's death. The reload costs a read and two writes for each evicted lease that runs out.
+
 ## Check
 
 `testing/audit/run local --faults brief-outages --seconds 70`, real servers on a shared 8-core machine, half of the runs in each layout. Before: 31 grants ended early, in 11 of 20 outages. After: none, in 60 outages, and none in 20 more with the final rule.
@@ -61,4 +77,6 @@ An expiry on an idle root costs one more write. So does the deadline of a long t
 ## What no server can see
 
 - A server that sends no write during an outage does not notice it. No renewal was waiting there.
+  That includes the new owner of a key without calls, and a loop's evicted keys beyond the 2,048 that have a timer.
+- A new owner whose first write is lost without an error, shortly before an outage ends, counts only its own wait and the 3 s from the move.
 - A renewal that is lost on its way to the owner looks like a dead holder. Two of the 3,000 runs lost a TTL of about 700 ms to a network fault of 370 ms, so seeds draw that fault from 1.5 s.
