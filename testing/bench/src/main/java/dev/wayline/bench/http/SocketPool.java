@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
@@ -24,11 +25,13 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Keep-alive HTTP/1.1 sockets to one server, one for each open request. Confined to the loop. */
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class SocketPool {
   private final EventLoop loop;
   private final Semaphore permits;
+  private final InetSocketAddress serverAddress;
   private final Bootstrap bootstrap;
   private final HttpHeaders commonHeaders = new DefaultHttpHeaders();
   private final ChannelGroup sockets;
@@ -52,11 +56,12 @@ final class SocketPool {
       commonHeaders.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + bearerToken);
     }
     HostAndPort server = HostAndPort.fromString(address);
+    serverAddress = InetSocketAddress.createUnresolved(server.getHost(), server.getPort());
     bootstrap =
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
-            .remoteAddress(server.getHost(), server.getPort());
+            .option(ChannelOption.SO_REUSEADDR, true);
     bootstrap.handler(
         new ChannelInitializer<>() {
           @Override
@@ -144,9 +149,17 @@ final class SocketPool {
     if (!permits.tryAcquire()) {
       return null;
     }
-    ChannelFuture connection = bootstrap.connect();
-    connection.channel().closeFuture().addListener(_ -> permits.release());
+    ChannelFuture connection =
+        bootstrap.connect(
+            serverAddress, SourceAddresses.chooseAddress(serverAddress.getHostString()));
+    connection.channel().closeFuture().addListener(_ -> releasePermitAfterSelect());
     return connection;
+  }
+
+  /** NIO keeps a closed socket's descriptor until the loop's next select. */
+  private void releasePermitAfterSelect() {
+    // The loop always selects between a task and a timer that this task has scheduled.
+    loop.execute(() -> loop.schedule(() -> permits.release(), 0, TimeUnit.NANOSECONDS));
   }
 
   private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {

@@ -27,6 +27,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 @Timeout(60)
 final class HttpChannelTest {
@@ -69,6 +71,21 @@ final class HttpChannelTest {
         .noneMatch(response -> response.getResponses(0).hasFailure());
     assertThat(sockets).hasSize(1);
     assertThat(paths).containsExactly("/v1/time", "/v1/queues/tasks/dequeue");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void socketsToALocalServerHaveSeveralSourceAddresses() throws Exception {
+    RequestBatch.Builder batch = RequestBatch.newBuilder();
+    batch.addRequestsBuilder().setCallId(1).getGetClusterTimeBuilder();
+
+    for (int index = 0; index < 3; index++) {
+      startExchange().sendMessage(batch.build());
+      assertThat(responses.take().getResponses(0).hasFailure()).isFalse();
+    }
+
+    assertThat(sockets.stream().map(InetSocketAddress::getAddress).distinct())
+        .hasSizeGreaterThan(1);
   }
 
   private ClientCall<RequestBatch, ResponseBatch> startExchange() {
