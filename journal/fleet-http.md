@@ -55,3 +55,20 @@ Three servers of 4 cores, without preloaded keys, and with 12 to 45 s measured a
 - Warm servers are about 80% busy, and pause for 80 to 120 ms about every 2 s to collect.
 - In the later runs, the backlog of the cold start lasted into the measured time. Between seconds 10 and 15 those servers finished 4,800 cycles/s, against 6,900 at afeb95f, and the optimizing compiler took 33% of them, against 27%.
   Those runs also had more steal time, so a regression is possible but not shown. The cache's training makes no HTTP calls.
+
+A full run of `objects` at 6360fcd, with the cache and 0.4% of steal time, then met every limit: a wait of 358 / 898 ms, at 1.22 ms a cycle. The margin is small.
+
+## Single enqueues: unsolved
+
+`peak.json` with `--protocol http --connections 30000`, but without batches, collapsed in the cold start of `objects` at 6360fcd. The generators took 17 cores for 10,000 calls/s, and then ran out of descriptors.
+
+- **`connect` was slow.** From one source address, Linux searches the ephemeral range for a free port. In a separate test, a `connect` took 41 µs with 1,000 sockets to one server, 535 µs with 10,000 and 691 µs with 14,000.
+  From 64 addresses it took 40 to 46 µs up to 15,500. Each HTTP socket to a local server now has a loopback address of its own.
+- **NIO frees a descriptor at the next select,** not in `close`. A socket's permit now lasts until then.
+
+One run with both changes reached about 5,500 cycles/s in the warm-up, from 1,800, on 12 generator cores, and over 8,000 after a minute. **It still fails, with failed calls and a growing backlog;** steal time was about 6%.
+
+The bench sends each enqueue through a random worker's client, whose socket is usually in a long poll. So the clients need 60,000 sockets or more, and three servers with 20,000 descriptors accept 52,500.
+At that limit the servers close idle connections and refuse new ones, and the machine accepted 19,000 connections a second. Servers at their connection limit therefore lose throughput.
+Their `accept` also failed 79 times for lack of descriptors, probably because one read empties the backlog before any connection is admitted. Netty then stops accepting for a second.
+A higher file limit was not available, and producers with bounded pools of their own were not tried.
