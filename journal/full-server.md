@@ -42,6 +42,24 @@ The audit now drains with the memory that the run had. Of the planted bugs, `ful
 On three real servers of 256 MiB, `wayline bench-capacity` got 35,858 leases in `objects`, and 69,000 deliveries of one queue in `packed`, before `OVERLOADED`. It then renewed through a failover and ended them. The share
 costs a lone queue or owner a third of its earlier capacity.
 
+## Unclaimed deliveries never expired
+
+Seed 5144 (`objects`, a budget of 7,319 bytes) refused a dequeue of the final drain until its retries ended. A log of each refusal showed a constant 16,800 bytes
+for the queue, just above the 16 KiB of a small tenant. They were 24 tasks in partitions 1, 5 and 7 that dequeues had taken but not claimed. Such a task stays a resident
+row without a deadline, and only a dequeue of its own partition freed it. Every retry reached partition 3, which had the most messages, and which refused it because of those 24.
+
+| Option | Verdict |
+|---|---|
+| Admit one batch in each partition with nothing in flight | Not built: memory would grow with the number of partitions |
+| Redirect a refused dequeue to the partition with the unclaimed tasks | Not built: a queue without consumers would still lock out other tenants |
+| Move unclaimed deliveries to the retry lane (chosen) | Needs no consumer and counts no attempt |
+
+A partition's maintenance does so when the queue exceeds its share, no consumer waits there and no claim is open. A queue with `ordered_by_key` keeps them, because each task would leave a
+resident lock. It has one active partition, so its own consumer frees them.
+
+The change can alter the seed's earlier schedule, so its passing proves little. It also passes in a build that enables the change only once the drain is stuck.
+`UnclaimedDeliveryTest` fails without the change.
+
 ## Limit
 
 None of this bounds the roots that a server inherits. [inherited-roots.md](inherited-roots.md) adds that limit.

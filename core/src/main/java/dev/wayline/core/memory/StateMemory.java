@@ -143,7 +143,7 @@ public final class StateMemory {
    * too, and no client can free those, so a small tenant is then admitted at a low rate.
    */
   public boolean tryAdmitWork(long tenantHash, long nowMillis) {
-    return tenants.isWithinShare(tenantHash, budgetBytes - usedBytes.get())
+    return isWithinShare(tenantHash)
         || (tenants.getBytes(tenantHash) < MIN_SHARE_BYTES
             && tenants.getTotalBytes() < Math.max(budgetBytes, MIN_SHARE_BYTES)
             && normalReserve.tryTakeBytes(NEW_WORK_BYTES, nowMillis));
@@ -181,5 +181,10 @@ public final class StateMemory {
 
   public boolean isExhausted() {
     return usedBytes.get() > 2 * budgetBytes;
+  }
+
+  /** On a full server, no tenant is within its share. */
+  public boolean isWithinShare(long tenantHash) {
+    return tenants.isWithinShare(tenantHash, budgetBytes - usedBytes.get());
   }
 }

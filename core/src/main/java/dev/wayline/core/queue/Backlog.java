@@ -91,6 +91,23 @@ final class Backlog {
     listener.onMessagesReady();
   }
 
+  /** Moves the returned messages, none of which may have a retained lease, to the retry lane. */
+  void requeueReturnedMessages() {
+    // In an ordered queue, each task would leave a resident lock, which frees no memory.
+    while (!order.isEnabled() && !returnedMessages.isEmpty()) {
+      Entry delivery = partition.findDelivery(returnedMessages.remove().getSequence());
+      if (delivery != null) {
+        partition.replaceDelivery(delivery, null);
+        Entry ready =
+            delivery.toBuilder()
+                .setMessage(delivery.getMessage().toBuilder().clearDueWallMs())
+                .build();
+        splitIfBatch(ready).forEach(this::requeueMessage);
+        partition.root.requestCommit();
+      }
+    }
+  }
+
   int getDelayedReturnCount() {
     return delayedReturnCount;
   }
@@ -372,13 +389,16 @@ final class Backlog {
   private void selectOrDelay(TakenMessage message, Selection selection) {
     Entry entry = message.entry();
     if (order.isEarly(entry)) {
-      (MessageRules.isBatch(entry) ? MessageRules.splitBatch(entry) : List.of(entry))
-          .forEach(early -> requeueMessage(KeyOrder.toDelayedMessage(early)));
+      splitIfBatch(entry).forEach(early -> requeueMessage(KeyOrder.toDelayedMessage(early)));
       partition.root.requestCommit();
     } else {
       partition.replaceDelivery(null, entry);
       selection.addMessage(message);
     }
+  }
+
+  private static List<Entry> splitIfBatch(Entry entry) {
+    return MessageRules.isBatch(entry) ? MessageRules.splitBatch(entry) : List.of(entry);
   }
 
   private boolean tryLookAhead() {

@@ -495,6 +495,18 @@ final class ConsumerQueue implements Claimer.Listener {
             || !claimer.isIdle());
   }
 
+  /**
+   * Frees the returned messages of a queue that has exceeded its share of the memory. They never
+   * expire, and the consumers that other partitions refuse because of them may never come here.
+   */
+  void freeUnclaimedDeliveries() {
+    if (backlog.getReturnedCount() > 0
+        && claimer.isIdle()
+        && !root.getStorage().stateMemory().isWithinShare(partition.getRoutes().digest().high())) {
+      backlog.requeueReturnedMessages();
+    }
+  }
+
   private Call getFirstWaiter() {
     return requireNonNull(waiters.firstEntry()).getValue();
   }

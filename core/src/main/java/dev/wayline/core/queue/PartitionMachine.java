@@ -206,6 +206,7 @@ final class PartitionMachine {
     if (consumers.getWaiterCount() == 0) {
       backlog.getLanes().listCursors().forEach(LaneCursor::releaseData);
       backlog.blocked.releaseData();
+      consumers.freeUnclaimedDeliveries();
     }
     listingCalls.removeIf(call -> !call.isLive());
     backlog.getLanes().startDueScans();
