@@ -81,6 +81,7 @@ public final class Root {
     scope = new TaskScope(storage.loop(), writer::recoverFromException);
     content = new RootContent(id, storage, scope, context.blockCache(), version, getNumberFloor());
     clock = new RootClock(storage, context.serviceClock(), version);
+    stalls.recordLoadedVersion(clock.toMonotonicMillis(version.getClockMs()));
     expiryTimer =
         new ExpiryTimer(
             storage.loop(),

@@ -1,6 +1,5 @@
 package dev.wayline.core.runtime;
 
-import com.google.common.primitives.Longs;
 import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.clock.ServerStalls;
 
@@ -13,6 +12,12 @@ import dev.wayline.core.clock.ServerStalls;
  */
 final class RootStalls {
   private static final long NONE = Long.MAX_VALUE;
+
+  /**
+   * A deadline that was this old in the loaded version has had its grace periods. Without the
+   * limit, owners that change every few seconds would delay it for ever.
+   */
+  private static final long MAX_INHERITED_DELAY_MILLIS = 3 * GracePeriods.MAX_GRACE_MILLIS;
 
   private final ServerStalls serverStalls;
   private final GracePeriods gracePeriods = new GracePeriods();
@@ -27,6 +32,9 @@ final class RootStalls {
 
   /** The grace periods that end by this time do not apply to the root. */
   private long skippedGraceEndMillis = Long.MIN_VALUE;
+
+  /** The latest deadline that a change of owner does not delay. */
+  private long inheritedHorizonMillis = GracePeriods.UNKNOWN_START;
 
   RootStalls(ServerStalls serverStalls, long nowMillis) {
     this.serverStalls = serverStalls;
@@ -64,6 +72,11 @@ final class RootStalls {
             : Math.max(gracePeriods.getLatestEndMillis(), serverStalls.getGraceEndMillis());
   }
 
+  /** {@code builtMillis} is the time at which the loaded version was built. */
+  void recordLoadedVersion(long builtMillis) {
+    inheritedHorizonMillis = builtMillis - MAX_INHERITED_DELAY_MILLIS;
+  }
+
   void recordCommitStart(long nowMillis) {
     pendingSinceMillis = Math.min(pendingSinceMillis, nowMillis);
     serverStalls.recordCommitStart(nowMillis);
@@ -97,9 +110,9 @@ final class RootStalls {
   /** Returns the latest deadline whose row may expire now. */
   long getHorizonMillis(long nowMillis) {
     long timeMillis = Math.max(nowMillis, skippedGraceEndMillis);
-    return Longs.min(
-        provenMillis,
-        gracePeriods.getHorizonMillis(timeMillis),
+    long rootMillis = Math.min(provenMillis, gracePeriods.getHorizonMillis(timeMillis));
+    return Math.min(
+        rootMillis == GracePeriods.UNKNOWN_START ? inheritedHorizonMillis : rootMillis,
         serverStalls.getHorizonMillis(timeMillis));
   }
 

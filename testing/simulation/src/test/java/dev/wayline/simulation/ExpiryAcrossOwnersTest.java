@@ -3,6 +3,7 @@ package dev.wayline.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.GetLeaseRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,23 @@ final class ExpiryAcrossOwnersTest {
     simulation.cluster.startAllServers();
 
     assertExpiry(5_000);
+  }
+
+  @Test
+  void whileEachOwnerLastsLessThanAGracePeriod() {
+    var getLease = GetLeaseRequest.newBuilder().setKey("key");
+    scheduler.runForMillis(TTL_MILLIS - 5_000);
+    while (simulation.clients.createCall(getLease).awaitSuccess().getGetLease().getHeld()) {
+      assertThat(scheduler.getMillis() - grantMillis).isLessThan(TTL_MILLIS + 20_000);
+      for (ServerProcess process : simulation.cluster.getProcesses()) {
+        process.kill();
+        simulation.cluster.startAllServers();
+        simulation.clients.createCall(getLease).awaitSuccess();
+        scheduler.runForMillis(500);
+      }
+    }
+
+    assertThat(awaitGrant()).isEqualTo(2);
   }
 
   private void assertExpiry(long downtimeMillis) {
