@@ -103,6 +103,17 @@ One server of 4 cores at a third of the peak, on a machine whose speed drifts. O
 The trap limits stop C2 from speculating that a branch is never taken, so less is compiled twice. Over four pairs they gave 47% more cycles in the first 17 s.
 They also cost about 7% more CPU time afterwards, relative to the generator's and the store's, so they are not a default.
 
+Whole workloads decided it (6360fcd, `objects`, one run each, steal time below 0.4%). The flags were the trap limits, a fifth of C2's thresholds, and `Tier3DelayOn=1`.
+
+| | Default | With the flags |
+|---|---|---|
+| `total-crash.json`: cycles/s; final backlog | 7,193; 119,625 | 7,618; 71,353 |
+| Its CPU time before the first crash, cores | 8.2 | 8.7 |
+| The fleet over HTTP: wait p99, ms | 898 | 1,839 |
+
+The flags did not clear the backlog, and took the fleet out of its limits. Three crashes 35 s apart allow each to cost 13 s of work, since the workers finish at most 12,700 cycles/s. The restart takes 5.5 s of that, and the compilers
+cost about 10 more. `rolling-restart.json` fails in `objects` (7,004 cycles/s), probably for the same reason: the peak takes two thirds of three warm servers, so two and a cold one have no reserve.
+
 ## 30,000 TLS connections
 
 On separate machines, the generators spent all their cores on handshakes for 18 s, and then they and the servers ran out of their 20,000 descriptors. A client whose handshake was overdue connected to every other endpoint too, which can triple
