@@ -241,3 +241,81 @@ ends before the servers detect it, so that it counts toward expiry and brings no
 gRPC, the libraries and the CLI's workers, including suspension; TLS and authentication; upgrades; a restore into another layout; `recover` and
 rollback; overload and full memory; growth that load alone triggers; more than three servers or four shards; a real store. The load is about 200 calls
 a second. `unseen_attempts` is weak on queues where many dequeues time out.
+
+## A fourth check: pipelines, single messages and keys
+
+A model that wrote none of the product listed the promises added since afeb95f, and wrote their checks from the documents and `wayline.proto`. It then read
+product code to explain the findings, and wrote the fixes of D, E and H to L, which no other model has reviewed.
+
+### Method
+
+[The audit](../testing/audit/README.md) has 18 more checks and 34 more pairs of forged histories. Each short pipeline combines a group, unique IDs, priorities and edits
+on a queue with random settings, because the features share their code paths. The load now sends `first_attempt`, without which no `next` overlaps its completion.
+
+| Servers | Runs | Calls | Faults | Runs with a finding |
+|---|---|--:|--:|---|
+| Before 1fc4b9d | 10 of 50 to 150 s, seeds 1 to 10 | 267,921 | 205 | A: 7 |
+| 2a61827 | 8 of 100 to 120 s, seeds 20 to 23 and 30 to 33 | 213,757 | 166 | M: 1 |
+| 771e27c | 4 of 100 to 120 s in `packed`, seeds 30 to 33 | 140,159 | 90 | None |
+| b59b27c | 6 of 80 to 120 s, seeds 40 to 45 | 173,001 | 131 | None |
+
+The runs cover both layouts with wrong wall clocks, with MinIO and TLS, with brief outages or pauses, and, except in the last row, with a restore. The last three rows had heaps of 1 GiB.
+Five more runs were stopped before their checks, for lack of memory or because the code had changed. The last two rows do not show that M is gone.
+
+**The random faults found two defects, and directed calls the other eleven.** Those went to one server with a heap of 256 MiB, on the simulator's `s3-express` profile
+without faults unless stated. Each case ran in `objects`, once before its fix and its fix has a regression test. E to K passed again on 771e27c.
+
+### Findings
+
+| | Observation | Status |
+|---|---|---|
+| A | A retried dequeue returned another receipt for the same delivery, since the receipt had a hint that each reply computed anew. The audit reported that as a token granted twice. | Fixed in 1fc4b9d |
+| B | **Lost data.** The manual's example put a retention before its exemption. The exempt key was removed between the two commands. | Fixed in a501d7f |
+| C | A task that was queued, or waited for its retry, was delivered without a state after its key had expired. | **Open.** Documented |
+| D | An HTTP redrive with `"message_ids": []` or `null` redrove every dead letter. | Fixed in 5118a0d. Raw gRPC, and the CLI without IDs, still redrive all |
+| E | **Out of memory.** 300 concurrent listings of messages with 32 attributes, or 600 of messages of 1 MiB. | Fixed in b82a45f |
+| F | **Out of memory, and again after a restart.** 36 groups with 8 MiB of follow-ups were closed together. | Fixed in 5cc317d |
+| G | **Out of memory.** Groups with follow-ups to 10,000 queues. | Fixed in 668d27c |
+| H | **Out of memory.** Delayed tasks with keys of 1,000 bytes in 20 ordered queues. A lock took 4.8 KB of heap, and was counted as 2.2 KB. | Fixed in a39fc34 |
+| I | **Out of memory.** 100 concurrent retries of one dequeue of messages with 32 attributes, after a restart. | Fixed in f4f1a3c |
+| J | **Out of memory.** Eight completions with 8 MiB of follow-ups, while the store dropped the writes of their 64 queues. | Fixed in f8bef8c. Then all 304 follow-ups of 38 completions arrived |
+| K | **Out of memory.** 21 completions with follow-ups to 10,000 queues. | Fixed in 2a61827 |
+| L | `enqueue-batch` failed for 10,000 messages with seven attributes, at an undocumented limit of 200,000 values. | Fixed in f1de6a0 |
+| M | A completion got `FENCED` after 10 s of held replies between servers, yet its `next` had used an attempt of the next task. The likely cause, not reproduced: the visibility of 1 s ended under another owner before the withdrawal. | **Open.** Documented as a limit. `unseen_attempts` stays strict, so a run can report it |
+
+E and I have one cause: memory was checked before an asynchronous read, and counted after it. A listing now reserves its worst case, so a heap of 256 MiB serves
+one page of 1,000 at a time. K's fix departs from the rule that completions always get through, but only on a full server and above 100 destinations. The effect of these
+fixes on the peak's speed was not measured in this check.
+
+Bearer tokens' prefixes held for groups, policies, listings and reused page tokens. The server also survived 3,000 waiting reads, 600 concurrent key listings, histories of 100 versions,
+12,761 open groups, and batches of 10,000 unique IDs in 100 groups.
+
+**Intended behavior that the manual lacked**, and now has:
+
+- The refusal of a `first_attempt` is not recorded, so its replay can succeed. The load no longer replays such a refusal.
+- An ordered queue lists a task as `normal`, and likewise a plain message that is stored with tasks. My first two guesses at that rule were wrong, and failed the first ten runs. `attributes` now skips priorities there.
+- `ConfigureQueue` resets an omitted `ordered_by_key`.
+
+### Changed tests since afeb95f
+
+| Change | Verdict |
+|---|---|
+| `PrefetchTest` allows a `valid_for_ms` of 1 ms less, and pauses between the calls of its setup | Accepted. The server has always rounded down by 1 ms, which is the safe direction, and the cases are the same |
+| `CorruptionTest` damages a root's metadata in place of its inline value | As strict; the inline value has a new case |
+| `StoredBucketTest` lets one write of a format 1 catalog through | As strict: that write only fences |
+| `ServerFaultsTest`'s clock jump; larger jumps in the simulation | Stricter |
+| `OutageRun` draws half of its outages below 3 s, and TTLs from 500 ms | Stricter at the short end, and now runs with little memory. Long outages are a third rarer |
+| `verifyRefusedNext` became `NextAudit`; `MoveAudit` also lists and deletes | Stricter |
+| The checker excuses an undelivered message with a unique ID, and a group's follow-up | `PipelineChecker` checks both instead, except for a unique message in a group and a follow-up into a group. The audit checks the first |
+| The checker excuses an absent state | Only under a retention that has passed |
+| `Format1Downgrade` skips roots with history or expired keys | Necessary. Such seeds convert fewer roots |
+| Deadlines are not checked under a CPU model | Weaker for the performance model only; no seed has one |
+| `speculation-not-held` removes two defences | A weaker mutant: either defence alone can now break unnoticed by this patch |
+| `SuspendingJob` dequeues again after an empty retry | As strict: only the setup changed, and it now requires attempt 1 |
+| Nine other planted bugs | Follow refactorings. Each was caught by seed 39 |
+| `JobCycleModelTest`, `ArchitectureTest`, `CongestionControlTest`, `WorkerConformanceTest` | Stricter |
+
+### Not covered
+
+gRPC and the libraries under faults; upgrades; separate machines and power loss; chained groups and changes of settings under faults; the end of `unique_for_ms` and of a group's
+14 days; pauses under 1.5 s; the memory cases on several servers.
