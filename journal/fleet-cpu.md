@@ -33,3 +33,8 @@ One run each, 7ed5091 and then 85c552f, on an otherwise idle machine. That commi
 | `scarce-workers.json`, `objects`: delivery p99 | 5.0 s | 20 s; [matching](consumer-matching.md) has changed since |
 
 The fleet over HTTP keeps the rate in `packed` at 437cf48, on 9.1 cores, but with a wait p99 of 3.1 s. The cause was [in the bench](fleet-http.md).
+
+## After tasks were kept on their keys' server
+
+At 771e27c `objects` meets its aims in three of three runs, alternated with 7ed5091 and with under 0.3% of steal time: 539 / 908, 538 / 940 and 523 / 899 ms, at 1.03 to 1.10 ms a cycle.
+The changes to [batches and matching](overlapping-next.md) and to [the transports](transport-cpu.md) were measured together here. Shortened runs without the cache had missed, because their window included the cold start's backlog.
