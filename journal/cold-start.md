@@ -84,7 +84,7 @@ One crash at the peak in `objects`, on one machine, with the cache and no preloa
 | Clients have spent their retry budgets | Up to 10 s | [A successful retry refills them](client-retries.md) |
 | Compilation | 70 s of CPU time; C2 takes 3.3 cores for 15 s | |
 
-With those changes, one run recovered after 13.2 s, and cleared the backlog after 35 s. A later one (da9cf780), with 10% steal time, took 22.7 s. All twelve cores are busy throughout.
+With those changes, one run recovered after 13.2 s, and cleared the backlog after 35 s. A later one (a8c2dd9, before its rebase), with 10% steal time, took 22.7 s. All twelve cores are busy throughout.
 
 **Touching the heap in the background failed** (9a00f35e, reverted). Parallel `madvise` calls hold the address space's lock, so the start took as long as before. One thread needed 8 to 12 s.
 Touching it after readiness gave a recovery of 22.6 s and 4,642 failed calls, in a run that also had 8% steal time and two other regressions.
