@@ -47,3 +47,17 @@ It would explain why only fewer calls, commands and hops have ever lowered the c
 
 Reconnecting is 3.3% of a server, because the store closes a connection after 100 requests, and the key exchange is post-quantum. Connections that a burst opened also time out unused.
 Giving the next request to a connection that would soon time out lowered the openings from 99 to 83 a second, against a floor of 76. That is 0.5% of the CPU time, and was not kept.
+
+## The peak against 0.1.0
+
+`peak.json` on default settings, on an otherwise idle machine with under 0.3% steal time. These are single runs, in this order.
+
+| Servers | Layout | Cycle p50 / p99, ms | Wait p50 / p99, ms | Server CPU ms per cycle |
+|---|---|---|---|---|
+| 38c9446 | `objects` | 919 / 2,132 | 622 / 1,674 | 0.80 |
+| 6360fcd | `objects` | 300 / 533 | 95 / 355 | 0.95 |
+| 5e1f128 | `objects` | 299 / 526 | 95 / 347 | 0.94 |
+| 5e1f128 | `packed` | 220 / 414 | 109 / 277 | 0.72 |
+
+Both layouts miss their p99 targets, 500 and 410 ms. 38c9446 gives a queue one partition by default, so its row does not show its best.
+The CPU time in `packed` needs an alternated comparison: on another machine, cc008e7 took 0.65 ms and 7ed5091 0.54 to 0.58 ms.
