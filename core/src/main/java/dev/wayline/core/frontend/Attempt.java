@@ -98,12 +98,12 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
    * because another server may know the new level already, and may have applied an earlier attempt.
    */
   @Override
-  public void requireLatestLevel(String feature) {
-    if (!featureLevel.isActive(FeatureLevel.LATEST)) {
+  public void requireLevel2(String feature) {
+    if (!featureLevel.isActive(FeatureLevel.RELEASE_0_3)) {
       throw new InvalidRequestException(
           FailureCode.UNAVAILABLE,
           "The use of %s needs feature level %d, and the bucket has level %d; upgrade every server, and retry"
-              .formatted(feature, FeatureLevel.LATEST, featureLevel.getActiveLevel()));
+              .formatted(feature, FeatureLevel.RELEASE_0_3, featureLevel.getActiveLevel()));
     }
   }
 

@@ -62,7 +62,7 @@ final class MessageEdit {
       }
       ids.add(id);
     }
-    attempt.requireLatestLevel("message_ids");
+    attempt.requireLevel2("message_ids");
   }
 
   void start() {

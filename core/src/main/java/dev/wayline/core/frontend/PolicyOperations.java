@@ -42,7 +42,7 @@ final class PolicyOperations {
   }
 
   static void listPolicies(Attempt attempt) {
-    attempt.requireLatestLevel(FEATURE);
+    attempt.requireLevel2(FEATURE);
     attempt.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListKeyPolicies(Command.Empty.getDefaultInstance()),
@@ -56,7 +56,7 @@ final class PolicyOperations {
   private static void identifyRequest(
       Attempt attempt, String prefix, String requestId, boolean isFirstAttempt) {
     attempt.identifyRequest("policy/" + prefix, requestId, isFirstAttempt);
-    attempt.requireLatestLevel(FEATURE);
+    attempt.requireLevel2(FEATURE);
   }
 
   /** A forgotten prefix must not expire every key. */

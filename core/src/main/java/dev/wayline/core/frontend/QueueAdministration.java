@@ -48,7 +48,7 @@ final class QueueAdministration {
     Validation.checkRange("partitions", settings.getPartitions(), 0, Limits.MAX_PARTITION_COUNT);
     Validation.checkRange("max_in_flight", settings.getMaxInFlight(), 0, Integer.MAX_VALUE);
     if (QueueRoutes.hasOnePartition(settings)) {
-      attempt.requireLatestLevel("ordered_by_key or max_in_flight");
+      attempt.requireLevel2("ordered_by_key or max_in_flight");
     }
     Validation.checkRange("max_attempts", settings.getMaxAttempts(), 0, Integer.MAX_VALUE);
     Validation.checkRange(

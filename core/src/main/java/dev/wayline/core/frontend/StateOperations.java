@@ -145,7 +145,7 @@ final class StateOperations {
 
   static void listVersions(Attempt attempt, ListStateVersionsRequest request) {
     Validation.checkKey(request.getKey());
-    attempt.requireLatestLevel("state history");
+    attempt.requireLevel2("state history");
     attempt.sendToKey(
         request.getKey(),
         Command.newBuilder().setListStateVersions(Empty.getDefaultInstance()),
@@ -246,10 +246,10 @@ final class StateOperations {
     attempt.setWait(request.getWaitMs());
     Command.ReadState.Builder read = Command.ReadState.newBuilder();
     if (request.hasVersion()) {
-      attempt.requireLatestLevel("version");
+      attempt.requireLevel2("version");
       read.setVersion(request.getVersion());
     } else if (request.hasAfterVersion()) {
-      attempt.requireLatestLevel("after_version");
+      attempt.requireLevel2("after_version");
       read.setAfterVersion(request.getAfterVersion());
     }
     return Command.newBuilder().setGetState(read);

@@ -24,7 +24,7 @@ final class Validation {
 
   /** Refuses a request for a feature that the bucket's feature level does not have. */
   interface FeatureGate {
-    void requireLatestLevel(String feature);
+    void requireLevel2(String feature);
   }
 
   static String checkKey(String key) {
@@ -114,12 +114,12 @@ final class Validation {
               + Utf8.encodedLength(checkText("key", message.getKey(), Limits.MAX_KEY_BYTES));
       if (message.getAttributesCount() > 0) {
         byteCount += checkAttributes(message.getAttributesMap());
-        gate.requireLatestLevel("attributes");
+        gate.requireLevel2("attributes");
       }
       if (!message.getPriority().isEmpty()
           && checkChoice("priority", message.getPriority(), MessageTraits.PRIORITIES_BY_NAME)
               != MessagePriority.NORMAL) {
-        gate.requireLatestLevel("priority");
+        gate.requireLevel2("priority");
       }
     }
     checkSize("byte count of the batch", byteCount, Limits.MAX_BATCH_BYTES);
@@ -152,7 +152,7 @@ final class Validation {
 
   static String checkGroup(FeatureGate gate, String group) {
     checkName("group", checkPresent("group", group));
-    gate.requireLatestLevel("groups");
+    gate.requireLevel2("groups");
     return group;
   }
 
@@ -180,7 +180,7 @@ final class Validation {
         Digest digest =
             Digests.hashText(
                 checkName("unique_id", checkPresent("unique_id", message.getUniqueId())));
-        gate.requireLatestLevel("unique_id");
+        gate.requireLevel2("unique_id");
         ids.add(
             Command.UniqueId.newBuilder()
                 .setMessageIndex(index)

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 public final class FeatureLevel {
   public static final int RELEASE_0_2 = 1;
   public static final int RELEASE_0_3 = 2;
-  public static final int LATEST = RELEASE_0_3;
+  public static final int RELEASE_0_4 = 3;
+  public static final int LATEST = RELEASE_0_4;
 
   private static final Logger logger = LoggerFactory.getLogger(FeatureLevel.class);
 

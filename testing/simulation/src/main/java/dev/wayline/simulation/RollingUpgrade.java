@@ -3,7 +3,7 @@ package dev.wayline.simulation;
 import dev.wayline.core.objectstore.FeatureLevel;
 
 /**
- * Starts a run at the previous feature level, and upgrades each server while the workload and the
+ * Starts a run at an earlier feature level, and upgrades each server while the workload and the
  * faults continue. An old server is this release with a lower maximum level.
  */
 final class RollingUpgrade {
@@ -18,6 +18,10 @@ final class RollingUpgrade {
 
   static boolean isUpgradeSeed(long seed) {
     return seed % SEED_INTERVAL == 3 && seed % RollbackRun.SEED_INTERVAL != 0;
+  }
+
+  static boolean isUpgradeFromLevel2Seed(long seed) {
+    return seed % SEED_INTERVAL == 7 && seed % RollbackRun.SEED_INTERVAL != 0;
   }
 
   /** Returns the time after which the new level is active, unless faults delay it. */

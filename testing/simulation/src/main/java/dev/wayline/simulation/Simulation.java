@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Multiset;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import java.util.Arrays;
 import java.util.List;
@@ -65,11 +66,14 @@ final class Simulation {
   static Result runSeed(long seed, @Nullable Consumer<String> traceSink) {
     RandomSource random = new RandomSource(seed);
     boolean isUpgrade = RollingUpgrade.isUpgradeSeed(seed);
+    boolean isUpgradeFromLevel2 = RollingUpgrade.isUpgradeFromLevel2Seed(seed);
     Simulation simulation =
         new Simulation(
             new VirtualScheduler(random, traceSink, null),
             Scenario.draw(random),
-            isUpgrade ? Cluster::usePreviousRelease : _ -> {});
+            isUpgrade
+                ? Cluster::usePreviousRelease
+                : isUpgradeFromLevel2 ? Cluster::useRelease03 : _ -> {});
     RuntimeException failure = null;
     try {
       if (seed % RollbackRun.SEED_INTERVAL == 0) {
@@ -79,7 +83,7 @@ final class Simulation {
                     random, simulation.cluster.getScenario().withSufficientMemory(), traceSink))
             .runScenario();
       } else {
-        simulation.runRandomWorkload(isUpgrade);
+        simulation.runRandomWorkload(isUpgrade || isUpgradeFromLevel2);
       }
     } catch (RuntimeException e) {
       failure = e;
@@ -92,7 +96,9 @@ final class Simulation {
     Workload workload = new Workload(scheduler, clients);
     FaultInjector faults = new FaultInjector(scheduler, cluster, workload);
     KeyOperator keyOperator = new KeyOperator(this, workload);
-    keyOperator.start(isUpgrade);
+    keyOperator.start(
+        cluster.getMaxFeatureLevel(cluster.getScenario().getAddresses().getFirst())
+            < FeatureLevel.RELEASE_0_3);
     workload.start();
     // A hand-over that is later than its completion's reply makes a partition withdraw a claim.
     cluster
