@@ -100,3 +100,10 @@ def test_invalid_source_is_refused_without_a_request(fake, lease, path):
     with pytest.raises(wayline.InvalidRequestError, match="TOO_LARGE"):
         lease.write_state(path)
     assert not fake.requests["state"]
+
+
+def test_holder_reads_what_another_program_wrote_with_its_token(fake, lease, path):
+    fake.set_replies("state", Reply(DATA, headers=HEADERS))
+    assert lease.initial_state is None
+    assert lease.download_state(path).version == 3
+    assert lease.read_state().data == path.read_bytes() == DATA

@@ -80,21 +80,12 @@ class LeaseHandle:
         threading.Thread(target=watch_lease, name="wayline-loss-callback", daemon=True).start()
 
     def read_state(self) -> State | None:
-        """Returns the key's state, or None. A small state that is unchanged needs no request."""
-        self.check_valid()
-        if self._sequence == _UNORDERED_SEQUENCE and isinstance(self.initial_state, State | None):
-            return self.initial_state
+        """Returns the key's newest state, or None. Any program with the token can write it."""
         with self._renewer.guard_call():
             return _state.read_state(self._caller, self.key, is_resumable=True)
 
     def download_state(self, path: str | os.PathLike[str]) -> StateInfo | None:
         """Like `Client.download_state`, for this key."""
-        self.check_valid()
-        if self._sequence == _UNORDERED_SEQUENCE and isinstance(self.initial_state, State | None):
-            if self.initial_state is not None:
-                with _state.replace_file(path) as file:
-                    file.write(self.initial_state.data)
-            return self.initial_state
         with self._renewer.guard_call():
             return _state.download_state(self._caller, self.key, path, is_resumable=True)
 
