@@ -1,11 +1,13 @@
 import asyncio
 import contextlib
+import hashlib
 import inspect
+import os
 import sys
 import threading
 
 import pytest
-from fake_cluster import create_failure
+from fake_cluster import Reply, create_failure
 from support import wait_until
 
 import wayline
@@ -19,6 +21,10 @@ def client(fake):
     fake.set_replies("dequeue", {"messages": [DELIVERY]})
     with contextlib.closing(wayline.aio.Client(fake.endpoints)) as client:
         yield client
+
+
+def wait_for_call_threads():
+    wait_until(lambda: "wayline-call" not in [thread.name for thread in threading.enumerate()])
 
 
 @pytest.mark.parametrize("name", wayline.aio.__all__)
@@ -43,7 +49,7 @@ def test_cancelled_acquisition_stops_polling_and_releases_a_late_grant(fake, cli
 
     asyncio.run(cancel_acquisition())
     cancelled.set()
-    wait_until(lambda: "wayline-call" not in [thread.name for thread in threading.enumerate()])
+    wait_for_call_threads()
     assert len(fake.requests["acquire"]) == 1
     assert fake.get_values("release", "token") == ([7] if is_granted else [])
 
@@ -92,3 +98,22 @@ def test_cancelled_handler_is_not_completed(fake, client, suspend_machine, cause
     asyncio.run(run_worker())
     assert not fake.requests["complete"]
     assert fake.get_values("nack", "refund_attempt") == expected_refunds
+
+
+def test_cancelled_download_does_not_replace_its_file_later(fake, client, tmp_path, monkeypatch):
+    path, barrier = tmp_path / "checkpoint", threading.Barrier(2, timeout=60)
+    headers = {"Wayline-Version": 1, "Wayline-Sha256": hashlib.sha256(b"old").hexdigest()}
+    fake.set_replies("state", Reply(b"old", headers=headers))
+    monkeypatch.setattr(os, "fsync", lambda descriptor: (barrier.wait(), barrier.wait()))
+
+    async def cancel_download():
+        download = asyncio.create_task(client.download_state("key", path))
+        await asyncio.to_thread(barrier.wait)
+        download.cancel()
+        await asyncio.wait([download])
+
+    asyncio.run(cancel_download())
+    path.write_bytes(b"new")
+    barrier.wait()
+    wait_for_call_threads()
+    assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"new"]

@@ -9,10 +9,10 @@ import time
 import urllib.parse
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
+from ._cancellation import check_cancellation
 from ._clock import jitter, read_clock
 from ._errors import InvalidRequestError, OutcomeUnknownError, UnavailableError, WaylineError
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
@@ -44,9 +44,6 @@ _SETTLING_CODES = {
     "GROUP_CLOSED",
     "REQUEST_ID_CONFLICT",
 }
-
-# Once the event is set, the calls of this context start no further attempt.
-cancellation: ContextVar[threading.Event | None] = ContextVar("cancellation", default=None)
 
 _T = TypeVar("_T")
 
@@ -170,12 +167,8 @@ class Caller:
             try:
                 if self.is_closed:
                     raise ValueError("the client is closed")
-                if (
-                    (cancelled := cancellation.get())
-                    and cancelled.is_set()
-                    and not request.is_renewal
-                ):
-                    raise ValueError("the call was cancelled")
+                if not request.is_renewal:
+                    check_cancellation()
                 if is_mutation and not fields["request_id"]:
                     timeout = max(min(attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
                     if "partition_count" in fields:

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import BinaryIO, TypeVar
 
 from ._caller import FIRST_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT, Caller, Request
+from ._cancellation import check_cancellation, exclude_cancellation
 from ._errors import DataCorruptedError, InvalidRequestError, NotFoundError
 from ._models import State, StateInfo, parse_state_info
 from ._protocol import MAX_INLINE_STATE_BYTES, MAX_STATE_BYTES, Json
@@ -129,7 +130,8 @@ def replace_file(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
             yield file
             file.flush()
             os.fsync(file.fileno())
-        temporary_path.replace(destination)
+        with exclude_cancellation():  # After a cancellation, the application owns `path`.
+            temporary_path.replace(destination)
     finally:
         temporary_path.unlink(missing_ok=True)
 
@@ -149,6 +151,7 @@ def parse_granted_state(key: str, grant: Json) -> StateInfo | None:
 def _copy_verified(key: str, response: Response, destination: BinaryIO) -> StateInfo:
     digest = hashlib.sha256()
     for chunk in response.read_chunks():
+        check_cancellation()
         digest.update(chunk)
         destination.write(chunk)
     sha256 = digest.hexdigest()

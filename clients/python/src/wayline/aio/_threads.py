@@ -8,7 +8,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
-from .._caller import cancellation
+from .._cancellation import Cancellation, current_cancellation
 from .._errors import WaylineError
 
 _P = ParamSpec("_P")
@@ -35,10 +35,10 @@ def wrap_method(
 
 async def run_call(call: Callable[[], _T], release: Callable[[_T], object] | None = None) -> _T:
     """Cancellation ends the retries and polls of `call`. `release` gets a late result."""
-    cancelled = threading.Event()
+    cancellation = Cancellation()
 
     def run_cancellably() -> _T:
-        cancellation.set(cancelled)
+        current_cancellation.set(cancellation)
         return call()
 
     def release_result() -> None:
@@ -50,7 +50,7 @@ async def run_call(call: Callable[[], _T], release: Callable[[_T], object] | Non
     try:
         return await asyncio.wrap_future(result)
     except asyncio.CancelledError:
-        cancelled.set()
+        cancellation.cancel()
         start_thread(release_result)
         raise
 

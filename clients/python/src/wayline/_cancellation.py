@@ -1,0 +1,34 @@
+"""Tells a blocking call that the coroutine which awaited it was cancelled."""
+
+import contextlib
+import threading
+from collections.abc import Iterator
+from contextvars import ContextVar
+
+
+class Cancellation:
+    def __init__(self) -> None:
+        self.is_cancelled = False
+        self._lock = threading.Lock()
+
+    def cancel(self) -> None:
+        """Once this returns, no block of `exclude_cancellation` runs for the call."""
+        with self._lock:
+            self.is_cancelled = True
+
+
+current_cancellation: ContextVar[Cancellation | None] = ContextVar("cancellation", default=None)
+
+
+def check_cancellation() -> None:
+    if (cancellation := current_cancellation.get()) and cancellation.is_cancelled:
+        raise ValueError("the call was cancelled")
+
+
+@contextlib.contextmanager
+def exclude_cancellation() -> Iterator[None]:
+    """Runs a short block wholly before the cancellation of this call, or raises `ValueError`."""
+    cancellation = current_cancellation.get()
+    with cancellation._lock if cancellation else contextlib.nullcontext():
+        check_cancellation()
+        yield
