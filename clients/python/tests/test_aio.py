@@ -117,3 +117,19 @@ def test_cancelled_download_does_not_replace_its_file_later(fake, client, tmp_pa
     barrier.wait()
     wait_for_call_threads()
     assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"new"]
+
+
+@pytest.mark.parametrize("is_done", [True, False])
+def test_result_of_asyncio_wait_completes_only_finished_work(fake, client, is_done):
+    stop = asyncio.Event()
+
+    async def handle_task(task):
+        stop.set()
+        future = asyncio.Future()
+        if is_done:
+            future.set_result(None)
+        return await asyncio.wait([future], timeout=0)
+
+    with contextlib.nullcontext() if is_done else pytest.raises(TypeError):
+        asyncio.run(client.get_queue("jobs").run_worker(handle_task, stop=stop))
+    assert len(fake.requests["complete"]) == is_done

@@ -1,4 +1,6 @@
 import asyncio
+import collections
+import concurrent.futures
 import contextlib
 import functools
 import os
@@ -153,6 +155,10 @@ class AsynchronousHandler:
         lambda task: map(print, task.body),
         lambda task: Future(),
         lambda task: [Future()],
+        lambda task: {Future(): 1},
+        lambda task: {"parts": collections.deque([Future()])},
+        lambda task: {1: Future()}.values(),
+        lambda task: concurrent.futures.wait([Future()], timeout=0),
         lambda task: threading.Thread(target=print),
         lambda task: functools.partial(print, task),
         lambda task: handle_asynchronously,
@@ -164,6 +170,13 @@ def test_handler_that_returns_unfinished_work_completes_nothing(fake, queue, sta
         queue.run_worker(lambda task: stop.set() or start_work(task), stop=stop)
     assert not fake.requests["complete"]
     assert fake.get_values("nack", "delay_ms") == [0]
+
+
+def test_handler_can_return_a_cyclic_container(fake, queue):
+    stop, result = threading.Event(), {"name": "text"}
+    result["parent"] = [result]
+    queue.run_worker(lambda task: stop.set() or result, stop=stop)
+    assert len(fake.requests["complete"]) == 1
 
 
 def return_failed_future():

@@ -1,5 +1,6 @@
 """The loop of `Queue.run_worker`, and what a handler's return or exception means."""
 
+import asyncio
 import functools
 import inspect
 import io
@@ -10,7 +11,8 @@ import signal
 import subprocess
 import threading
 import traceback
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections import UserList, deque
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Set, ValuesView
 from concurrent.futures import Future
 from dataclasses import dataclass
 from multiprocessing.pool import AsyncResult
@@ -121,23 +123,47 @@ class Worker:
 
 
 def _is_deferred_work(result: object) -> bool:
-    """Returns whether `result` is work that has not ended. Raises the error of a failed future."""
-    match result:
+    """Returns whether `result` has work that has not ended. Raises the error of a failed future."""
+    remaining = [result]
+    # A container can contain itself. Its reference here keeps its ID from being reused.
+    visited: dict[int, object] = {}
+    while remaining:
+        value = remaining.pop()
+        if id(value) in visited:
+            continue
+        if (members := _list_members(value)) is not None:
+            visited[id(value)] = value
+            remaining.extend(members)
+        elif _is_pending(value):
+            return True
+    return False
+
+
+def _list_members(value: object) -> Iterable[object] | None:
+    """Returns the members of a container or the result of a finished future, else None."""
+    match value:
+        case Future() | asyncio.Future() if value.done():
+            return [value.result()]
+        case AsyncResult() if value.ready():
+            return [value.get()]
+        case Mapping():
+            return [*value, *value.values()]
+        case list() | tuple() | deque() | UserList() | Set() | ValuesView():
+            return value
+    return None
+
+
+def _is_pending(value: object) -> bool:
+    match value:
         case None | Completion() | io.IOBase():
             return False
-        case Future() if result.done():
-            return _is_deferred_work(result.result())
-        case AsyncResult() if result.ready():
-            return _is_deferred_work(result.get())
         case threading.Thread() | BaseProcess():
-            return result.ident is None or result.is_alive()
+            return value.ident is None or value.is_alive()
         case subprocess.Popen():
-            return result.returncode is None
+            return value.returncode is None
         case Future() | AsyncResult() | Iterator() | AsyncIterator() | functools.partial():
             return True
-        case list() | tuple():
-            return any(map(_is_deferred_work, result))
-    return inspect.isawaitable(result) or inspect.isroutine(result)
+    return inspect.isawaitable(value) or inspect.isroutine(value)
 
 
 def _ends_worker(error: BaseException) -> bool:
