@@ -3,6 +3,7 @@ import collections
 import concurrent.futures
 import contextlib
 import functools
+import hashlib
 import os
 import signal
 import sys
@@ -65,6 +66,14 @@ def test_failed_completion_is_not_replaced_by_an_empty_one(fake, queue):
     with queue.receive_task() as task, contextlib.suppress(wayline.AccessDeniedError):
         task.complete(follow_ups=FOLLOW_UPS)
     assert len(fake.requests["complete"]) == len(fake.requests["nack"]) == 1
+
+
+def test_small_checkpoint_that_fails_its_checksum_completes_nothing(fake, queue):
+    fake.set_replies("state", create_failure("INVALID_ARGUMENT"))
+    with pytest.raises(wayline.InvalidRequestError), queue.receive_task() as task:
+        task.complete(b"abc")
+    assert fake.get_values("state", "sha256") == [hashlib.sha256(b"abc").hexdigest()]
+    assert not fake.requests["complete"]
 
 
 def test_unknown_completion_stays_unknown(fake, queue):
@@ -219,6 +228,8 @@ def test_worker_takes_next_tasks_and_hints_with_completions_until_it_stops(fake,
     fake.set_replies("complete", {"next": {"messages": [message]}}, {})
     fake.set_replies("ack", {"results": [{"ok": True}], "next": {"hint_partition": 5}})
 
+    fake.set_replies("state", {"staged_state": "staged"})
+
     def handle_task(task):
         if fake.requests["ack"]:
             stop.set()
@@ -227,7 +238,8 @@ def test_worker_takes_next_tasks_and_hints_with_completions_until_it_stops(fake,
     queue.run_worker(handle_task, visibility=600, stop=stop)
     first_next, last_next = fake.get_values("complete", "next")
     assert (first_next["visibility_ms"], last_next) == (600_000, None)
-    assert fake.get_values("complete", "state") == ["YWJj", "YWJj"]
+    assert fake.get_values("complete", "staged_state") == ["staged", "staged"]
+    assert [request.body for request in fake.requests["state"]] == [b"abc", b"abc"]
     assert fake.get_values("ack", "receipts") == [["r2"]]
     assert fake.get_values("dequeue", "partition") == [0, 5]
 

@@ -10,14 +10,7 @@ from ._clock import jitter
 from ._errors import WaylineError
 from ._lease import LeaseHandle
 from ._models import Completion, FollowUp, encode_message, parse_message
-from ._protocol import (
-    MAX_INLINE_STATE_BYTES,
-    Json,
-    encode_bytes,
-    encode_duration,
-    encode_nack,
-    get_single_result,
-)
+from ._protocol import Json, encode_duration, encode_nack, get_single_result
 from ._renewer import Renewer, logger
 
 _MAX_REDELIVERY_DELAY = 300
@@ -116,7 +109,7 @@ class Task(LeaseHandle):
         }
         if self.key:
             if completion.state is not None:
-                fields |= self._prepare_checkpoint(completion.state)
+                fields["staged_state"] = self._stage_checkpoint(completion.state)
             request = Request("POST", f"{self._queue_path}/complete", fields)
         elif completion.state is None and not fields["follow_ups"]:
             request = self._create_request("ack")
@@ -156,14 +149,11 @@ class Task(LeaseHandle):
         path = f"{self._queue_path}/{operation}"
         return Request("POST", path, {"receipts": [self._receipt], **fields})
 
-    def _prepare_checkpoint(self, state: _state.StateSource) -> Json:
-        with _state.open_upload(state) as upload:
-            if upload.size <= MAX_INLINE_STATE_BYTES:
-                return {"state": encode_bytes(b"".join(upload.read_chunks()))}
-            with self._renewer.guard_call():
-                fields = {"key": self.key, "token": self.token, "stage": True}
-                response = _state.put_state(self._caller, upload, fields)
-            return {"staged_state": response["staged_state"]}
+    def _stage_checkpoint(self, state: _state.StateSource) -> str:
+        """Stages a state of any size, because a server verifies no `state` inside a completion."""
+        with _state.open_upload(state) as upload, self._renewer.guard_call():
+            fields = {"key": self.key, "token": self.token, "stage": True}
+            return str(_state.put_state(self._caller, upload, fields)["staged_state"])
 
 
 def _format_error(error: BaseException | None) -> str:
