@@ -3,6 +3,7 @@ package dev.wayline.client;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.CompleteResponse;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
@@ -141,10 +142,14 @@ public final class WorkQueue {
       WaylineClient.Granted<ReceivedMessage> granted =
           client.requestGrants(
               request.build(), isHeld, reply -> receiveDeliveries(reply, visibilityMillis));
-      return message
-          .recordEnd(granted.reply().toOutcome())
-          .flatMap(ReceivedMessage::toCompletionOutcome)
-          .map(unused -> granted.grants().stream().findFirst());
+      Outcome<CompleteResponse> outcome =
+          message.recordEnd(
+              granted.reply().toOutcome().flatMap(ReceivedMessage::toCompletionOutcome));
+      if (!(outcome instanceof Outcome.Applied)) {
+        // An ack whose receipt is refused is a successful call, so its reply can have a delivery.
+        granted.grants().forEach(Grant::abandonGrant);
+      }
+      return outcome.map(unused -> granted.grants().stream().findFirst());
     } finally {
       message.renewer.stop();
     }

@@ -129,6 +129,24 @@ final class WorkQueueTest extends ClientTestBase {
   }
 
   @Test
+  void nextMessageOfAFencedAckIsRefunded() throws Exception {
+    ReceiptsResponse.Builder fenced = ReceiptsResponse.newBuilder();
+    fenced.addResultsBuilder().setError(Failures.create(FailureCode.FENCED, "stale"));
+    fenced.setNext(createDelivery("", 1, 60_000).getDequeue());
+    fenced.getNextBuilder().getMessagesBuilder(0).setReceipt("r2");
+    server.setHandler(DEQUEUE, request -> createDelivery("", 1, 60_000));
+    server.setHandler(ACK, request -> Response.newBuilder().setAck(fenced));
+    WorkQueue queue = createClient().getQueue("queue");
+
+    Outcome<?> outcome = queue.completeAndDequeue(dequeueOne(queue), new Completion(), MINUTE);
+
+    assertThat(outcome.isRefusedWith(FailureCode.FENCED)).isTrue();
+    waitUntil(() -> !server.getRequests(NACK).isEmpty());
+    assertThat(server.getRequests(NACK).get(0).getNack().getReceiptsList()).containsExactly("r2");
+    assertThat(server.getRequests(NACK).get(0).getNack().getRefundAttempt()).isTrue();
+  }
+
+  @Test
   void listQueuesReadsEveryPage() throws Exception {
     server.setHandler(
         LIST_QUEUES,
