@@ -18,6 +18,7 @@ import java.io.PrintWriter;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -59,6 +60,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    OptionalInt undecodable = Arguments.findUndecodable(arguments);
+    if (undecodable.isPresent()) {
+      System.err.println(
+          "wayline: argument %d is not UTF-8 text; pass other bytes in a file"
+              .formatted(undecodable.getAsInt() + 1));
+      System.exit(ExitCode.USAGE);
+    }
     System.exit(
         runCommand(
             new PrintWriter(System.out, /* autoFlush= */ true, UTF_8),
@@ -92,6 +100,7 @@ public final class Main {
     root.setExecutionStrategy(
         parsed -> {
           warmup.awaitEnd();
+          Arguments.checkHelpRequest(parsed);
           return new CommandLine.RunLast().execute(parsed);
         });
     try {

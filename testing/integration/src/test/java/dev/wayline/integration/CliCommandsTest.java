@@ -246,6 +246,7 @@ class CliCommandsTest extends CliFixture {
           lease get a --tls-cert client.pem         | 2 | --tls-key
           state put a --token 1 --file missing      | 1 | No such file
           state put a --token 1                     | 2 | --allow-empty
+          queue enqueue q $'caf\\xe9'                | 2 | argument 4 is not UTF-8
           queue enqueue q body --key ""             | 2 | --key is empty
           queue enqueue q --file /dev/zero          | 2 | limit of 1048576 bytes
           queue enqueue q body --priority urgent    | 2 | low, normal, high
@@ -258,6 +259,15 @@ class CliCommandsTest extends CliFixture {
   void explainsBadInput(String arguments, int expectedStatus, String expectedError)
       throws Exception {
     shell.assertFailure("wayline " + arguments, expectedStatus, expectedError);
+  }
+
+  @Test
+  void storesAReplacementCharacterThatTheCallerPassed() throws Exception {
+    shell.runScript(
+        """
+        wayline queue enqueue replacement $'\\xef\\xbf\\xbd' --priority ''
+        wayline queue dequeue replacement --wait 1m --json | jq -e '.messages[0].body == "77+9"'
+        """);
   }
 
   @Test
