@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the files that options name, up to a limit. The name {@code -} is standard input. */
 final class Input {
   static final Path STANDARD_INPUT = Path.of("-");
+  private static final Path STDIN_DEVICE = Path.of("/dev/stdin");
 
   private Input() {}
 
@@ -74,7 +75,7 @@ final class Input {
 
   /** Returns a regular file with the content of {@code file}, so that a retry can read it again. */
   static Path spoolState(Path file) throws IOException {
-    if (!file.equals(STANDARD_INPUT) && Files.isRegularFile(file)) {
+    if (!isStream(file)) {
       checkSize(file, Files.size(file), Limits.MAX_STATE_BYTES);
       return file;
     }
@@ -83,6 +84,13 @@ final class Input {
       copyBytes(file, output, Limits.MAX_STATE_BYTES);
     }
     return copy;
+  }
+
+  /** Refuses an empty stream, which is what a failed producer leaves in its pipe. */
+  static void checkStreamNotEmpty(Path file, long size, String remedy) {
+    if (size == 0 && (isStream(file) || file.startsWith("/dev/fd") || file.equals(STDIN_DEVICE))) {
+      throw new IllegalArgumentException(describeFile(file) + " is empty; " + remedy);
+    }
   }
 
   /** Creates a private file that is deleted when the process exits. */
@@ -94,6 +102,10 @@ final class Input {
 
   static String describeFile(Path file) {
     return file.equals(STANDARD_INPUT) ? "standard input" : file.toString();
+  }
+
+  private static boolean isStream(Path file) {
+    return file.equals(STANDARD_INPUT) || !Files.isRegularFile(file);
   }
 
   private static void copyBytes(Path file, OutputStream output, long maxBytes) throws IOException {

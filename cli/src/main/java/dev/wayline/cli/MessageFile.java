@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonElement;
+import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.JsonPrimitive;
@@ -37,6 +38,8 @@ import java.util.function.Supplier;
  */
 final class MessageFile {
   private static final Gson GSON = new GsonBuilder().setStrictness(Strictness.STRICT).create();
+  private static final List<String> MESSAGE_NAMES =
+      List.of("key", "group", "unique_id", "uniqueId");
 
   private MessageFile() {}
 
@@ -114,6 +117,8 @@ final class MessageFile {
   private static <B extends Message.Builder> B parseLine(String line, B builder)
       throws InvalidProtocolBufferException {
     JsonObject object = parseObject(line);
+    // A follow-up passes on its task's group, which may be empty.
+    checkNotEmpty(object, builder instanceof FollowUp.Builder ? List.of("key") : MESSAGE_NAMES);
     Descriptor type = builder.getDescriptorForType();
     builder.setField(type.findFieldByName("body"), removeBody(object));
     // JsonFormat parses its input again, which the usual line can avoid.
@@ -124,6 +129,15 @@ final class MessageFile {
       JsonFormat.parser().merge(object.toString(), builder);
     }
     return builder;
+  }
+
+  /** An empty or null name, as from a missing field in jq, would silently turn its feature off. */
+  private static void checkNotEmpty(JsonObject object, List<String> fields) {
+    for (String field : fields) {
+      JsonElement value = object.get(field);
+      checkArgument(!JsonNull.INSTANCE.equals(value), "%s is null; omit it instead", field);
+      checkArgument(!new JsonPrimitive("").equals(value), "%s is empty; omit it instead", field);
+    }
   }
 
   private static void checkAttributes(Map<String, String> attributes) {

@@ -39,6 +39,9 @@ import picocli.CommandLine.Parameters;
     addMethodSubcommands = false,
     description = "Sends and receives messages and tasks, and administers queues.")
 final class QueueCommand extends QueueAdministrationCommand {
+  static final String EMPTY_STATE_REMEDY =
+      "use `queue complete --state ''` to store an empty value";
+
   /** Names deliveries: their queue and their receipts. */
   static final class Deliveries {
     @Parameters(index = "0", paramLabel = "QUEUE")
@@ -287,6 +290,7 @@ final class QueueCommand extends QueueAdministrationCommand {
     checkArgument(
         Booleans.countTrue(state.isPresent(), stateFile != null, stagedState.isPresent()) <= 1,
         "give only one of --state, --state-file and --staged-state");
+    checkArgument(!stagedState.equals(Optional.of("")), "--staged-state is empty");
     CompleteRequest.Builder request =
         CompleteRequest.newBuilder()
             .setQueue(queue)
@@ -296,6 +300,7 @@ final class QueueCommand extends QueueAdministrationCommand {
     stagedState.ifPresent(request::setStagedState);
     if (stateFile != null) {
       request.setState(Input.readBytes(stateFile, Limits.MAX_UNSTREAMED_STATE_BYTES));
+      Input.checkStreamNotEmpty(stateFile, request.getState().size(), EMPTY_STATE_REMEDY);
     }
     if (followUpsFile != null) {
       request.addAllFollowUps(MessageFile.readFollowUps(followUpsFile));

@@ -159,7 +159,9 @@ final class StateCommand extends ClientCommand {
       @Mixin ExpectedVersion expectedVersion,
       @Option(names = "--release", description = "Release the lease in the same commit.")
           boolean release,
-      @Option(names = "--allow-empty", description = "Accept an empty value from standard input.")
+      @Option(
+              names = "--allow-empty",
+              description = "Accept an empty value from standard input or a pipe.")
           boolean allowsEmpty,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
@@ -169,9 +171,10 @@ final class StateCommand extends ClientCommand {
             ? Files.writeString(Input.createTemporaryFile(), value)
             : requireNonNullElse(file, Input.STANDARD_INPUT);
     Path source = Input.spoolState(input);
-    checkArgument(
-        allowsEmpty || !input.equals(Input.STANDARD_INPUT) || Files.size(source) > 0,
-        "standard input is empty; add --allow-empty to store an empty value");
+    if (!allowsEmpty) {
+      Input.checkStreamNotEmpty(
+          input, Files.size(source), "add --allow-empty to store an empty value");
+    }
     PutStateRequest.Builder request =
         PutStateRequest.newBuilder()
             .setKey(lease.key)
@@ -196,6 +199,9 @@ final class StateCommand extends ClientCommand {
           @Nullable Path file,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
+    Path input = requireNonNullElse(file, Input.STANDARD_INPUT);
+    Path source = Input.spoolState(input);
+    Input.checkStreamNotEmpty(input, Files.size(source), QueueCommand.EMPTY_STATE_REMEDY);
     PutStateResponse result =
         uploadState(
             PutStateRequest.newBuilder()
@@ -203,7 +209,7 @@ final class StateCommand extends ClientCommand {
                 .setToken(lease.token)
                 .setStage(true)
                 .setRequestId(requestId.value),
-            Input.spoolState(requireNonNullElse(file, Input.STANDARD_INPUT)));
+            source);
     printResult(result, () -> result.getStagedState() + "\n");
   }
 

@@ -54,6 +54,10 @@ class MessageFileTest {
           {"body": "load"}                       | body_text or body_base64
           {"body_text": "", "body_base64": ""}   | body_text or body_base64
           {"body_text": {"row_count": 1}}        | must be a JSON string
+          {"key": "", "body_text": ""}           | key is empty
+          {"key": null, "body_text": ""}         | key is null
+          {"group": "", "body_text": ""}         | group is empty
+          {"uniqueId": null, "body_text": ""}    | uniqueId is null
           {"body_base64": "not base64"}          | character
           {"queue": "load", "body_text": ""}     | queue
           {"delay_ms": -1, "body_text": ""}      | -1
@@ -67,6 +71,12 @@ class MessageFileTest {
     assertThatThrownBy(() -> MessageFile.readMessages(file, _ -> {}))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("line 2 of " + file, expectedCause);
+  }
+
+  @Test
+  void refusesAFollowUpWithAnEmptyKey() throws IOException {
+    Path file = writeFile("{\"queue\": \"load\", \"key\": \"\", \"body_text\": \"\"}");
+    assertThatThrownBy(() -> MessageFile.readFollowUps(file)).hasMessageContaining("key is empty");
   }
 
   @Test
