@@ -34,11 +34,20 @@ def test_mutation_is_not_sent_without_the_time(fake, queue):
     assert not fake.requests["enqueue"]
 
 
-def test_id_from_the_future_is_replaced(fake, queue):
+def test_id_from_the_future_is_kept_and_corrects_the_clock(fake, queue):
     fake.set_replies("enqueue", TOO_NEW, ENQUEUED)
     queue.enqueue(b"")
-    assert 1000 <= get_id_times(fake)[1] < CLUSTER_TIME_MS
-    assert fake.get_values("enqueue", "first_attempt") == [True, True]
+    queue.enqueue(b"")
+    first_id, retry_id, _ = fake.get_values("enqueue", "request_id")
+    assert first_id == retry_id
+    assert 1000 <= get_id_times(fake)[2] < CLUSTER_TIME_MS
+
+
+def test_id_from_the_future_is_replaced_in_a_renewal(fake, fake_client):
+    fake.set_replies("acquire", {"token": "7", "valid_for_ms": 1})
+    fake.set_replies("renew", TOO_NEW, {"valid_for_ms": 30_000})
+    with fake_client.lease("key"):
+        assert len(set(fake.get_values("renew", "request_id"))) == 2
 
 
 def test_id_that_may_have_been_applied_is_never_replaced(fake, queue):
@@ -64,12 +73,12 @@ def test_partition_count_is_pinned_to_the_request_id(fake, fake_client, queue):
     assert fake.get_values("enqueue", "partition_count") == [1, 8, 1, None]
 
 
-def test_refused_enqueue_takes_the_new_partition_count_unless_it_may_have_been_applied(fake, queue):
+def test_refused_enqueue_keeps_its_id_because_a_proxy_may_have_sent_it_twice(fake, queue):
     first, second = (create_failure("OVERLOADED", partition_count=count) for count in (48, 96))
     fake.set_replies("enqueue", first, DISCONNECT, second, ENQUEUED)
     queue.enqueue(b"")
-    assert fake.get_values("enqueue", "partition_count") == [1, 48, 48, 48]
-    assert len(set(fake.get_values("enqueue", "request_id"))) == 2
+    assert fake.get_values("enqueue", "partition_count") == [1, 1, 1, 1]
+    assert len(set(fake.get_values("enqueue", "request_id"))) == 1
 
 
 def test_partition_count_of_a_final_refusal_is_used_by_the_next_enqueue(fake, queue):

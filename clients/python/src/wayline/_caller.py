@@ -210,11 +210,10 @@ class Caller:
                     unknown_since = min(unknown_since, sent_at)
                     if cluster_time_ms:
                         break  # The ID is older than the servers' records, which is permanent.
-                elif unknown_since == math.inf and not request.request_id:
-                    # No attempt was applied, so a new ID can have a newer time and partition count.
-                    count = self.partition_counts.get_count(request.path)
-                    if cluster_time_ms or fields.get("partition_count", count) != count:
-                        fields["request_id"] = None
+                elif cluster_time_ms and request.is_renewal:
+                    # Only a renewal can be applied twice without harm. Any other call keeps its
+                    # ID, because the refusal may be for a proxy's copy of an applied attempt.
+                    fields["request_id"] = None
             deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
             if not self._is_retryable(error, attempt_count):
                 break
