@@ -55,6 +55,8 @@ def queue(clock, fake):
         create_failure("OVERLOADED"),
         create_failure("OUTCOME_UNKNOWN"),
         Reply(b"<html>Bad Gateway</html>", status=502),
+        Reply(b"<html>Request Timeout</html>", status=408),
+        Reply(b"<html>Not Found</html>", status=404),
         Reply(b'{"message_', headers={"Content-Length": 99}, closes_connection=True),
     ],
 )
@@ -88,6 +90,13 @@ def test_only_a_recorded_refusal_settles_an_unknown_outcome(
 ):
     fake.set_replies("enqueue", first_reply, create_failure(later_code))
     with pytest.raises(expected_type):
+        queue.enqueue(b"x")
+
+
+@pytest.mark.parametrize("status", [304, 400, 401, 404, 408, 413, 429])
+def test_refusal_of_a_proxy_leaves_the_outcome_unknown(fake, queue, status):
+    fake.set_replies("enqueue", Reply(b"", status=status), create_failure("UNAUTHENTICATED"))
+    with pytest.raises(wayline.OutcomeUnknownError):
         queue.enqueue(b"x")
 
 

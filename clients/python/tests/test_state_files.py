@@ -42,7 +42,7 @@ def test_truncated_download_restarts_and_keeps_the_mode_and_symlink(fake, fake_c
     [
         ([Reply(DATA[:-1] + b"x", headers=HEADERS)], wayline.DataCorruptedError),
         ([TRUNCATED, create_failure("DATA_CORRUPTED")], wayline.DataCorruptedError),
-        ([Reply(b"a proxy's page", status=404)], wayline.InvalidRequestError),
+        ([Reply(b"a proxy's page", status=400)], wayline.InvalidRequestError),
     ],
 )
 def test_failed_download_leaves_only_the_old_file(fake, fake_client, path, replies, expected_type):
@@ -51,6 +51,11 @@ def test_failed_download_leaves_only_the_old_file(fake, fake_client, path, repli
         fake_client.download_state("key", path)
     assert path.read_bytes() == b"old"
     assert list(path.parent.iterdir()) == [path]
+
+
+def test_404_of_a_proxy_is_retried_and_not_taken_for_a_missing_state(fake, fake_client):
+    fake.set_replies("state", Reply(b"a proxy's page", status=404), Reply(DATA, headers=HEADERS))
+    assert fake_client.read_state("key").data == DATA
 
 
 def test_missing_state_leaves_the_old_file(fake, fake_client, path):

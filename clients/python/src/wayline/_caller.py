@@ -193,6 +193,7 @@ class Caller:
                 return result, sent_at
             except AttemptError as failure:
                 error, retry_after = failure.error, failure.retry_after
+                may_have_applied = failure.may_have_applied
                 if cluster_time_ms := failure.cluster_time_ms:
                     self._cluster_clock.record_sample(cluster_time_ms, sent_at)
                 if failure.partition_count:
@@ -206,7 +207,7 @@ class Caller:
 
             if fields.get("request_id"):
                 fields["first_attempt"] = False
-                if error.code == "OUTCOME_UNKNOWN":
+                if may_have_applied:
                     unknown_since = min(unknown_since, sent_at)
                     if cluster_time_ms:
                         break  # The ID is older than the servers' records, which is permanent.

@@ -24,11 +24,14 @@ FAILURE_COOLDOWN = 60.0
 _CONNECT_TIMEOUT = 3.0
 # The shares of a connect timeout for which successive new connections may stay silent.
 _PROBE_TIMEOUT_FRACTIONS = (0.125, 0.125, 0.25, 0.5, 1)
+# A retry would get these statuses again. Any other status from a proxy is retried.
 _PROXY_FAILURE_CODES = {
+    400: "INVALID_ARGUMENT",
     401: "UNAUTHENTICATED",
     403: "PERMISSION_DENIED",
     413: "TOO_LARGE",
-    429: "OVERLOADED",
+    414: "TOO_LARGE",
+    431: "TOO_LARGE",
 }
 
 _all_connections: weakref.WeakSet[http.client.HTTPConnection] = weakref.WeakSet()
@@ -49,10 +52,14 @@ os.register_at_fork(after_in_child=_close_inherited_sockets)
 class AttemptError(Exception):
     """The failure of one attempt, which says nothing about earlier attempts."""
 
-    def __init__(self, error: WaylineError, body: Json | None = None) -> None:
+    def __init__(
+        self, error: WaylineError, body: Json | None = None, *, is_foreign: bool = False
+    ) -> None:
         super().__init__(error)
         body = body or {}
         self.error = error
+        # A proxy can answer with any status after it has forwarded the request.
+        self.may_have_applied = is_foreign or error.code == "OUTCOME_UNKNOWN"
         self.retry_after: float = body.get("retry_after_ms", 0) / 1000
         # Not 0 if the server refused the time in the request ID.
         self.cluster_time_ms = int(body.get("cluster_time_ms", 0))
@@ -97,14 +104,13 @@ class Response:
     def read_failure(self) -> AttemptError:
         body = self._parse_body() or {}
         if self._response.status == http.client.NOT_MODIFIED:  # It cannot have a body.
-            return AttemptError(create_error("the key has no newer state", "NOT_MODIFIED"))
+            error = create_error("the key has no newer state", "NOT_MODIFIED")
+            return AttemptError(error, is_foreign=True)
         if "code" in body and "outcome" in body:
             code = "OUTCOME_UNKNOWN" if body["outcome"] == "unknown" else body["code"]
             return AttemptError(create_error(body.get("message", ""), code), body)
-        # A proxy can answer 5xx after it has forwarded the request.
-        status = self._response.status
-        default_code = "OUTCOME_UNKNOWN" if status >= 500 else "INVALID_ARGUMENT"
-        return self._create_foreign_error(_PROXY_FAILURE_CODES.get(status, default_code))
+        code = _PROXY_FAILURE_CODES.get(self._response.status, "OUTCOME_UNKNOWN")
+        return self._create_foreign_error(code)
 
     def _parse_body(self) -> Json | None:
         try:
@@ -115,7 +121,7 @@ class Response:
 
     def _create_foreign_error(self, code: str) -> AttemptError:
         message = f"{self._address}: HTTP {self._response.status} is not from a Wayline server"
-        return AttemptError(create_error(message, code))
+        return AttemptError(create_error(message, code), is_foreign=True)
 
 
 class _Connection(http.client.HTTPConnection):
