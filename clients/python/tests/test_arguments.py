@@ -48,3 +48,13 @@ def test_closed_client_refuses_calls(fake_client):
     fake_client.close()
     with pytest.raises(ValueError, match="closed"):
         fake_client.get_lease("key")
+
+
+def test_token_file_that_becomes_empty_keeps_the_previous_token(tmp_path, monkeypatch):
+    path = tmp_path / "token"
+    path.write_text("first")
+    monkeypatch.setenv("WAYLINE_BEARER_TOKEN_FILE", str(path))
+    bearer_token = wayline._settings.resolve_bearer_token(None)
+    for text, expected in [("", "first"), ("second", "second")]:
+        path.write_text(text)
+        assert bearer_token.get_value() == expected

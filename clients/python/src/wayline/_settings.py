@@ -36,7 +36,9 @@ class ReloadingValue(Generic[_T]):
         if self.paths and (versions := self._read_versions()) != self._versions:
             self._versions = versions
             try:
-                self._value = self._load_value()
+                if not (value := self._load_value()):  # A rewrite truncates the file first.
+                    raise ValueError(f"{self.paths[0]} is empty")
+                self._value = value
             except (OSError, ValueError) as error:
                 logging.getLogger("wayline").warning("keeping the previous credentials: %s", error)
         return self._value
