@@ -101,8 +101,9 @@ final class LaneSet {
   }
 
   /** See {@link Lanes#listRanges}. */
-  List<RowRange> listRanges(MessageFilter.State state, long minSequence, long maxSequence) {
-    RowKey dueEnd = getPrefix(LaneKind.DELAYED).withLong(partition.getWallMillis() + 1);
+  List<RowRange> listRanges(
+      MessageFilter.State state, long wallMillis, long minSequence, long maxSequence) {
+    RowKey dueEnd = getPrefix(LaneKind.DELAYED).withLong(wallMillis + 1);
     return switch (state) {
       case READY ->
           List.of(

@@ -106,12 +106,16 @@ public final class Lanes {
   }
 
   /**
-   * Returns the rows in {@code state}, in no order. Where the row keys allow it, the ranges omit
-   * rows whose last sequence number is below {@code minSequence} or above {@code maxSequence}.
+   * Returns the rows that are in {@code state} at {@code wallMillis}, in no order. Where the row
+   * keys allow it, the ranges omit rows whose last sequence number is below {@code minSequence} or
+   * above {@code maxSequence}.
+   *
+   * <p>All steps of a scan must pass the same time, or the scan follows the clock and never ends.
    */
-  public List<RowRange> listRanges(MessageFilter.State state, long minSequence, long maxSequence) {
+  public List<RowRange> listRanges(
+      MessageFilter.State state, long wallMillis, long minSequence, long maxSequence) {
     return laneSets.stream()
-        .flatMap(lanes -> lanes.listRanges(state, minSequence, maxSequence).stream())
+        .flatMap(lanes -> lanes.listRanges(state, wallMillis, minSequence, maxSequence).stream())
         .toList();
   }
 

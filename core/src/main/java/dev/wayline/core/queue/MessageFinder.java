@@ -46,6 +46,11 @@ final class MessageFinder {
   private final Queue<List<MessageId>> pendingLookups;
   private final Set<RowKey> foundKeys = new TreeSet<>();
   private final BiConsumer<RowKey, Entry> observer = this::observeRow;
+  private final long startWallMillis;
+
+  /** The observer sees the later rows, so producers cannot prolong the scan. */
+  private final long maxSequence;
+
   private RowKey position;
 
   /** Owns a finder. After {@link #resume}, the finder runs until one of these methods stops it. */
@@ -68,6 +73,8 @@ final class MessageFinder {
     scansLanes = selection.getScansLanes();
     missingIds = new HashSet<>(ids);
     pendingLookups = new ArrayDeque<>(Lists.partition(List.copyOf(ids), IDS_PER_LOOKUP));
+    startWallMillis = partition.getWallMillis();
+    maxSequence = partition.state.getLastSequence();
     position = partition.getLanePrefix();
     partition.listDeliveries().forEach(this::tryRecordIds);
     partition.rowObservers.add(observer);
@@ -113,11 +120,10 @@ final class MessageFinder {
             .min()
             .orElseThrow();
     List<RowRange> ranges = new ArrayList<>(backlog.blocked.listRanges());
-    // In this order the ranges overlap, and leave no gap, if the wall clock advances in between.
-    ranges.addAll(
-        backlog.getLanes().listRanges(MessageFilter.State.DELAYED, minSequence, Long.MAX_VALUE));
-    ranges.addAll(
-        backlog.getLanes().listRanges(MessageFilter.State.READY, minSequence, Long.MAX_VALUE));
+    for (var state : List.of(MessageFilter.State.READY, MessageFilter.State.DELAYED)) {
+      ranges.addAll(
+          backlog.getLanes().listRanges(state, startWallMillis, minSequence, maxSequence));
+    }
     return ranges;
   }
 

@@ -53,6 +53,7 @@ final class PartitionListing {
   private final MessageFilter filter;
   private final RowKey lanePrefix;
   private final RowKey startKey;
+  private final long startWallMillis;
   private final long scanEndMillis;
   private final Consumer<MessagePage.Builder> callback;
   private final MessagePage.Builder page = MessagePage.newBuilder();
@@ -74,6 +75,7 @@ final class PartitionListing {
     filter = request.getFilter();
     lanePrefix = partition.getLanePrefix();
     startKey = lanePrefix.withBytes(request.getStart().getRow());
+    startWallMillis = partition.getWallMillis();
     scanEndMillis = root.getLoop().getMonotonicMillis() + MAX_SCAN_MILLIS;
   }
 
@@ -122,8 +124,12 @@ final class PartitionListing {
     List<RowRange> ranges =
         new ArrayList<>(
             filter.getSelectsArrivals()
-                ? backlog.getLanes().listRanges(filter.getState(), lastSequence, Long.MAX_VALUE)
-                : backlog.getLanes().listRanges(filter.getState(), 0, lastSequence));
+                ? backlog
+                    .getLanes()
+                    .listRanges(filter.getState(), startWallMillis, lastSequence, Long.MAX_VALUE)
+                : backlog
+                    .getLanes()
+                    .listRanges(filter.getState(), startWallMillis, 0, lastSequence));
     if (filter.getState() == MessageFilter.State.BLOCKED
         || (filter.getState() == MessageFilter.State.READY
             && backlog.blocked.getWokenKeyCount() > 0)) {

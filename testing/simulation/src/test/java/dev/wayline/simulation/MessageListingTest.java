@@ -95,6 +95,22 @@ final class MessageListingTest {
   }
 
   @Test
+  void deletionScansPastAMessageWhoseDelayHasEnded() {
+    List<String> ids =
+        enqueueMessages(
+            Stream.of(100, HOUR_MILLIS)
+                .map(
+                    delayMillis ->
+                        script.createMessage("").toBuilder().setDelayMs(delayMillis).build())
+                .toList());
+    script.scheduler.runForMillis(1_000);
+
+    assertThat(deleteMessages(List.of(ids.getLast(), "0-99"))).containsExactly(ids.getLast());
+    assertThat(listIds("ready")).containsExactly(ids.getFirst());
+    assertThat(deleteMessages(ids)).containsExactly(ids.getFirst());
+  }
+
+  @Test
   void interruptedScanFindsATaskThatHasEnteredALaneBehindIt() {
     String taskId = enqueueMessages(List.of(script.createMessage("running"))).getFirst();
     Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
