@@ -1,7 +1,10 @@
 package dev.wayline.core.queue;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
@@ -17,7 +20,9 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -26,10 +31,16 @@ import java.util.function.Consumer;
  *
  * <p>While a relay's items are being written, a repeat of it can be accepted, its partition can
  * close, and a commit can delete the items. Each of these restarts it.
+ *
+ * <p>Writing the items can outlast the call. They are published anyway, because the source can only
+ * repeat the relay; the mark then answers its next attempt.
  */
 final class Inbox {
   private final Root root;
   private final Join.Step<String, PartitionMachine> partitionLoader;
+
+  /** The mark keys of the sources for which items are being written. */
+  private final Set<RowKey> stagingSources = new HashSet<>(0);
 
   /** The new follow-ups for one partition. */
   private record Arrival(PartitionMachine machine, Part firstPart, List<LocatedRun> runs) {}
@@ -43,7 +54,14 @@ final class Inbox {
     return RowKind.RELAY_MARK.toKey().withDigest(new Digest(sourceHigh, sourceLow));
   }
 
+  boolean isStaging() {
+    return !stagingSources.isEmpty();
+  }
+
   void acceptRelay(Call call) {
+    if (!call.isLive()) {
+      return;
+    }
     readMark(
         call,
         mark ->
@@ -60,7 +78,7 @@ final class Inbox {
   }
 
   /** Reports an arrival without runs if the relay must start again. */
-  private static void prepareArrival(
+  private void prepareArrival(
       Call call, PartitionMachine machine, List<Part> parts, Consumer<Arrival> callback) {
     List<NewRun> runs = new ArrayList<>();
     parts.forEach(
@@ -79,13 +97,27 @@ final class Inbox {
         call,
         runs,
         _ ->
-            machine.enqueuer.locateRuns(
+            locateRuns(
                 call,
+                machine,
                 runs,
-                located ->
-                    callback.accept(
-                        new Arrival(
-                            machine, parts.getFirst(), located == null ? List.of() : located))));
+                located -> callback.accept(new Arrival(machine, parts.getFirst(), located))));
+  }
+
+  private void locateRuns(
+      Call call, PartitionMachine machine, List<NewRun> runs, Consumer<List<LocatedRun>> callback) {
+    RowKey source = getMarkKey(call);
+    if (!stagingSources.add(source)) {
+      call.sendFailure(FailureCode.UNAVAILABLE, "must wait for the items of an earlier relay");
+      return;
+    }
+    machine.enqueuer.locateRuns(
+        call,
+        runs,
+        located -> {
+          stagingSources.remove(source);
+          callback.accept(requireNonNullElse(located, List.of()));
+        });
   }
 
   private void finishRelay(Call call, List<Arrival> arrivals, long selectedMark, long mark) {
@@ -122,14 +154,12 @@ final class Inbox {
   }
 
   private void readMark(Call call, Consumer<Long> onMark) {
-    if (call.isLive()) {
-      RowKey key = getMarkKey(call);
-      root.getTable()
-          .readPaged(
-              reader -> reader.findEntry(key).map(Entry::getOutgoingNumber).orElse(0L),
-              onMark,
-              call::sendFailure);
-    }
+    RowKey key = getMarkKey(call);
+    root.getTable()
+        .readPaged(
+            reader -> reader.findEntry(key).map(Entry::getOutgoingNumber).orElse(0L),
+            onMark,
+            call::sendFailure);
   }
 
   private static RowKey getMarkKey(Call call) {

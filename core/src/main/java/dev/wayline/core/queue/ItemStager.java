@@ -1,8 +1,9 @@
 package dev.wayline.core.queue;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.async.Join;
+import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.proto.DataObject;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Writes the messages that arrive together as item objects, before they are published. */
 final class ItemStager {
   private static final int MAX_ITEM_BYTES = 2 << 20;
+
+  /** More writes would wait in the store client, where they delay commits and time out. */
+  private static final int MAX_CONCURRENT_WRITE_COUNT = 256;
 
   /**
    * How long a client's messages wait for others while an earlier item is being written, and how
@@ -41,7 +45,12 @@ final class ItemStager {
       Call call,
       List<NewRun> runs,
       List<LocatedRun> stagedRuns,
-      Consumer<@Nullable List<LocatedRun>> callback) {}
+      Consumer<@Nullable List<LocatedRun>> callback) {
+    /** The {@link Inbox} publishes a relay also after its call has ended. */
+    boolean isPublishable() {
+      return call.isLive() || call.getCommand().hasRelay();
+    }
+  }
 
   ItemStager(Partition partition) {
     this.partition = partition;
@@ -79,20 +88,32 @@ final class ItemStager {
     List<Arrival> arrivals = waiting;
     waiting = new ArrayList<>();
     inFlightCount++;
-    Join.<Item, DataObject>runAll(
-        packItems(arrivals),
-        this::writeItem,
-        objects -> {
-          boolean isAdopted =
-              objects.stream().filter(partition.root.getStager()::tryAdopt).count()
-                  == objects.size();
+    List<Item> items = packItems(arrivals);
+    List<DataObject> objects = new ArrayList<>(items.size());
+    List<Failure> failures = new ArrayList<>(0);
+    Pipeline.runSteps(
+        Iterables.filter(
+            items, _ -> failures.isEmpty() && Iterables.any(arrivals, Arrival::isPublishable)),
+        MAX_CONCURRENT_WRITE_COUNT,
+        (item, onDone) ->
+            writeItem(
+                item,
+                object -> {
+                  objects.add(object);
+                  onDone.run();
+                },
+                failure -> {
+                  failures.add(failure);
+                  onDone.run();
+                }),
+        () -> {
+          boolean isStaged =
+              objects.stream().filter(partition.root.getStager()::tryAdopt).count() == items.size();
+          if (!failures.isEmpty()) {
+            arrivals.forEach(arrival -> arrival.call().sendFailure(failures.getFirst()));
+          }
           arrivals.forEach(
-              arrival -> arrival.callback.accept(isAdopted ? arrival.stagedRuns : null));
-          finishGroup();
-        },
-        failure -> {
-          arrivals.forEach(arrival -> arrival.call().sendFailure(failure));
-          arrivals.forEach(arrival -> arrival.callback.accept(null));
+              arrival -> arrival.callback.accept(isStaged ? arrival.stagedRuns : null));
           finishGroup();
         });
   }

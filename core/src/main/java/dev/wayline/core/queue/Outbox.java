@@ -192,7 +192,7 @@ final class Outbox {
     open.parts.add(runs);
     open.byteCount += runs.size();
     open.messageCount += messageCount;
-    if (open.byteCount >= RelayQueue.MAX_RELAY_BYTES) {
+    if (RelayQueue.isFull(open.byteCount, open.messageCount)) {
       unnumbered.remove(address);
       putRow(address, open);
     }
@@ -238,7 +238,9 @@ final class Outbox {
       int byteCount = entry.getSerializedSize() + entry.getPayload().getLength();
       relayQueues
           .computeIfAbsent(destination, _ -> new RelayQueue())
-          .addRow(new RelayQueue.PendingRow(key.getLastLong(), byteCount, outgoing.getIsMove()));
+          .addRow(
+              new RelayQueue.PendingRow(
+                  key.getLastLong(), byteCount, outgoing.getMessageCount(), outgoing.getIsMove()));
     }
     destinations.forEach(this::pollRelayQueue);
   }

@@ -161,6 +161,7 @@ public final class Partitions implements StateMachine {
   @Override
   public boolean hasBackgroundWork() {
     return outbox.isRelaying()
+        || inbox.isStaging()
         || Iterables.any(machines.values(), PartitionMachine::hasBackgroundWork);
   }
 

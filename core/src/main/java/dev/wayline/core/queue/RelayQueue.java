@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
+import dev.wayline.api.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.Queue;
 final class RelayQueue {
   static final int MAX_RELAY_BYTES = 4 << 20;
 
+  /** The destination may write an object for each message, and accepts all or none of them. */
+  static final int MAX_RELAY_MESSAGE_COUNT = Limits.MAX_BATCH_COUNT;
+
   /** The usual time between two relays of follow-ups, which lets a busy source combine them. */
   static final long INTERVAL_MILLIS = 300;
 
@@ -21,7 +25,7 @@ final class RelayQueue {
   private long nextRelayMillis;
 
   /** Consumers may be waiting for a move, and it is a batch already, so it has no interval. */
-  record PendingRow(long number, int byteCount, boolean isMove) {}
+  record PendingRow(long number, int byteCount, int messageCount, boolean isMove) {}
 
   /** What the {@link Outbox} does next. */
   sealed interface Effect {}
@@ -48,6 +52,11 @@ final class RelayQueue {
     return INTERVAL_MILLIS + halfMillis - Math.floorMod(phaseMillis + halfMillis, INTERVAL_MILLIS);
   }
 
+  /** Returns whether a row or a relay of this size takes nothing more. */
+  static boolean isFull(int byteCount, int messageCount) {
+    return byteCount >= MAX_RELAY_BYTES || messageCount >= MAX_RELAY_MESSAGE_COUNT;
+  }
+
   void addRow(PendingRow row) {
     rows.add(row);
   }
@@ -63,12 +72,14 @@ final class RelayQueue {
 
     List<Long> numbers = new ArrayList<>();
     int byteCount = 0;
+    int messageCount = 0;
     for (PendingRow row : rows) {
-      if (byteCount >= MAX_RELAY_BYTES) {
+      if (isFull(byteCount, messageCount)) {
         break;
       }
       numbers.add(row.number);
       byteCount += row.byteCount;
+      messageCount += row.messageCount;
     }
     sentCount = numbers.size();
     nextRelayMillis = sentCount < rows.size() ? nowMillis : nowMillis + intervalMillis;

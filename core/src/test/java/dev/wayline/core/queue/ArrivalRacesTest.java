@@ -42,11 +42,11 @@ class ArrivalRacesTest {
 
   @Test
   void confirmationDropsOnlyTheRowsThatWereSent() {
-    source.addRow(new RelayQueue.PendingRow(1, 10, false));
+    source.addRow(new RelayQueue.PendingRow(1, 10, 1, false));
     assertThat(source.pollEffect(0, RelayQueue.INTERVAL_MILLIS))
         .isEqualTo(new RelayQueue.Send(List.of(1L)));
 
-    source.addRow(new RelayQueue.PendingRow(2, 10, false));
+    source.addRow(new RelayQueue.PendingRow(2, 10, 1, false));
     assertThat(source.pollEffect(50, RelayQueue.INTERVAL_MILLIS))
         .isEqualTo(new RelayQueue.AwaitReply());
     source.confirmRelay();
@@ -54,7 +54,7 @@ class ArrivalRacesTest {
         .isEqualTo(new RelayQueue.Pause(200));
 
     // A move ends the pause, but does not overtake the follow-up.
-    source.addRow(new RelayQueue.PendingRow(3, 10, true));
+    source.addRow(new RelayQueue.PendingRow(3, 10, 1, true));
     assertThat(source.pollEffect(150, RelayQueue.INTERVAL_MILLIS))
         .isEqualTo(new RelayQueue.Send(List.of(2L, 3L)));
     source.confirmRelay();
@@ -64,14 +64,25 @@ class ArrivalRacesTest {
 
   @Test
   void sourceThatIsBehindDoesNotPause() {
-    source.addRow(new RelayQueue.PendingRow(1, RelayQueue.MAX_RELAY_BYTES, false));
-    source.addRow(new RelayQueue.PendingRow(2, 10, false));
+    source.addRow(new RelayQueue.PendingRow(1, RelayQueue.MAX_RELAY_BYTES, 1, false));
+    source.addRow(new RelayQueue.PendingRow(2, 10, 1, false));
 
     assertThat(source.pollEffect(0, RelayQueue.INTERVAL_MILLIS))
         .isEqualTo(new RelayQueue.Send(List.of(1L)));
     source.confirmRelay();
     assertThat(source.pollEffect(1, RelayQueue.INTERVAL_MILLIS))
         .isEqualTo(new RelayQueue.Send(List.of(2L)));
+  }
+
+  @Test
+  void relayIsLimitedByItsMessageCount() {
+    for (int number = 1; number <= 3; number++) {
+      source.addRow(
+          new RelayQueue.PendingRow(number, 10, RelayQueue.MAX_RELAY_MESSAGE_COUNT / 2, false));
+    }
+
+    assertThat(source.pollEffect(0, RelayQueue.INTERVAL_MILLIS))
+        .isEqualTo(new RelayQueue.Send(List.of(1L, 2L)));
   }
 
   @Test
