@@ -254,6 +254,7 @@ public final class LaneCursor {
     if (payload.hasObject() || data.size() > MAX_TRIMMED_BYTES) {
       remainingRun.setOffset(reader.getOffset());
     } else {
+      remainingRun.clearOffset();
       remainder.setPayload(Payloads.createInline(data.substring(reader.getOffset())));
     }
     lane.replaceFirst(entry, remainder.setRun(remainingRun).build());

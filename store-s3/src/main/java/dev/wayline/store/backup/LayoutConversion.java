@@ -10,6 +10,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.CatalogMachine;
+import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.index.NameRows;
 import dev.wayline.core.key.HistoryRules;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * Moves each row of a backup to its root in another layout. Rows mean the same in every root,
@@ -63,6 +65,7 @@ final class LayoutConversion {
   private final Map<RootId, NewRoot> sharedRoots = new ConcurrentHashMap<>();
   private final Map<Mark, Long> acceptedNumbers = new ConcurrentHashMap<>();
   private final Map<RootId, Outbox> outboxes = new ConcurrentHashMap<>();
+  private final RequestHorizon horizon = new RequestHorizon();
 
   /** The row in which a destination counts the follow-ups from one source. */
   private record Mark(RootId destination, RowKey key) {}
@@ -90,8 +93,13 @@ final class LayoutConversion {
             row -> {
               if (row.getEntry().hasQueue()
                   && RowKind.fromKey(row.getKey()) != RowKind.ROOT_QUEUE) {
-                CatalogMachine.listRows(format, queues.addQueue(row.getEntry().getQueue()))
+                QueueEntry queue = queues.addQueue(row.getEntry().getQueue());
+                CatalogMachine.listRows(format, queue)
                     .forEach(converted -> addRow(RootId.CATALOG, converted, false, catalog));
+                // A retry may start at a partition that has no row, and needs the request horizon.
+                IntStream.range(0, Math.max(queue.getSpan(), queue.getInitialPartitionCount()))
+                    .mapToObj(QueueRoutes.of(format, queue)::getRoot)
+                    .forEach(this::getSharedRoot);
               }
             });
     // In `objects`, the catalog is the home of the groups.
@@ -100,6 +108,7 @@ final class LayoutConversion {
 
   /** Thread-safe. */
   void convertRoot(StoredRoot root) {
+    horizon.addRoot(root.version());
     List<Row> residentRows =
         root.isFormat1()
             ? readFormat1Key(root)
@@ -115,7 +124,10 @@ final class LayoutConversion {
   /** Runs after every root has been converted. */
   void finishRoots() {
     moveFollowUps();
-    Parallel.runAll(sharedRoots.values(), ROOT_CONCURRENCY, NewRoot::writeRoot);
+    // A retry can reach a root that has received no row.
+    GroupIds.listHomes(format).forEach(this::getSharedRoot);
+    getSharedRoot(RootId.CATALOG);
+    Parallel.runAll(sharedRoots.values(), ROOT_CONCURRENCY, root -> root.writeRoot(horizon));
   }
 
   private void convertRows(
@@ -201,13 +213,24 @@ final class LayoutConversion {
         .map(
             row -> {
               ByteString value = values.isEmpty() ? null : values.get(row.getEntry().getPayload());
-              return value == null
-                  ? row
-                  : new Row(
-                      row.getKey(),
-                      row.getEntry().toBuilder().setPayload(Payloads.createInline(value)).build());
+              Entry entry = row.getEntry();
+              if (value != null) {
+                entry = entry.toBuilder().setPayload(Payloads.createInline(value)).build();
+              }
+              return new Row(row.getKey(), trimRun(entry));
             })
         .toList();
+  }
+
+  /** Servers up to release 0.3.0 misread a small inline run whose {@code offset} is not 0. */
+  private static Entry trimRun(Entry entry) {
+    int offset = entry.getRun().getOffset();
+    return offset == 0
+        ? entry
+        : entry.toBuilder()
+            .setPayload(Payloads.createInline(entry.getPayload().getData().substring(offset)))
+            .setRun(entry.getRun().toBuilder().clearOffset())
+            .build();
   }
 
   /** {@code rows} are the key's own, and then those of its earlier versions. */
@@ -243,7 +266,9 @@ final class LayoutConversion {
           .ifPresent(converted -> target.addRow(converted, true, root.version(), bufferBytes));
     }
     if (id.isSingleKey()) {
-      target.writeRoot();
+      RequestHorizon keyHorizon = new RequestHorizon();
+      keyHorizon.addRoot(root.version());
+      target.writeRoot(keyHorizon);
     }
   }
 
@@ -295,6 +320,8 @@ final class LayoutConversion {
           RowKind.fromKey(row.getKey()) != RowKind.DELIVERY,
           "%s has a delivery outside its queue's span",
           root.id());
+      // The partition keeps only its request horizon, since a retry may start there.
+      getSharedRoot(routes.target().getRoot(index));
       return;
     }
     Entry entry = row.getEntry();
@@ -311,7 +338,7 @@ final class LayoutConversion {
 
   /**
    * Drops the follow-ups that their destination has accepted. The others get new numbers, below the
-   * new generation's floor, in the root of their queue's first partition.
+   * new generation's floor, and go to their queue's first partition.
    */
   private void moveFollowUps() {
     List<Outbox> sorted =
@@ -338,7 +365,7 @@ final class LayoutConversion {
               inlinePayloads(outbox.root, List.of(row)).getFirst().getEntry().toBuilder();
           entry.getOutgoingBuilder().setPartition(0).setInShard(routes.target().isInShard(0));
           addRow(
-              routes.target().getRoot(0),
+              queues.convertOutbox(source, outgoing.getSourceQueue()),
               new Row(RowKind.OUTGOING.toKey().withLong(++number), entry.build()),
               true,
               outbox.root);

@@ -4,7 +4,6 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
-import dev.wayline.core.proto.RecordLog;
 import dev.wayline.core.proto.RetentionTotals;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.retention.RetainedRows;
@@ -19,8 +18,6 @@ final class NewRoot {
   private final Format format;
   private final Transfer transfer;
   private final TableBuilder table;
-  private long requestHorizonMillis;
-  private long clusterTimeMillis;
   private long sequence;
   private long retainedRowCount;
   private double expirySumMillis;
@@ -40,12 +37,6 @@ final class NewRoot {
    * memory.
    */
   synchronized void addRow(Row row, boolean isResident, RootVersion origin, int bufferBytes) {
-    // A record does not say which row it concerns, so requests that had one become unknown.
-    requestHorizonMillis = Math.max(requestHorizonMillis, origin.getRequestHorizonMs());
-    for (RecordLog log : origin.getRecordLogsList()) {
-      requestHorizonMillis = Math.max(requestHorizonMillis, log.getMaxRequestTimeMs());
-    }
-    clusterTimeMillis = Math.max(clusterTimeMillis, origin.getClusterTimeMs());
     // The claims in tasks' leases must be older than the partition's next owner.
     sequence = Math.max(sequence, origin.getSequence());
     Entry.Builder entry = row.getEntry().toBuilder();
@@ -62,7 +53,7 @@ final class NewRoot {
     table.flushRows(bufferBytes);
   }
 
-  synchronized void writeRoot() {
+  synchronized void writeRoot(RequestHorizon horizon) {
     if (retainedRowCount > 0) {
       RetentionTotals.Builder totals =
           RetentionTotals.newBuilder()
@@ -73,12 +64,8 @@ final class NewRoot {
           true);
     }
     RootVersion.Builder version =
-        table
-            .buildVersion(id)
-            .setSequence(sequence + 1)
-            .setRequestHorizonMs(requestHorizonMillis)
-            .setClusterTimeMs(clusterTimeMillis)
-            .setFeatureLevel(format.getFeatureLevel());
+        table.buildVersion(id).setSequence(sequence + 1).setFeatureLevel(format.getFeatureLevel());
+    horizon.stampVersion(version);
     transfer.writeObject(ObjectNames.getRootName(id), RootCodec.encodeRoot(version));
   }
 }

@@ -6,12 +6,14 @@ import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.TaskId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class QueueMapping {
   private final Format sourceFormat;
   private final Format targetFormat;
   private final Map<Digest, Routes> routesByDigest = new HashMap<>();
+  private final Map<Long, Routes> routesByHash = new HashMap<>();
 
   record Routes(QueueRoutes source, QueueRoutes target) {}
 
@@ -49,6 +52,7 @@ final class QueueMapping {
     // The default routes are right for the others, such as any number of deleted queues.
     if (source.getSpan() > 0 || source.getRootPartitionCount() > 0) {
       routesByDigest.put(routes.source.digest(), routes);
+      routesByHash.put(routes.source.digest().high(), routes);
     }
     return routes.target.entry();
   }
@@ -61,6 +65,21 @@ final class QueueMapping {
         : new Routes(
             new QueueRoutes(sourceFormat, unused, queue),
             new QueueRoutes(targetFormat, unused, queue));
+  }
+
+  /**
+   * Returns the new root of follow-ups in transit, which servers load without a client's call. That
+   * is their source partition's, which counts them, or else a home of groups.
+   *
+   * @param sourceHash {@code Outgoing.source_queue}, which names a queue or a group
+   */
+  RootId convertOutbox(RootId root, long sourceHash) {
+    Routes routes = routesByHash.get(sourceHash);
+    if (routes != null && routes.source.getIndexIn(root) < routes.target.entry().getSpan()) {
+      return routes.target.getRoot(routes.source.getIndexIn(root));
+    }
+    List<RootId> homes = GroupIds.listHomes(targetFormat);
+    return homes.get(Math.floorMod(sourceHash, homes.size()));
   }
 
   /**

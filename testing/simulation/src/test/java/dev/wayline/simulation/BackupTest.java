@@ -15,18 +15,10 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootVersion;
-import dev.wayline.simulator.model.ObjectSummary;
-import dev.wayline.simulator.model.SimulatedStore;
-import dev.wayline.store.backup.BucketBackup;
-import dev.wayline.store.backup.BucketRestore;
-import dev.wayline.store.backup.Progress;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,7 +56,7 @@ final class BackupTest {
   @ValueSource(booleans = {false, true})
   void interruptedCommandsContinue(boolean changesLayout) {
     Run run = new Run(1);
-    int shardCount = run.format.getShardCount() + (changesLayout ? 3 : 0);
+    int shardCount = run.getFormat().getShardCount() + (changesLayout ? 3 : 0);
     run.backup.writeFilter =
         name -> !name.equals(ObjectNames.FORMAT) || run.backup.objects.size() <= 1;
     assertThatThrownBy(run::backUp).hasMessageContaining("interrupted");
@@ -137,11 +129,7 @@ final class BackupTest {
         .awaitSuccess();
   }
 
-  private static final class Run {
-    final MemoryStore bucket = new MemoryStore();
-    final MemoryStore backup = new MemoryStore();
-    final MemoryStore restored = new MemoryStore();
-    final Format format;
+  private static final class Run extends StoppedBucket {
     private final Simulation simulation;
     private final Workload workload;
     private final KeyOperator keyOperator;
@@ -160,7 +148,7 @@ final class BackupTest {
       keyOperator.start(false);
       workload.start();
       scheduler.runForMillis(random.nextInt(5_000, 30_000));
-      copyObjects(bucket.staleObjects);
+      copyObjects(simulation.cluster, bucket.staleObjects);
       // Roots that cannot commit leave task results and follow-ups in transit, and unconfirmed.
       int salt = random.nextInt();
       simulation.cluster.setStoreRequestFilter(
@@ -176,28 +164,7 @@ final class BackupTest {
       verify(scheduler.runUntil(simulation.clients::isIdle, 600_000));
       scheduler.runForMillis(200_000);
       simulation.cluster.setStoreRequestFilter((_, _) -> true);
-      copyObjects(bucket.objects);
-      format =
-          Assertions.assertDoesNotThrow(
-              () ->
-                  Envelope.decodeObject(
-                      bucket.objects.get(ObjectNames.FORMAT),
-                      Envelope.Kind.FORMAT,
-                      Format.parser()));
-    }
-
-    void backUp() {
-      try {
-        new BucketBackup(bucket.toFutureStore(), backup.toFutureStore(), new Progress())
-            .runBackup(format, Duration.ZERO);
-      } catch (InterruptedException e) {
-        throw new AssertionError(e);
-      }
-    }
-
-    Format restore(int shardCount) {
-      return new BucketRestore(backup.toFutureStore(), restored.toFutureStore(), new Progress())
-          .runRestore(shardCount, 1);
+      copyObjects(simulation.cluster, bucket.objects);
     }
 
     void auditBucket(Format restoredFormat) {
@@ -208,13 +175,6 @@ final class BackupTest {
       workload.getPipelines().finishGroups(simulation.audit);
       keyOperator.auditKeys();
       simulation.finishAudit(workload.getKeys(), workload.getQueues());
-    }
-
-    private void copyObjects(Map<String, ByteString> destination) {
-      SimulatedStore store = simulation.cluster.getStore();
-      for (ObjectSummary object : store.listObjects("")) {
-        destination.put(object.name(), ByteString.copyFrom(store.readObject(object.name())));
-      }
     }
   }
 }

@@ -1,0 +1,12 @@
+# A change of layout let a retry be applied again
+
+A model found this by reading. A conversion replaces request records with a horizon, but gave each new root only the horizons of the roots whose rows it received. A closed partition's rows are
+dropped, so the retry of an enqueue that it had accepted met no horizon, and added its messages again. The same held for a retry that selects another partition in the new layout.
+
+Every shard, partition and the catalog now get the highest horizon of the whole backup. The conversion also writes the roots that receive no row: every shard, and each partition that is in its
+queue's span or initial count, or had a row. That costs one small object for each closed partition in `objects`.
+
+A horizon in `format` would cover every root, also those that do not exist. It was rejected because a restored bucket keeps its feature level, and release 0.3.0 refuses a new field. So one
+case remains: a key that has expired has no root after a conversion to `objects`, and a retry of its earlier acquisition counts as new.
+
+`LayoutConversionTest.retryAtAClosedPartitionIsNotAppliedAgain` shows it.

@@ -1,0 +1,174 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static java.util.Collections.nCopies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.ConfigureQueueRequest;
+import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ListQueuesRequest;
+import dev.wayline.api.v1.QueueDescription;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.StoredTree;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Restores that move rows to other roots. */
+final class LayoutConversionTest {
+  @Test
+  void conversionDropsTheConsumedPartOfARun() throws CorruptObjectException {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+    List<ByteString> bodies = scripted.enqueueMessages(nCopies(10, ""));
+    consumeMessages(scripted, 1);
+
+    StoppedBucket.convertBucket(scripted, 2);
+
+    // The servers of earlier releases misread a small inline run that has an offset.
+    rewriteRuns(
+        scripted,
+        run -> {
+          assertThat(run.getRun().getOffset()).isZero();
+          return run;
+        });
+    assertThat(consumeMessages(scripted, 9)).isEqualTo(bodies.subList(1, 10));
+  }
+
+  /** The restore of release 0.3.0 wrote such runs. */
+  @Test
+  void smallInlineRunWithAnOffsetIsDeliveredWhole() throws CorruptObjectException {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.PACKED);
+    List<ByteString> bodies = scripted.enqueueMessages(nCopies(10, ""));
+
+    rewriteRuns(
+        scripted,
+        run -> {
+          ByteString data = run.getPayload().getData();
+          ByteString consumed = data.substring(0, data.size() / bodies.size());
+          return run.toBuilder()
+              .setPayload(Payloads.createInline(consumed.concat(data)))
+              .setRun(run.getRun().toBuilder().setOffset(consumed.size()))
+              .build();
+        });
+
+    assertThat(consumeMessages(scripted, 10)).isEqualTo(bodies);
+  }
+
+  @Test
+  void followUpsInTransitReachADeletedQueue() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.PACKED);
+    scripted.clients.createCall(ConfigureQueueRequest.newBuilder().setQueue("new")).awaitSuccess();
+    scripted.clients.createCall(DeleteQueueRequest.newBuilder().setQueue("new")).awaitSuccess();
+    scripted.scheduler.runForMillis(30_000);
+    scripted.enqueueMessage("key");
+    Delivery task = scripted.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    String catalogName = ObjectNames.getRootName(RootId.CATALOG);
+    scripted.cluster.setStoreRequestFilter(
+        (_, request) -> !request.isWrite() || !request.names().contains(catalogName));
+    ByteString body = scripted.clients.createPayload(100);
+    scripted.createComplete(task, "new", body).awaitSuccess();
+    scripted.scheduler.runForMillis(2_000);
+    scripted.cluster.killAllServers();
+    scripted.cluster.setStoreRequestFilter((_, _) -> true);
+
+    StoppedBucket.convertBucket(scripted, 0);
+
+    Response listing = scripted.clients.createCall(ListQueuesRequest.newBuilder()).awaitSuccess();
+    assertThat(listing.getListQueues().getQueuesList())
+        .extracting(QueueDescription::getQueue)
+        .contains("new");
+    assertThat(scripted.dequeueMessages(newDequeue("new")))
+        .extracting(Delivery::getBody)
+        .containsExactly(body);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OBJECTS, 8", "PACKED, 0", "PACKED, 8"})
+  void retryAtAClosedPartitionIsNotAppliedAgain(Layout layout, int shardCount) {
+    ScriptedCluster scripted = new ScriptedCluster(layout);
+    scripted.configureQueue(QueueSettings.newBuilder().setPartitions(4));
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(3);
+    enqueue.addMessages(scripted.createMessage(""));
+    List<String> requestIds = new ArrayList<>();
+    scripted.clients.getIdGenerator().generateId(requestIds::add, _ -> {});
+    scripted.measureMillisUntil(() -> !requestIds.isEmpty());
+    Request request =
+        Request.newBuilder().setEnqueue(enqueue.setRequestId(requestIds.getFirst())).build();
+    assertThat(sendUnrecorded(scripted, request).hasEnqueue()).isTrue();
+    var delete = DeleteQueueRequest.newBuilder().setQueue(QUEUE);
+    Response deletion =
+        sendUnrecorded(scripted, Request.newBuilder().setDeleteQueue(delete).build());
+    assertThat(deletion.getDeleteQueue().getMessageCount()).isOne();
+    scripted.scheduler.runForMillis(30_000);
+
+    StoppedBucket.convertBucket(scripted, shardCount);
+
+    assertThat(sendUnrecorded(scripted, request).getFailure().getCode())
+        .isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+  }
+
+  private static Response sendUnrecorded(ScriptedCluster scripted, Request request) {
+    List<Response> responses = new ArrayList<>();
+    new ClientConnection(
+            scripted.scheduler,
+            scripted.cluster,
+            request,
+            false,
+            false,
+            (response, _) -> responses.add(response))
+        .sendRequest("unrecorded", Network.Traffic.OTHER);
+    scripted.measureMillisUntil(() -> !responses.isEmpty());
+    return responses.getFirst();
+  }
+
+  /** Changes the bucket's only run, which must be inline. */
+  private static void rewriteRuns(ScriptedCluster scripted, UnaryOperator<Entry> change)
+      throws CorruptObjectException {
+    AtomicInteger runCount = new AtomicInteger();
+    scripted.rewriteRoots(
+        version -> {
+          StoredTree.Builder tree = version.getPagedBuilder();
+          for (int index = 0; index < tree.getRowsCount(); index++) {
+            ByteString row = tree.getRows(index);
+            int keyEnd = Character.BYTES + row.asReadOnlyByteBuffer().getChar();
+            Entry entry = Envelope.parseVerified(row.substring(keyEnd), Entry.parser());
+            if (entry.hasRun()) {
+              runCount.incrementAndGet();
+              tree.setRows(
+                  index, row.substring(0, keyEnd).concat(change.apply(entry).toByteString()));
+            }
+          }
+        });
+    assertThat(runCount).hasValue(1);
+  }
+
+  /** Takes one message in each call, and returns the bodies. */
+  private static List<ByteString> consumeMessages(ScriptedCluster scripted, int count) {
+    List<ByteString> bodies = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      List<Delivery> deliveries = scripted.dequeueMessages(newDequeue(QUEUE));
+      bodies.addAll(Lists.transform(deliveries, Delivery::getBody));
+      scripted.createAck(QUEUE, deliveries).awaitSuccess();
+    }
+    return bodies;
+  }
+}
