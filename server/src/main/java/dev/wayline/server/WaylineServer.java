@@ -134,8 +134,12 @@ final class WaylineServer {
       var _ = serverChannel.close();
     }
     waitUntilDrained(stopwatch);
-    gateways.forEach((eventLoop, gateway) -> eventLoop.execute(gateway::finishDrain));
+    finishDrain();
     grpcApi.awaitClosedConnections(CLOSE_TIMEOUT);
+  }
+
+  void finishDrain() {
+    gateways.forEach((eventLoop, gateway) -> eventLoop.execute(gateway::finishDrain));
   }
 
   private void waitUntilDrained(Stopwatch stopwatch) throws InterruptedException {

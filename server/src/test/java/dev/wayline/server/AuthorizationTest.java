@@ -232,23 +232,25 @@ class AuthorizationTest {
 
   @Test
   void queueListAndItsPageTokenOmitNamesOutOfScope() throws Exception {
-    NavigableSet<String> names = new TreeSet<>(List.of("a", "b", "queue-a", "y", "z"));
+    NavigableSet<String> names = new TreeSet<>(List.of("a", "b", "queue-a", "queue-b", "y", "z"));
     server.node.responder =
         request -> {
-          String name = names.higher(request.getListQueues().getPageToken());
+          // As in the catalog, a page token is the first name of its page.
+          String name = names.ceiling(request.getListQueues().getPageToken());
           ListQueuesResponse.Builder page =
-              ListQueuesResponse.newBuilder().setNextPageToken(name.equals("z") ? "" : name);
+              ListQueuesResponse.newBuilder()
+                  .setNextPageToken(name.equals("z") ? "" : names.higher(name));
           return Response.newBuilder()
               .setListQueues(page.addQueues(QueueDescription.newBuilder().setQueue(name)))
               .build();
         };
     assertThat(server.callHttp("GET /v1/queues", "", formatHeader("read")).getText())
-        .isEqualTo("{\"queues\":[{\"queue\":\"queue-a\"}],\"next_page_token\":\"queue-a\"}\n");
+        .isEqualTo("{\"queues\":[{\"queue\":\"queue-a\"}],\"next_page_token\":\"queue-b\"}\n");
     assertThat(
             server
-                .callHttp("GET /v1/queues?page_token=queue-a", "", formatHeader("read"))
+                .callHttp("GET /v1/queues?page_token=queue-b", "", formatHeader("read"))
                 .getText())
-        .isEqualTo("{\"queues\":[],\"next_page_token\":\"\"}\n");
+        .isEqualTo("{\"queues\":[{\"queue\":\"queue-b\"}],\"next_page_token\":\"\"}\n");
   }
 
   @Test

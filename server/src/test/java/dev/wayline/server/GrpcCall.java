@@ -31,7 +31,11 @@ final class GrpcCall<I, O> extends ClientCall.Listener<O> {
   }
 
   GrpcCall(Channel channel, MethodDescriptor<I, O> method, Metadata headers) {
-    stream = channel.newCall(method, CallOptions.DEFAULT);
+    this(channel, method, headers, CallOptions.DEFAULT);
+  }
+
+  GrpcCall(Channel channel, MethodDescriptor<I, O> method, Metadata headers, CallOptions options) {
+    stream = channel.newCall(method, options);
     stream.start(this, headers);
   }
 

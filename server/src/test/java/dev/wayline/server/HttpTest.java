@@ -198,6 +198,44 @@ class HttpTest {
   }
 
   @Test
+  void answersEveryRequestOfADeepPipeline() throws Exception {
+    // The later requests are decoded while the first one's response is still being sent.
+    node.states.put("k", createRandomBytes(20 << 20));
+    http.sendText(
+        "GET /v1/state?key=k HTTP/1.1\r\n\r\n"
+            + "GET /v1/leases?key=k HTTP/1.1\r\n\r\n".repeat(1_000));
+    for (int index = 0; index <= 1_000; index++) {
+      assertThat(http.readReply().status()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT /v1/state?key=k&token=1, Content-Range: bytes 6-9/10",
+    "PUT /v1/state?key=k&token=1, Content-Encoding: gzip",
+    "PUT /v1/state?key=k&token=1, If-Match: 7",
+    "PUT /v1/state?key=k&token=1, If-None-Match: *",
+    "DELETE /v1/state?key=k&token=1, If-Match: 7",
+    "DELETE /v1/queues/q, 'If-Unmodified-Since: Thu, 01 Jan 2026 00:00:00 GMT'"
+  })
+  void refusesAHeaderThatWouldChangeAMutation(String methodAndUri, String header) throws Exception {
+    Reply reply = server.callHttp(methodAndUri, "{}", header);
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.getText()).containsIgnoringCase(header.substring(0, header.indexOf(':')));
+    assertThat(node.requests).isEmpty();
+  }
+
+  @Test
+  void refusesAStateWithATransferCodingBesidesChunked() throws Exception {
+    http.sendHeaders("PUT /v1/state?key=k&token=1", "Transfer-Encoding: gzip, chunked");
+    http.sendText("2\r\nab\r\n0\r\n\r\n");
+
+    assertThat(http.readReply().status()).isEqualTo(400);
+    assertThat(node.states).isEmpty();
+  }
+
+  @Test
   void convertsLargeBodies() throws Exception {
     node.responder =
         request ->

@@ -13,6 +13,7 @@ import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestBatch;
@@ -21,10 +22,18 @@ import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.TransferMemory;
+import io.grpc.CallOptions;
+import io.grpc.Metadata;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -172,6 +181,51 @@ class MemoryTest {
     assertThat(http.readReply().status()).isEqualTo(200);
     http.sendHeaders("GET /v1/state?key=k");
     assertThat(http.readReply().body().size()).isEqualTo(50 << 20);
+  }
+
+  @Test
+  void healthChecksTakeNoMemoryFromOtherCalls() throws Exception {
+    try (RawHttp2 client = new RawHttp2(server.port)) {
+      Http2Headers headers =
+          new DefaultHttp2Headers()
+              .method("POST")
+              .scheme("http")
+              .path("/grpc.health.v1.Health/Check")
+              .add("content-type", "application/grpc")
+              .add("grpc-encoding", "gzip");
+      for (int announcedBytes : new int[] {8 << 20, 1_000, 0}) {
+        ByteBuf prefix = Unpooled.buffer().writeByte(1).writeInt(announcedBytes);
+        int streamId = client.openStream(headers);
+        if (announcedBytes > 0) {
+          client.writeFrame(Http2FrameTypes.DATA, 0, streamId, prefix);
+        }
+      }
+      var _ = client.countDataBytes();
+
+      assertThat(server.memory.requests().getUsedBytes()).isZero();
+      assertThat(server.getReservedBytes()).isLessThan(10_000);
+    }
+  }
+
+  @Test
+  void inflatedUploadThatOutrunsTheStoreIsRefused() throws Exception {
+    server.node.uploadCapacity = new CompletableFuture<>();
+    var channel = server.openChannel();
+    clients.add(channel::shutdownNow);
+    var upload =
+        new GrpcCall<>(
+            channel,
+            WaylineGrpc.getPutStateMethod(),
+            new Metadata(),
+            CallOptions.DEFAULT.withCompression("gzip"));
+    PutStateRequest.Builder part =
+        PutStateRequest.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
+    upload.stream.sendMessage(part.clone().setKey("k").setToken(1).setSize(1 << 30).build());
+    for (long size = 0; size < server.memory.requests().getCapacityBytes(); size += 1 << 20) {
+      upload.stream.sendMessage(part.build());
+    }
+
+    assertThat(upload.awaitFailure().getCode()).isEqualTo(FailureCode.OVERLOADED);
   }
 
   private RawHttp openHttp() throws IOException {

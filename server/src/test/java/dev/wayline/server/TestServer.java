@@ -123,6 +123,7 @@ final class TestServer implements AutoCloseable {
 
   long getReservedBytes() {
     return memory.requests().getUsedBytes()
+        + memory.healthChecks().getUsedBytes()
         + memory.responses().getUsedBytes()
         + memory.downloads().getUsedBytes();
   }

@@ -54,6 +54,10 @@ public final class Membership {
   private View view = View.EMPTY;
   private @Nullable Outage outage;
   private Phase phase = Phase.REGISTERING;
+
+  /** Whether this server, which has left, commits its own open calls while no other owns roots. */
+  private boolean isFallbackOwner;
+
   private long viewNumber;
   private long ownersDigest;
   private long tickCount;
@@ -134,7 +138,9 @@ public final class Membership {
     loop.schedule(TICK_MILLIS, this::runTick);
   }
 
-  public void leaveCluster(Runnable onLeft) {
+  /** Unless {@code isShutdown}, the server must not use the bucket any more. */
+  public void leaveCluster(boolean isShutdown, Runnable onLeft) {
+    isFallbackOwner = isShutdown && phase == Phase.SERVING;
     phase = phase == Phase.SERVING ? Phase.LEAVING : Phase.LEFT;
     heartbeats.sendHeartbeats(/* hasChanged= */ true);
     clockRecorder.saveReadings();
@@ -167,8 +173,11 @@ public final class Membership {
     advancePhase();
     if (phase != Phase.REGISTERING && phase != Phase.DISCOVERING) {
       absence.countTick();
+      // A fallback owner has closed its port, so holders cannot renew, and no lease may expire.
+      boolean isUnavailable =
+          absence.isAwaitingPeers() || (phase == Phase.LEFT && view.isOwning(address));
       outages.recordStoreSilence(
-          Math.max(storeMonitor.getSilentMillis(), absence.isAwaitingPeers() ? TICK_MILLIS : 0));
+          Math.max(storeMonitor.getSilentMillis(), isUnavailable ? TICK_MILLIS : 0));
     }
     detectStall();
     latencyMonitor.takeSample(peers);
@@ -280,6 +289,9 @@ public final class Membership {
         processIds.put(peer.address, peer.heartbeat.getProcessId());
       }
       peer.findRoute(peers).ifPresent(owners::add);
+    }
+    if (owners.isEmpty() && isFallbackOwner && absence.canOwn()) {
+      owners.add(new Owner(address, address, shares.getShare(), loopCount));
     }
     owners.sort(Comparator.comparing(Owner::address));
     View newView =

@@ -114,9 +114,7 @@ final class LoopService implements Service {
           Response.newBuilder().setGetRoutingTable(handlers.router.buildRoutingTable()).build());
     } else if (request.hasGetClusterStatus()) {
       handlers.status.getClusterStatus(
-          request.getGetClusterStatus(),
-          request.getTimeoutMs(),
-          status -> callback.accept(Response.newBuilder().setGetClusterStatus(status).build()));
+          request.getGetClusterStatus(), request.getTimeoutMs(), callback);
     } else {
       return scheduleRequest(handlers, request, arrivalMillis, callback);
     }

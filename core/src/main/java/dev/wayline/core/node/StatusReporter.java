@@ -1,8 +1,12 @@
 package dev.wayline.core.node;
 
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.ClusterStatus;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.metrics.StatusHistory;
@@ -24,6 +28,9 @@ import java.util.function.Supplier;
 final class StatusReporter {
   private static final int PEER_TIMEOUT_MILLIS = 2000;
 
+  /** Each of these calls holds a copy of every peer's status. */
+  private static final int MAX_CLUSTER_QUERY_COUNT = 16;
+
   /** Classes that are not in a jar have no version. */
   private static final String VERSION =
       Objects.requireNonNullElse(StatusReporter.class.getPackage().getImplementationVersion(), "");
@@ -35,6 +42,8 @@ final class StatusReporter {
   private final Supplier<ServerStatus> health;
   private final StatusHistory history;
   private final long startMillis;
+  private final SharedQuery<ServerStatus> serverQuery = new SharedQuery<>(this::queryLoops);
+  private int clusterQueryCount;
 
   /** {@code health} supplies the fields of the status that the control loop measures. */
   StatusReporter(
@@ -54,9 +63,16 @@ final class StatusReporter {
   }
 
   void getClusterStatus(
-      GetClusterStatusRequest request,
-      int requestedTimeoutMillis,
-      Consumer<ClusterStatus> callback) {
+      GetClusterStatusRequest request, int requestedTimeoutMillis, Consumer<Response> callback) {
+    int queryCount = request.getLocalOnly() ? 0 : 1;
+    if (clusterQueryCount + queryCount > MAX_CLUSTER_QUERY_COUNT) {
+      Failure failure =
+          Failures.create(
+              FailureCode.OVERLOADED, "Too many cluster status calls are in progress; retry");
+      callback.accept(Response.newBuilder().setFailure(failure).build());
+      return;
+    }
+    clusterQueryCount += queryCount;
     int timeoutMillis =
         requestedTimeoutMillis > 0
             ? Math.min(requestedTimeoutMillis, PEER_TIMEOUT_MILLIS)
@@ -76,16 +92,27 @@ final class StatusReporter {
             queryPeer(address, request, timeoutMillis, onStatus);
           }
         },
-        servers ->
-            callback.accept(
-                ClusterStatus.newBuilder()
-                    .setLayout(storage.config().layout().toString())
-                    .addAllServers(servers)
-                    .build()),
+        servers -> {
+          clusterQueryCount -= queryCount;
+          ClusterStatus.Builder status =
+              ClusterStatus.newBuilder()
+                  .setLayout(storage.config().layout().toString())
+                  .addAllServers(servers);
+          callback.accept(Response.newBuilder().setGetClusterStatus(status).build());
+        },
         _ -> {});
   }
 
   void getServerStatus(GetClusterStatusRequest request, Consumer<ServerStatus> callback) {
+    serverQuery.getResult(
+        status ->
+            callback.accept(
+                request.getIncludeHistory()
+                    ? status.toBuilder().addAllHistory(history.getSamples()).build()
+                    : status));
+  }
+
+  private void queryLoops(Consumer<ServerStatus> callback) {
     Join.<Router, ServerStatus>runAll(
         allRouters,
         (other, onStatus, _) ->
@@ -96,11 +123,7 @@ final class StatusReporter {
                       ServerStatus status = other.getHost().getStatus();
                       storage.loop().execute(() -> onStatus.accept(status));
                     }),
-        loops ->
-            callback.accept(
-                mergeLoops(loops)
-                    .addAllHistory(request.getIncludeHistory() ? history.getSamples() : List.of())
-                    .build()),
+        loops -> callback.accept(mergeLoops(loops).build()),
         _ -> {});
   }
 

@@ -194,13 +194,18 @@ public final class WaylineNode implements Node {
 
   @Override
   public void leaveCluster(Runnable onDone) {
+    leaveCluster(/* isShutdown= */ true, onDone);
+  }
+
+  private void leaveCluster(boolean isShutdown, Runnable onDone) {
     isLeaving = true;
     controlLoop.execute(
         () -> {
           if (membership == null) {
             onDone.run();
           } else {
-            membership.leaveCluster(() -> controlLoop.schedule(LEAVE_DELAY_MILLIS, onDone));
+            membership.leaveCluster(
+                isShutdown, () -> controlLoop.schedule(LEAVE_DELAY_MILLIS, onDone));
           }
         });
   }
@@ -213,7 +218,7 @@ public final class WaylineNode implements Node {
           .loop()
           .execute(() -> service.refuseCalls(RollbackDetector.ALARM_MESSAGE));
     }
-    leaveCluster(() -> {});
+    leaveCluster(/* isShutdown= */ false, () -> {});
   }
 
   public Counters getCounters() {
@@ -293,7 +298,7 @@ public final class WaylineNode implements Node {
 
               @Override
               public void onRefused(String reason) {
-                leaveCluster(() -> onRefused.accept(reason));
+                leaveCluster(/* isShutdown= */ false, () -> onRefused.accept(reason));
               }
             });
     services.getLast().setHeartbeatHandler(membership::answerHeartbeat);

@@ -6,6 +6,7 @@ package dev.wayline.core.port;
  *
  * @param requests requests from their first byte until their response, and uploads' chunks
  * @param requestTenants each queue's and each connection's part of {@code requests}
+ * @param healthChecks gRPC health checks, which need no credentials
  * @param responses responses that their clients have not read yet, outside the heap
  * @param downloads the one unsent slice of each streamed read, outside the heap
  * @param chunkCacheBytes the chunks that all readers share
@@ -13,6 +14,7 @@ package dev.wayline.core.port;
 public record TransferMemory(
     MemoryPool requests,
     TenantUsage requestTenants,
+    MemoryPool healthChecks,
     MemoryPool responses,
     MemoryPool downloads,
     long chunkCacheBytes) {
@@ -29,6 +31,7 @@ public record TransferMemory(
     return new TransferMemory(
         new MemoryPool(heapBytes / 8),
         new TenantUsage(heapBytes / 8),
+        new MemoryPool(heapBytes / 64),
         new MemoryPool(heapBytes / 8),
         new MemoryPool(heapBytes / 8),
         heapBytes / 13);

@@ -104,7 +104,11 @@ public final class Gateway {
   }
 
   public RequestMemory openRequestMemory(boolean isUrgent) {
-    return new RequestMemory(memory, isUrgent);
+    return new RequestMemory(memory.requests(), memory.requestTenants(), isUrgent);
+  }
+
+  public RequestMemory openHealthCheckMemory() {
+    return new RequestMemory(memory.healthChecks(), memory.requestTenants(), true);
   }
 
   /** {@code onStall} must discard the unsent responses. */

@@ -47,9 +47,9 @@ public final class RequestMemory {
 
   private long[] tenantHashes = NO_TENANTS;
 
-  RequestMemory(TransferMemory memory, boolean isUrgent) {
-    this.pool = memory.requests();
-    this.tenants = memory.requestTenants();
+  RequestMemory(MemoryPool pool, TenantUsage tenants, boolean isUrgent) {
+    this.pool = pool;
+    this.tenants = tenants;
     this.reservation = pool.openReservation();
     this.isUrgent = isUrgent;
     this.maxCountedBytes = pool.getCapacityBytes() * 2 / 3;
@@ -79,6 +79,20 @@ public final class RequestMemory {
           FailureCode.OVERLOADED,
           "Other requests are using all of this server's request memory. Retry later.");
     }
+  }
+
+  /**
+   * As {@link #reserveParsed}, for the messages of one upload. Flow control counts their compressed
+   * bytes, so it does not bound them.
+   */
+  public void reserveQueued(long byteCount, int messageCount) throws RefusedException {
+    if (byteCount > maxCountedBytes + Limits.MAX_FRAME_BYTES) {
+      throw new RefusedException(
+          FailureCode.OVERLOADED,
+          "The upload inflates faster than the store takes it, and %d bytes are waiting. Send it without compression."
+              .formatted(byteCount));
+    }
+    reserveParsed(byteCount, messageCount);
   }
 
   /** Refuses a fully reserved request whose queue or connection has used up its share. */

@@ -62,16 +62,15 @@ final class ResultFilter implements Consumer<Response> {
     }
   }
 
-  /** A page token reveals the page's last name, so a result ends only at a visible one. */
+  /** A page token is the next page's first name, so a result ends only before a visible one. */
   private void acceptPage(ListQueuesResponse page) {
-    boolean lastIsVisible = false;
     for (QueueDescription queue : page.getQueuesList()) {
-      lastIsVisible = caller.coversQueue(queue.getQueue());
-      if (lastIsVisible) {
+      if (caller.coversQueue(queue.getQueue())) {
         visibleQueues.addQueues(queue);
       }
     }
-    if (lastIsVisible || page.getNextPageToken().isEmpty()) {
+    if ((visibleQueues.getQueuesCount() > 0 && caller.coversQueue(page.getNextPageToken()))
+        || page.getNextPageToken().isEmpty()) {
       visibleQueues.setNextPageToken(page.getNextPageToken());
       callback.accept(Response.newBuilder().setListQueues(visibleQueues).build());
       return;

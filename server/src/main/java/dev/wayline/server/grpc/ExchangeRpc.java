@@ -31,24 +31,29 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
 
   private final GrpcStream stream;
   private final Gateway gateway;
-  private final Caller caller;
+  private final GrpcApi.Credentials credentials;
   private final BatchDecoder decoder;
   private final Map<Long, Cancellable> waitingCalls = new HashMap<>();
   private ResponseBatch.@Nullable Builder batch;
+
+  /** The caller of the present batch, once its first call has been authenticated. */
+  private @Nullable Caller batchCaller;
+
   private int batchBytes;
   private int openCallCount;
   private boolean isFlushScheduled;
   private boolean hasInputEnded;
 
-  ExchangeRpc(GrpcStream stream, Caller caller) {
+  ExchangeRpc(GrpcStream stream, GrpcApi.Credentials credentials) {
     this.stream = stream;
     this.gateway = stream.gateway;
-    this.caller = caller;
+    this.credentials = credentials;
     this.decoder = new BatchDecoder(gateway, this);
   }
 
   @Override
   public void onMessageStart(int byteCount) {
+    batchCaller = null;
     decoder.startBatch(byteCount);
   }
 
@@ -69,6 +74,35 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
 
   @Override
   public void onRequest(Request request, RequestMemory memory) {
+    try {
+      stream.connection.checkNotDrained();
+      startCall(authenticateBatch(), request, memory);
+    } catch (RefusedException exception) {
+      memory.release();
+      onRefusal(request.getCallId(), exception.getFailure());
+    }
+  }
+
+  /**
+   * A client may have the token that replaced this stream's, and sends it when it reconnects. So
+   * the failure is transient, and only a new stream gets {@code UNAUTHENTICATED}.
+   */
+  private Caller authenticateBatch() throws RefusedException {
+    if (batchCaller == null) {
+      try {
+        batchCaller = credentials.authenticateCaller();
+      } catch (RefusedException exception) {
+        stream.connection.client.retire();
+        onInputEnd();
+        throw new RefusedException(
+            FailureCode.UNAVAILABLE,
+            "This stream's bearer token has been removed. Open another stream.");
+      }
+    }
+    return batchCaller;
+  }
+
+  private void startCall(Caller caller, Request request, RequestMemory memory) {
     long callId = request.getCallId();
     boolean isWaiting = Gateway.getWaitMillis(request) > 0;
     if (openCallCount == MAX_OPEN_CALL_COUNT || stream.hasEnded()) {

@@ -37,6 +37,11 @@ public final class GrpcApi {
   private final BooleanSupplier readiness;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
+  /** The credentials of one stream, which a changed token file can invalidate. */
+  interface Credentials {
+    Caller authenticateCaller() throws RefusedException;
+  }
+
   public GrpcApi(Authenticator authenticator, Metrics metrics, BooleanSupplier readiness) {
     this.authenticator = authenticator;
     this.metrics = metrics;
@@ -60,7 +65,7 @@ public final class GrpcApi {
       return;
     }
     try {
-      stream.reserveMemory();
+      stream.connection.checkNotDrained();
       stream.setHandler(createHandler(stream, headers));
       if (stream.connection.isDraining()) {
         stream.getHandler().onDrainStarted();
@@ -74,16 +79,19 @@ public final class GrpcApi {
   private RpcHandler createHandler(GrpcStream stream, Http2Headers headers)
       throws RefusedException {
     String path = String.valueOf(headers.path());
-    if (HealthRpc.PATHS.contains(path)) {
+    if (stream.isHealthCheck) {
+      stream.reserveMemory();
       return new HealthRpc(stream, path, readiness);
     }
     ClientConnection connection = stream.connection.client;
-    Caller caller =
-        new Caller(
-            authenticator.authenticateCaller(
-                Objects.toString(headers.get(HttpHeaderNames.AUTHORIZATION), null),
-                stream.connection.hasCertificate),
-            connection);
+    String authorization = Objects.toString(headers.get(HttpHeaderNames.AUTHORIZATION), null);
+    Credentials credentials =
+        () ->
+            new Caller(
+                authenticator.authenticateCaller(authorization, stream.connection.hasCertificate),
+                connection);
+    Caller caller = credentials.authenticateCaller();
+    stream.reserveMemory();
     Operation operation = OPERATIONS_BY_PATH.get(path);
     if (operation != null) {
       if (operation.rpc().isClientStreaming()) {
@@ -95,7 +103,7 @@ public final class GrpcApi {
     }
     if (path.equals(SERVICE_PATH + "Exchange")) {
       stream.connection.recordExchange();
-      return new ExchangeRpc(stream, caller);
+      return new ExchangeRpc(stream, credentials);
     }
     if (ReflectionRpc.PATHS.contains(path)) {
       return new ReflectionRpc(stream);

@@ -1,9 +1,11 @@
 package dev.wayline.server.grpc;
 
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.server.connection.ClientConnection;
 import dev.wayline.server.gateway.DrainListener;
 import dev.wayline.server.gateway.Gateway;
+import dev.wayline.server.security.RefusedException;
 import dev.wayline.server.security.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -59,6 +61,7 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
   private Cancellable retirementTimer = Cancellable.NONE;
   private boolean isFlushScheduled;
   private boolean isDraining;
+  private boolean isDrained;
   private boolean hasExchange;
 
   GrpcConnection(GrpcApi api, ClientConnection client, Gateway gateway) {
@@ -124,6 +127,14 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
 
   boolean isDraining() {
     return isDraining;
+  }
+
+  /** Refuses a new call after the drain, because overlapping calls would keep the socket open. */
+  void checkNotDrained() throws RefusedException {
+    if (isDrained) {
+      throw new RefusedException(
+          FailureCode.UNAVAILABLE, "This connection has drained. Open another connection.");
+    }
   }
 
   /** Returns a response's headers. A shedding server may also send GOAWAY. */
@@ -210,7 +221,8 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
       boolean endOfStream) {
     GrpcStream stream = streams.get(streamId);
     if (stream == null) {
-      stream = new GrpcStream(this, streamId);
+      stream =
+          new GrpcStream(this, streamId, HealthRpc.PATHS.contains(String.valueOf(headers.path())));
       streams.put(streamId, stream);
       api.startRpc(stream, headers);
     }
@@ -250,6 +262,7 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
 
   @Override
   public void onDrainFinished() {
+    isDrained = true;
     List.copyOf(streams.values()).forEach(stream -> stream.getHandler().onDrainFinished());
     // Netty closes the socket once the last stream has ended.
     var _ = client.getChannel().close();

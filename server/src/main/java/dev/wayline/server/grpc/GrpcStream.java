@@ -3,6 +3,7 @@ package dev.wayline.server.grpc;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.MessageLite;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
@@ -36,6 +37,7 @@ final class GrpcStream {
   final GrpcConnection connection;
   final Gateway gateway;
   final SendBuffer sendBuffer;
+  final boolean isHealthCheck;
   private final ChannelHandlerContext context;
   private final int streamId;
   private final RequestMemory ownMemory;
@@ -55,15 +57,23 @@ final class GrpcStream {
     void writeTo(CodedOutputStream output) throws IOException;
   }
 
-  GrpcStream(GrpcConnection connection, int streamId) {
+  GrpcStream(GrpcConnection connection, int streamId, boolean isHealthCheck) {
     this.connection = connection;
     this.gateway = connection.gateway;
     this.context = connection.context;
     this.streamId = streamId;
-    this.ownMemory = gateway.openRequestMemory(true);
-    this.deframer = new MessageDeframer(gateway.openRequestMemory(true));
+    this.isHealthCheck = isHealthCheck;
+    this.ownMemory = openMemory(true);
+    this.deframer =
+        new MessageDeframer(
+            openMemory(true), isHealthCheck ? HealthRpc.MAX_REQUEST_BYTES : Limits.MAX_FRAME_BYTES);
     this.sendBuffer = gateway.createSendBuffer(this::discardOutput);
     this.inputTimer = gateway.createStallTimer(this::sendFailure);
+  }
+
+  /** A caller without credentials must take no memory from those with them. */
+  RequestMemory openMemory(boolean isUrgent) {
+    return isHealthCheck ? gateway.openHealthCheckMemory() : gateway.openRequestMemory(isUrgent);
   }
 
   /** Reserves the memory of the stream's own objects. */

@@ -1,11 +1,9 @@
 package dev.wayline.server.grpc;
 
 import com.google.common.collect.ImmutableSet;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.server.gateway.RequestMemory;
-import dev.wayline.server.security.RefusedException;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse;
@@ -19,7 +17,7 @@ final class HealthRpc extends SingleRequestHandler<HealthCheckRequest> {
       ImmutableSet.of("/grpc.health.v1.Health/Check", WATCH_PATH);
 
   private static final long WATCH_INTERVAL_MILLIS = 250;
-  private static final int MAX_REQUEST_BYTES = 1024;
+  static final int MAX_REQUEST_BYTES = 1024;
 
   private final boolean isWatch;
   private final BooleanSupplier readiness;
@@ -29,15 +27,6 @@ final class HealthRpc extends SingleRequestHandler<HealthCheckRequest> {
     super(stream, HealthCheckRequest.getDefaultInstance(), true);
     this.isWatch = path.equals(WATCH_PATH);
     this.readiness = readiness;
-  }
-
-  @Override
-  public void onMessageStart(int byteCount) throws RefusedException {
-    if (byteCount > MAX_REQUEST_BYTES) {
-      throw new RefusedException(
-          FailureCode.TOO_LARGE, "A health check has at most " + MAX_REQUEST_BYTES + " bytes.");
-    }
-    super.onMessageStart(byteCount);
   }
 
   @Override

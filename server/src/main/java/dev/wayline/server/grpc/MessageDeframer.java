@@ -1,6 +1,5 @@
 package dev.wayline.server.grpc;
 
-import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
@@ -19,13 +18,15 @@ final class MessageDeframer {
   static final int HEADER_BYTES = 5;
 
   private final RequestMemory compressionMemory;
+  private final int maxMessageBytes;
   private long header;
   private int headerByteCount;
   private int remainingBytes;
   private @Nullable ByteBuf compressedMessage;
 
-  MessageDeframer(RequestMemory compressionMemory) {
+  MessageDeframer(RequestMemory compressionMemory, int maxMessageBytes) {
     this.compressionMemory = compressionMemory;
+    this.maxMessageBytes = maxMessageBytes;
   }
 
   boolean isInsideMessage() {
@@ -94,12 +95,11 @@ final class MessageDeframer {
     }
   }
 
-  private static int checkLength(long byteCount) throws RefusedException {
-    if (byteCount > Limits.MAX_FRAME_BYTES) {
+  private int checkLength(long byteCount) throws RefusedException {
+    if (byteCount > maxMessageBytes) {
       throw new RefusedException(
           FailureCode.TOO_LARGE,
-          "The message has %d bytes, and the limit is %d."
-              .formatted(byteCount, Limits.MAX_FRAME_BYTES));
+          "The message has %d bytes, and the limit is %d.".formatted(byteCount, maxMessageBytes));
     }
     return (int) byteCount;
   }

@@ -20,7 +20,7 @@ abstract class MessageHandler<T extends Message> implements RpcHandler {
     this.stream = stream;
     this.prototype = prototype;
     this.isUrgent = isUrgent;
-    this.memory = stream.gateway.openRequestMemory(isUrgent);
+    this.memory = stream.openMemory(isUrgent);
   }
 
   /** Must release {@code messageMemory} once it is done with the message, unless it throws. */
@@ -41,7 +41,7 @@ abstract class MessageHandler<T extends Message> implements RpcHandler {
     T message = requireNonNull(buffer).parseMessage(prototype);
     buffer = null;
     onMessage(message, memory);
-    memory = stream.gateway.openRequestMemory(isUrgent);
+    memory = stream.openMemory(isUrgent);
   }
 
   @Override

@@ -41,7 +41,7 @@ final class UploadRpc extends MessageHandler<PutStateRequest> {
   void onMessage(PutStateRequest message, RequestMemory memory) throws RefusedException {
     memory.release();
     queuedBytes += message.getData().size();
-    queueMemory.reserveParsed(queuedBytes, parts.size());
+    queueMemory.reserveQueued(queuedBytes, parts.size());
     if (upload == null) {
       upload =
           stream.gateway.openUpload(

@@ -49,7 +49,8 @@ public final class HttpApi {
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(DECODER_CONFIG),
+            // HttpConnection bounds the pipelined requests, by pausing where the codec would close.
+            new HttpServerCodec(DECODER_CONFIG, /* maxPipelineDepth= */ Integer.MAX_VALUE),
             new HttpConnection(
                 connection, gateway, call -> handleCall(call, connection, hasCertificate)));
   }
@@ -83,6 +84,7 @@ public final class HttpApi {
   private void startOperation(HttpCall call, RequestTarget target, Caller caller)
       throws RefusedException {
     Operation operation = Routes.findOperation(call.getRequest().method(), target.path());
+    UnsupportedHeaders.checkRequest(call.getRequest().headers(), operation);
     if (operation.rpc().isClientStreaming()) {
       StateTransfer.startUpload(call, caller, target);
     } else if (operation.rpc().isServerStreaming()) {
