@@ -12,6 +12,7 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
@@ -34,9 +35,11 @@ public final class CatalogMachine implements StateMachine {
   private static final int SCAN_BYTES = 128 << 10;
 
   private final Root root;
+  private final QueueAnnouncer announcer;
 
-  public CatalogMachine(Root root) {
+  public CatalogMachine(Root root, CommandSender sender) {
     this.root = root;
+    announcer = new QueueAnnouncer(root, sender);
   }
 
   /** Stores {@code queue} in place of {@code previous}, whose version is 0 if there was none. */
@@ -83,6 +86,11 @@ public final class CatalogMachine implements StateMachine {
     }
   }
 
+  @Override
+  public boolean hasBackgroundWork() {
+    return announcer.isRunning();
+  }
+
   private void runRules(QueueEntry queue, Call call) {
     Command command = call.getCommand();
     boolean isNew = command.hasRequest() ? root.getDeduplicator().isNew(call) : call.isLive();
@@ -99,6 +107,10 @@ public final class CatalogMachine implements StateMachine {
         () -> {
           if (next.getVersion() != queue.getVersion()) {
             replaceQueue(root, queue, next);
+            announcer.recordChange(
+                toRowKey(RowKind.QUEUE, next.getName()),
+                next,
+                command.hasConfigureQueue() || command.hasDeleteQueue());
           }
           return result;
         };
@@ -107,12 +119,14 @@ public final class CatalogMachine implements StateMachine {
     if (outcome == null) {
       return;
     }
-    root.confirmReply(
-        call,
+    Reply.Builder reply =
         Outcomes.isRefusal(outcome) || (command.hasFindQueue() && next.getDeleted())
             ? Outcomes.createFailureReply(
                 FailureCode.NOT_FOUND, "The " + call.describeSubject() + " does not exist")
-            : Reply.newBuilder().setOutcome(outcome).addQueues(next).build());
+                .toBuilder()
+            : Reply.newBuilder().setOutcome(outcome);
+    // The partitions of a deleted queue can still have messages, so its entry is returned too.
+    root.confirmReply(call, (Outcomes.isRefusal(outcome) ? reply : reply.addQueues(next)).build());
   }
 
   private void listQueues(Call call, RowKind kind, ListQueuesRequest request) {

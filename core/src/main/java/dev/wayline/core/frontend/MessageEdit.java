@@ -66,6 +66,10 @@ final class MessageEdit {
   }
 
   void start() {
+    RequestIdCheck.checkPartitions(attempt, directory, queue.entry().getName(), this::recordSpan);
+  }
+
+  private void recordSpan() {
     attempt.sendCommand(
         RootId.CATALOG,
         QueueDirectory.newCommand(queue.entry().getName())
@@ -131,7 +135,7 @@ final class MessageEdit {
         round,
         reply -> {
           if (reply.hasFailure()) {
-            attempt.sendFailure(PartitionCaller.toPartialFailure(reply.getFailure()));
+            attempt.sendFailure(Outcomes.toUnknown(reply.getFailure()));
           } else {
             onOutcome.accept(reply.getOutcome());
           }

@@ -1,8 +1,6 @@
 package dev.wayline.core.frontend;
 
 import dev.wayline.api.v1.DequeueResponse;
-import dev.wayline.api.v1.Failure;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.RootId;
@@ -12,7 +10,6 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.RootRef;
-import dev.wayline.core.runtime.Outcomes;
 import java.util.function.Consumer;
 
 /** Sends a request's commands to partitions, and follows their redirects. */
@@ -82,13 +79,6 @@ final class PartitionCaller {
             callback.onReply(newest, index, reply);
           }
         });
-  }
-
-  /** Restates one partition's {@code failure}, since other roots may have applied their parts. */
-  static Failure toPartialFailure(Failure failure) {
-    return failure.getCode() == FailureCode.REQUEST_ID_CONFLICT
-        ? failure
-        : Outcomes.toUnknown(failure);
   }
 
   static DequeueResponse toDequeueResponse(Reply reply) {

@@ -6,6 +6,7 @@ import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.ListQueuesResponse;
@@ -25,6 +26,7 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.QueueCounts;
+import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -68,13 +70,29 @@ final class QueueAdministration {
         });
   }
 
+  /** A deleted queue is reported for as long as messages wait in it. */
   void getQueue(Attempt attempt, GetQueueRequest request) {
-    runSteps(
-        attempt,
+    attempt.sendCommand(
+        RootId.CATALOG,
         QueueDirectory.newCommand(Validation.checkQueue(request.getQueue())).setFindQueue(EMPTY),
-        Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
-        (queue, replies) ->
-            Response.newBuilder().setGetQueue(QueueCounts.sumReplies(queue, replies)));
+        reply -> {
+          if (reply.getQueuesCount() == 0) {
+            attempt.sendFailure(reply.getFailure());
+            return;
+          }
+          runPartitionSteps(
+              attempt,
+              reply,
+              Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
+              (queue, replies) -> {
+                GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
+                long waitingCount =
+                    counts.getReadyCount() + counts.getDelayedCount() + counts.getDeadCount();
+                return reply.hasFailure() && waitingCount == 0
+                    ? Response.newBuilder().setFailure(reply.getFailure())
+                    : Response.newBuilder().setGetQueue(counts);
+              });
+        });
   }
 
   void listQueues(Attempt attempt, ListQueuesRequest request) {
@@ -112,7 +130,7 @@ final class QueueAdministration {
   void purgeQueue(Attempt attempt, PurgeQueueRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    runSteps(
+    runCheckedSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
         Command.newBuilder().setPurge(EMPTY),
@@ -132,7 +150,7 @@ final class QueueAdministration {
           .start();
       return;
     }
-    runSteps(
+    runCheckedSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
         Command.newBuilder().setRedrive(EMPTY),
@@ -142,11 +160,23 @@ final class QueueAdministration {
   void deleteQueue(Attempt attempt, DeleteQueueRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    runSteps(
+    runCheckedSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setDeleteQueue(EMPTY),
         Command.newBuilder().setPurge(EMPTY),
         (_, replies) -> Response.newBuilder().setDeleteQueue(sumCounts(replies)));
+  }
+
+  private void runCheckedSteps(
+      Attempt attempt,
+      Command.Builder catalogCommand,
+      Command.Builder partitionCommand,
+      BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
+    RequestIdCheck.checkPartitions(
+        attempt,
+        directory,
+        catalogCommand.getQueue().getName(),
+        () -> runSteps(attempt, catalogCommand, partitionCommand, createResponse));
   }
 
   private void runSteps(
@@ -158,27 +188,27 @@ final class QueueAdministration {
         RootId.CATALOG,
         catalogCommand,
         attempt.onSuccess(
-            reply -> {
-              QueueEntry entry = reply.getQueues(0);
-              int span =
-                  reply.getOutcome().hasSpan() ? reply.getOutcome().getSpan() : entry.getSpan();
-              QueueRoutes queue = directory.updateQueue(entry);
-              sendToPartitions(
-                  attempt,
-                  queue,
-                  span,
-                  partitionCommand,
-                  0,
-                  replies ->
-                      followMoves(
-                          attempt,
-                          queue,
-                          partitionCommand,
-                          replies,
-                          all ->
-                              attempt.sendResponse(
-                                  createResponse.apply(queue.withEntry(entry), all))));
-            }));
+            reply -> runPartitionSteps(attempt, reply, partitionCommand, createResponse)));
+  }
+
+  private void runPartitionSteps(
+      Attempt attempt,
+      Reply catalogReply,
+      Command.Builder command,
+      BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
+    QueueEntry entry = catalogReply.getQueues(0);
+    int span =
+        catalogReply.getOutcome().hasSpan() ? catalogReply.getOutcome().getSpan() : entry.getSpan();
+    QueueRoutes queue = directory.updateQueue(entry);
+    Consumer<List<Reply>> respond =
+        all -> attempt.sendResponse(createResponse.apply(queue.withEntry(entry), all));
+    sendToPartitions(
+        attempt,
+        queue,
+        span,
+        command,
+        0,
+        replies -> followMoves(attempt, queue, command, replies, respond));
   }
 
   /**
@@ -232,9 +262,9 @@ final class QueueAdministration {
                   }
                 }),
         next,
+        // Other roots may have applied their parts.
         failure ->
-            attempt.sendFailure(
-                command.hasGetCounts() ? failure : PartitionCaller.toPartialFailure(failure)));
+            attempt.sendFailure(command.hasGetCounts() ? failure : Outcomes.toUnknown(failure)));
   }
 
   private static MessageCountResponse sumCounts(List<Reply> replies) {

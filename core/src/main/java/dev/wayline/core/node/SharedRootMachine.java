@@ -34,7 +34,7 @@ final class SharedRootMachine implements StateMachine {
     groups =
         new Groups(
             root, sender, tallies, retained, partitions::addFollowUps, partitions::hasOutgoing);
-    queues = root.getId().equals(RootId.CATALOG) ? new CatalogMachine(root) : partitions;
+    queues = root.getId().equals(RootId.CATALOG) ? new CatalogMachine(root, sender) : partitions;
   }
 
   @Override
@@ -67,7 +67,10 @@ final class SharedRootMachine implements StateMachine {
 
   @Override
   public boolean hasBackgroundWork() {
-    return partitions.hasBackgroundWork() || tallies.hasBackgroundWork() || retained.isScanning();
+    return partitions.hasBackgroundWork()
+        || queues.hasBackgroundWork()
+        || tallies.hasBackgroundWork()
+        || retained.isScanning();
   }
 
   @Override

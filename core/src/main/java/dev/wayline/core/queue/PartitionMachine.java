@@ -54,6 +54,7 @@ final class PartitionMachine {
   private final PurgeCleaner cleaner;
   private final MessageMover mover;
   private final MessageEditor editor;
+  private final QueueReopener reopener;
   private final QueueSizer sizer;
   private final Coordinator coordinator;
   private final HeldPollCounts heldPolls = new HeldPollCounts();
@@ -88,6 +89,7 @@ final class PartitionMachine {
     cleaner = new PurgeCleaner(partition);
     cancelCleaner = new CancelCleaner(partition, backlog);
     editor = new MessageEditor(partition, consumers, outbox, this::getMoveSpan);
+    reopener = new QueueReopener(partition, backlog, this::updateQueue);
   }
 
   /** Restores a delivery, a key lock or a blocked key. The blocked keys must come last. */
@@ -211,6 +213,7 @@ final class PartitionMachine {
     listingCalls.removeIf(call -> !call.isLive());
     backlog.getLanes().startDueScans();
     mover.startIfNeeded();
+    reopener.startIfNeeded();
   }
 
   boolean hasBackgroundWork() {
@@ -218,6 +221,7 @@ final class PartitionMachine {
         || cancelCleaner.isRunning()
         || backlog.limit.isRunning()
         || coordinator.isRunning()
+        || reopener.isRunning()
         || mover.isSpreading();
   }
 

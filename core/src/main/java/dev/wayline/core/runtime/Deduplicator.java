@@ -91,6 +91,11 @@ public final class Deduplicator {
           .setHasV1Record(records.hasFormat1Record(command.getRequest()))
           .setHasAnyV1Record(records.hasAnyFormat1Record());
     }
+    Outcome recorded = command.getFindsRecord() ? records.findOutcome(command.getRequest()) : null;
+    if (recorded != null && replayOutcome(call, recorded) == null) {
+      return;
+    }
+    reply.setHasRecord(recorded != null);
     if (!command.hasReserveIdForPartition() || applyOnce(call, () -> Outcomes.ACCEPTED) != null) {
       confirmReply.accept(call, reply.build());
     }

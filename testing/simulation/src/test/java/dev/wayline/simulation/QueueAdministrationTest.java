@@ -1,0 +1,199 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import dev.wayline.api.v1.ConfigureQueueRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
+import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.ListQueuesRequest;
+import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.QueueDescription;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.QueueEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Calls that change the catalog and several partitions, and are refused or interrupted. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class QueueAdministrationTest {
+  private static final int PARTITION_COUNT = 4;
+  private static final String REQUEST_ID = "nightly";
+
+  private final ScriptedCluster script;
+
+  QueueAdministrationTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+  }
+
+  @Test
+  void callWithTheIdOfAnEnqueueChangesNoPartition() {
+    script.configureQueue(
+        QueueSettings.newBuilder().setPartitions(PARTITION_COUNT).setMaxAttempts(1));
+    List<String> ids = new ArrayList<>();
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      ids.add(
+          script
+              .clients
+              .createCall(newEnqueue().setPartition(index))
+              .awaitSuccess()
+              .getEnqueue()
+              .getMessageIds(0));
+      Delivery delivery = script.dequeueMessages(newDequeue(QUEUE).setPartition(index)).getFirst();
+      script.createNack(delivery, 0).awaitSuccess();
+    }
+    assertThat(
+            sendRequest(Request.newBuilder().setEnqueue(newEnqueue().setRequestId(REQUEST_ID)))
+                .hasEnqueue())
+        .isTrue();
+    var redrive = RedriveQueueRequest.newBuilder().setQueue(QUEUE).setRequestId(REQUEST_ID);
+
+    for (Request.Builder request :
+        List.of(
+            Request.newBuilder()
+                .setPurgeQueue(
+                    PurgeQueueRequest.newBuilder().setQueue(QUEUE).setRequestId(REQUEST_ID)),
+            Request.newBuilder()
+                .setDeleteQueue(
+                    DeleteQueueRequest.newBuilder().setQueue(QUEUE).setRequestId(REQUEST_ID)),
+            Request.newBuilder()
+                .setDeleteMessages(
+                    DeleteMessagesRequest.newBuilder()
+                        .setQueue(QUEUE)
+                        .setRequestId(REQUEST_ID)
+                        .addAllMessageIds(ids)),
+            Request.newBuilder().setRedriveQueue(redrive.clone().addAllMessageIds(ids)),
+            Request.newBuilder().setRedriveQueue(redrive))) {
+      assertThat(sendRequest(request).getFailure().getCode())
+          .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+      assertThat(script.getStatistics().getDeadCount())
+          .as("after %s", request)
+          .isEqualTo(PARTITION_COUNT);
+      assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void enqueueAfterAnInterruptedDeletionCreatesTheQueueAgain() {
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(5));
+    interruptAfterCatalog(
+        DeleteQueueRequest.newBuilder().setQueue(QUEUE), QueueSettings.newBuilder());
+    assertThat(listQueues()).isEmpty();
+
+    script.enqueueMessage("");
+
+    assertThat(listQueues()).containsExactly(QUEUE);
+  }
+
+  @Test
+  void messagesThatAnInterruptedDeletionHasLeftAreNotHidden() {
+    script.enqueueMessage("");
+    interruptAfterCatalog(
+        DeleteQueueRequest.newBuilder().setQueue(QUEUE), QueueSettings.newBuilder());
+    assertThat(listQueues()).isEmpty();
+
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+    script.scheduler.runForMillis(60_000);
+    assertThat(listQueues()).containsExactly(QUEUE);
+  }
+
+  @Test
+  void deletedQueueExistsAgainOnlyIfItsTaskInFlightFails() {
+    script.enqueueMessage("key");
+    Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    script.clients.createCall(DeleteQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
+    script.scheduler.runForMillis(60_000);
+    Response response =
+        script.clients.createCall(GetQueueRequest.newBuilder().setQueue(QUEUE)).awaitResponse();
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.NOT_FOUND);
+    assertThat(listQueues()).isEmpty();
+
+    script.createNack(task, 0).awaitSuccess();
+    script.scheduler.runForMillis(60_000);
+
+    assertThat(listQueues()).containsExactly(QUEUE);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+  }
+
+  @Test
+  void interruptedConfigurationReachesThePartitions() {
+    script.enqueueMessages(List.of("", ""));
+    QueueSettings.Builder settings = QueueSettings.newBuilder().setMaxInFlight(1);
+    interruptAfterCatalog(
+        ConfigureQueueRequest.newBuilder().setQueue(QUEUE).setSettings(settings), settings);
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(2))).hasSize(1);
+  }
+
+  /** Kills the called server once the store has version 2 of the entry, with {@code settings}. */
+  private void interruptAfterCatalog(Message.Builder operation, QueueSettings.Builder settings) {
+    List<ServerProcess> servers = script.cluster.getProcesses();
+    script.cluster.restrictClientsTo(servers.getLast().getAddress());
+    // Each loop of the surviving server caches version 1, so its later calls carry no newer one.
+    for (int count = 0; count < 20; count++) {
+      script.getStatistics();
+    }
+    script.scheduler.runForMillis(5_000);
+    String expectedEntry =
+        QueueEntry.newBuilder()
+            .setName(QUEUE)
+            .setSettings(settings.setPartitions(1))
+            .setVersion(2)
+            .build()
+            .toByteString()
+            .toString(ISO_8859_1);
+    String catalogName = ObjectNames.getRootName(RootId.CATALOG);
+
+    script.cluster.restrictClientsTo(servers.getFirst().getAddress());
+    script.clients.createCall(operation).withRetries(false).start(_ -> {});
+    script.measureMillisUntil(
+        () ->
+            new String(script.cluster.getStore().readObject(catalogName), ISO_8859_1)
+                .contains(expectedEntry));
+    servers.getFirst().kill();
+    script.cluster.restrictClientsTo(servers.getLast().getAddress());
+    script.scheduler.runForMillis(15_000);
+  }
+
+  private Response sendRequest(Request.Builder request) {
+    List<Response> responses = new ArrayList<>();
+    new ClientConnection(
+            script.scheduler,
+            script.cluster,
+            request.build(),
+            false,
+            false,
+            (response, _) -> responses.add(response))
+        .sendRequest(REQUEST_ID, Network.Traffic.OTHER);
+    script.measureMillisUntil(() -> !responses.isEmpty());
+    return responses.getFirst();
+  }
+
+  private EnqueueRequest.Builder newEnqueue() {
+    return EnqueueRequest.newBuilder().setQueue(QUEUE).addMessages(script.createMessage(""));
+  }
+
+  private List<String> listQueues() {
+    Response response = script.clients.createCall(ListQueuesRequest.newBuilder()).awaitSuccess();
+    return response.getListQueues().getQueuesList().stream()
+        .map(QueueDescription::getQueue)
+        .toList();
+  }
+}
