@@ -1,6 +1,9 @@
 package dev.wayline.store.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -31,6 +34,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Store operations that repeat failed, stale and damaged attempts. Thread-safe. */
@@ -101,9 +105,43 @@ final class BlockingStore {
     }
   }
 
-  /** Leaves an existing object alone, so that a late attempt cannot undo a server's commit. */
-  void createObject(String name, ByteString body) {
-    var _ = tryWrite(name, body, new IfAbsent());
+  /** As {@link #updateObject}, for an object that must exist, so a 404 is taken for stale. */
+  ByteString replaceObject(String name, UnaryOperator<ByteString> update) {
+    Retries retries = new Retries(name);
+    while (true) {
+      Found found = findObject(name);
+      if (found == null) {
+        retries.awaitRetry(new NotFound());
+        continue;
+      }
+      ByteString body = update.apply(found.body());
+      if (tryWrite(name, body, new IfMatch(found.tag()))) {
+        return body;
+      }
+      retries.awaitRetry(new PreconditionFailed());
+    }
+  }
+
+  /** Returns the newest body. An absent object is created with {@code defaultBody}. */
+  ByteString confirmObject(String name, ByteString defaultBody) {
+    return updateObject(name, stored -> requireNonNullElse(stored, defaultBody));
+  }
+
+  /** Creates an object unless it exists, and returns the body that is stored. */
+  ByteString createObject(String name, ByteString body) {
+    return tryWrite(name, body, new IfAbsent()) ? body : confirmObject(name, body);
+  }
+
+  /** Waits until listings have caught up with the creation of {@code name}. */
+  void awaitListing(String name) {
+    Retries retries = new Retries(name);
+    while (true) {
+      Page page = readPage(name, null);
+      if (Iterables.any(page.objects(), object -> object.name().equals(name))) {
+        return;
+      }
+      retries.awaitRetry(page);
+    }
   }
 
   void deleteObjects(List<String> names) {
@@ -115,8 +153,7 @@ final class BlockingStore {
   void listObjects(String prefix, Consumer<List<ListedObject>> onPage) {
     String nextPageToken = null;
     do {
-      String pageToken = nextPageToken;
-      Page page = (Page) repeatUntilAnswered(prefix, () -> store.list(prefix, pageToken));
+      Page page = readPage(prefix, nextPageToken);
       onPage.accept(page.objects());
       nextPageToken = page.nextPageToken();
     } while (nextPageToken != null);
@@ -130,6 +167,10 @@ final class BlockingStore {
     } catch (CorruptObjectException e) {
       throw new BackupException(name, e);
     }
+  }
+
+  private Page readPage(String prefix, @Nullable String pageToken) {
+    return (Page) repeatUntilAnswered(prefix, () -> store.list(prefix, pageToken));
   }
 
   private boolean tryWrite(String name, ByteString body, Precondition precondition) {
@@ -175,6 +216,7 @@ final class BlockingStore {
             switch (result) {
               case Failed failed -> failed.reason();
               case NotFound _ -> "it does not exist";
+              case Page _ -> "the store's listings still omit it; repeat the command later";
               default -> "it keeps changing, or its reads are stale";
             };
         throw new BackupException("The requests for " + name + " fail: " + reason);

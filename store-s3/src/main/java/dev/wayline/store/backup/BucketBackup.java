@@ -1,7 +1,6 @@
 package dev.wayline.store.backup;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -23,6 +22,7 @@ import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.store.FutureStore;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,7 +50,9 @@ public final class BucketBackup {
 
   private final Transfer transfer;
   private final BlockingStore source;
-  private long backupId;
+
+  /** Lets a repeated command find only parts that are in this destination, and still current. */
+  private String partNameSeed = "";
 
   /** A stored part, and the checksum of each of its roots if they are shared. */
   private record SavedPart(String name, Map<String, HashCode> hashesBySharedRoot) {}
@@ -71,39 +73,43 @@ public final class BucketBackup {
       throw new BackupException(
           "The bucket was last served by release 0.1.0, or by a newer release than this one");
     }
-    BackupManifest.Builder manifest = BackupManifest.newBuilder().setFormat(format);
-    writeManifest(manifest.build());
+    BackupManifest claim = claimTarget(format);
     ServerDetector servers = new ServerDetector(source);
-    backupId = servers.addMarker();
+    long markerId = servers.addMarker();
+    partNameSeed = claim.getBackupId() + " " + markerId;
     Thread.sleep(detectionTime);
-    servers.checkMarker(backupId);
+    servers.checkMarker(markerId);
 
     Format newestFormat = confirmFormat(format);
     List<SavedPart> parts = new ArrayList<>(saveSharedRoots(newestFormat));
-    Parallel.mapAll(listPrefixes("key/"), CONCURRENCY, this::saveKeyRoots).forEach(parts::addAll);
+    Parallel.mapAll(Transfer.listPrefixes("key/"), CONCURRENCY, this::saveKeyRoots)
+        .forEach(parts::addAll);
 
-    servers.checkMarker(backupId);
+    servers.checkMarker(markerId);
     Parallel.runAll(parts, CONCURRENCY, this::checkUnchanged);
-    writeManifest(
-        manifest
+    transfer.replaceClaim(
+        claim,
+        claim.toBuilder()
             .setFormat(newestFormat)
-            .setBackupId(backupId)
             .addAllPartNames(Lists.transform(parts, SavedPart::name))
             .build());
   }
 
-  private void writeManifest(BackupManifest manifest) {
-    transfer.updateManifest(
+  private BackupManifest claimTarget(Format format) {
+    transfer.checkNoRootListed();
+    BackupManifest claim =
+        BackupManifest.newBuilder()
+            .setFormat(format)
+            .setBackupId(new SecureRandom().nextLong())
+            .build();
+    return transfer.updateManifest(
         stored -> {
-          boolean isResumable =
-              stored == null
-                  || stored.equals(manifest)
-                  || (!stored.getIsRestore() && stored.getPartNamesCount() == 0);
-          if (!isResumable) {
+          if (stored != null && (stored.getIsRestore() || stored.getPartNamesCount() > 0)) {
             throw new BackupException(
                 "The destination holds a complete backup or a restore; choose an empty prefix");
           }
-          return manifest;
+          // Release 0.3.0 stored no ID before the backup was complete.
+          return stored == null || stored.getBackupId() == 0 ? claim : stored;
         });
   }
 
@@ -111,7 +117,7 @@ public final class BucketBackup {
     ByteString known = Envelope.encodeObject(Envelope.Kind.FORMAT, firstRead);
     return BlockingStore.decodeObject(
         ObjectNames.FORMAT,
-        source.updateObject(ObjectNames.FORMAT, body -> requireNonNullElse(body, known)),
+        source.confirmObject(ObjectNames.FORMAT, known),
         Envelope.Kind.FORMAT,
         Format.parser());
   }
@@ -135,7 +141,7 @@ public final class BucketBackup {
                   .forEach(index -> names.add(ObjectNames.getRootName(queue.getRoot(index))));
             });
     // A closed partition has no messages, but has counters and request records.
-    Parallel.mapAll(listPrefixes("queue/"), CONCURRENCY, this::listRootNames)
+    Parallel.mapAll(Transfer.listPrefixes("queue/"), CONCURRENCY, this::listRootNames)
         .forEach(names::addAll);
     parts.addAll(
         Parallel.mapAll(
@@ -174,7 +180,7 @@ public final class BucketBackup {
 
   /** The name follows from {@code rootNames}, so a repeated command finds the finished parts. */
   private SavedPart savePart(List<String> rootNames) {
-    String digest = Digests.hashText(backupId + " " + rootNames).toHex();
+    String digest = Digests.hashText(partNameSeed + " " + rootNames).toHex();
     String name = digest.charAt(0) + "/backup/" + digest;
     Found stored = transfer.target.findObject(name);
     BackupPart part;
@@ -206,7 +212,7 @@ public final class BucketBackup {
   }
 
   private BackupPart.Root confirmRoot(String name) {
-    ByteString body = source.updateObject(name, stored -> requireNonNullElse(stored, EMPTY_ROOT));
+    ByteString body = source.confirmObject(name, EMPTY_ROOT);
     return BackupPart.Root.newBuilder().setName(name).setBody(body).build();
   }
 
@@ -226,11 +232,5 @@ public final class BucketBackup {
 
   private static HashCode hashRoot(BackupPart.Root root) {
     return Hashing.sha256().hashBytes(root.getBody().asReadOnlyByteBuffer());
-  }
-
-  private static List<String> listPrefixes(String directory) {
-    return IntStream.range(0, ObjectNames.PREFIX_COUNT)
-        .mapToObj(index -> Integer.toHexString(index) + "/" + directory)
-        .toList();
   }
 }

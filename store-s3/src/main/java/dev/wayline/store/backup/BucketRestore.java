@@ -1,6 +1,8 @@
 package dev.wayline.store.backup;
 
-import com.google.protobuf.ByteString;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
 import dev.wayline.core.node.BucketFormat;
 import dev.wayline.core.node.BucketRecovery;
 import dev.wayline.core.objectstore.Envelope;
@@ -13,6 +15,7 @@ import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
 import dev.wayline.store.FutureStore;
 import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -64,34 +67,61 @@ public final class BucketRestore {
     if (format.getGeneration() > BucketRecovery.MAX_GENERATION) {
       throw new BackupException("The bucket has used all of its generations");
     }
-    BackupManifest claim =
+    BackupManifest claim = claimTarget(format);
+    long bucketId = claim.getFormat().getBucketId();
+    if (format.getShardCount() == original.getShardCount()) {
+      List<String> names = backup.getPartNamesList();
+      Parallel.runAll(names, PART_CONCURRENCY, name -> copyPart(name, bucketId));
+      transfer.target.deleteObjects(Lists.transform(names, name -> getMarkerName(name, bucketId)));
+    } else {
+      convertLayout(claim.getFormat());
+    }
+    return publishFormat(claim);
+  }
+
+  /**
+   * Returns this restore's claim. It has the new bucket's ID only once the target was found empty,
+   * and that ID tells the restore's own objects from those of any other.
+   */
+  private BackupManifest claimTarget(Format format) {
+    BackupManifest unchecked =
         BackupManifest.newBuilder()
             .setFormat(format)
             .setBackupId(backup.getBackupId())
             .setIsRestore(true)
             .build();
-    transfer.updateManifest(
-        stored -> {
-          if (stored != null && !stored.equals(claim)) {
-            throw new BackupException(
-                "The destination holds a backup, or a restore with other options; choose an empty prefix");
-          }
-          return claim;
-        });
-
-    if (format.getShardCount() == original.getShardCount()) {
-      Parallel.runAll(backup.getPartNamesList(), PART_CONCURRENCY, this::copyPart);
-      transfer.target.deleteObjects(backup.getPartNamesList());
-    } else {
-      convertLayout(format);
+    BackupManifest claim =
+        transfer.updateManifest(
+            stored -> {
+              if (stored != null && !withBucketId(stored, 0).equals(unchecked)) {
+                throw new BackupException(
+                    "The destination holds a backup, or a restore with other options; choose an empty prefix");
+              }
+              return requireNonNullElse(stored, unchecked);
+            });
+    if (!claim.equals(unchecked)) {
+      return claim;
     }
-    return publishFormat(claim);
+    transfer.target.awaitListing(ObjectNames.FORMAT);
+    transfer.checkNoRootListed();
+    BackupManifest checked = withBucketId(claim, new SecureRandom().nextLong());
+    transfer.replaceClaim(claim, checked);
+    return checked;
   }
 
-  /** An object with the part's name marks it as done, for a repeated command. */
-  private void copyPart(String name) {
+  private static BackupManifest withBucketId(BackupManifest claim, long bucketId) {
+    return claim.toBuilder().setFormat(claim.getFormat().toBuilder().setBucketId(bucketId)).build();
+  }
+
+  /** Names the object that marks a part as done, for a repeated command. */
+  private static String getMarkerName(String partName, long bucketId) {
+    return partName + "-" + HexFormat.of().toHexDigits(bucketId);
+  }
+
+  private void copyPart(String name, long bucketId) {
     List<BackupPart.Root> roots = readRoots(name);
-    if (transfer.target.findObject(name) != null) {
+    String markerName = getMarkerName(name, bucketId);
+    if (transfer.target.findObject(markerName) != null) {
       transfer.progress.rootCount.add(roots.size());
       return;
     }
@@ -103,7 +133,8 @@ public final class BucketRestore {
           transfer.writeObject(root.getName(), root.getBody());
         });
     transfer.writeObject(
-        name, Envelope.encodeObject(Envelope.Kind.BACKUP_PART, BackupPart.getDefaultInstance()));
+        markerName,
+        Envelope.encodeObject(Envelope.Kind.BACKUP_PART, BackupPart.getDefaultInstance()));
   }
 
   private void convertLayout(Format format) {
@@ -133,16 +164,15 @@ public final class BucketRestore {
 
   /** Keeps a format that an earlier attempt has published, since servers may have changed it. */
   private Format publishFormat(BackupManifest claim) {
-    ByteString claimBody = Envelope.encodeObject(Envelope.Kind.BACKUP, claim);
-    ByteString formatBody =
-        Envelope.encodeObject(
-            Envelope.Kind.FORMAT,
-            claim.getFormat().toBuilder().setBucketId(new SecureRandom().nextLong()).build());
-    ByteString published =
-        transfer.target.updateObject(
-            ObjectNames.FORMAT,
-            stored -> stored == null || stored.equals(claimBody) ? formatBody : stored);
-    return BlockingStore.decodeObject(
-        ObjectNames.FORMAT, published, Envelope.Kind.FORMAT, Format.parser());
+    Format format = claim.getFormat();
+    transfer.replaceClaim(
+        claim,
+        Envelope.encodeObject(Envelope.Kind.FORMAT, format),
+        stored ->
+            BlockingStore.decodeObject(
+                        ObjectNames.FORMAT, stored, Envelope.Kind.FORMAT, Format.parser())
+                    .getBucketId()
+                == format.getBucketId());
+    return format;
   }
 }

@@ -127,6 +127,10 @@ final class LayoutConversion {
     // A retry can reach a root that has received no row.
     GroupIds.listHomes(format).forEach(this::getSharedRoot);
     getSharedRoot(RootId.CATALOG);
+    if (format.getHasCompleteKeyIndex()) {
+      // Writing an empty index root proves that the target has no other bucket's.
+      NameRows.listRoots(format).forEach(this::getSharedRoot);
+    }
     Parallel.runAll(sharedRoots.values(), ROOT_CONCURRENCY, root -> root.writeRoot(horizon));
   }
 

@@ -1,5 +1,6 @@
 package dev.wayline.store.backup;
 
+import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
@@ -66,6 +67,14 @@ final class NewRoot {
     RootVersion.Builder version =
         table.buildVersion(id).setSequence(sequence + 1).setFeatureLevel(format.getFeatureLevel());
     horizon.stampVersion(version);
-    transfer.writeObject(ObjectNames.getRootName(id), RootCodec.encodeRoot(version));
+    // An interrupted attempt has stored the same rows, but in objects with other nonces.
+    String name = ObjectNames.getRootName(id);
+    transfer.writeObject(
+        name,
+        RootCodec.encodeRoot(version.setCommitId(format.getBucketId())),
+        stored ->
+            BlockingStore.decodeObject(name, stored, Envelope.Kind.ROOT, RootVersion.parser())
+                    .getCommitId()
+                == format.getBucketId());
   }
 }

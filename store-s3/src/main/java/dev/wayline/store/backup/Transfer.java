@@ -1,5 +1,8 @@
 package dev.wayline.store.backup;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -7,8 +10,11 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.store.FutureStore;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The two stores of a backup or a restore, and the budgets that bound its memory. */
@@ -17,6 +23,9 @@ final class Transfer {
   static final int MAX_PART_ROOT_COUNT = 1000;
 
   private static final int COPY_CONCURRENCY = 256;
+
+  private static final ImmutableList<String> ROOT_DIRECTORIES =
+      ImmutableList.of("catalog/", "index/", "key/", "queue/", "shard/");
 
   /** A shared root's rows are handled in batches of about this size. */
   static final int BATCH_BYTES = 4 << 20;
@@ -34,8 +43,36 @@ final class Transfer {
   }
 
   void writeObject(String name, ByteString body) {
-    target.createObject(name, body);
+    writeObject(name, body, body::equals);
+  }
+
+  /** Fails if the target has the object already, unless {@code isEquivalent} accepts its body. */
+  void writeObject(String name, ByteString body, Predicate<ByteString> isEquivalent) {
+    if (!isEquivalent.test(target.createObject(name, body))) {
+      throw createNotEmptyException(name);
+    }
     progress.writtenBytes.add(body.size());
+  }
+
+  /** Fails if a listing of the target has a root. */
+  void checkNoRootListed() {
+    Parallel.runAll(
+        Iterables.concat(Lists.transform(ROOT_DIRECTORIES, Transfer::listPrefixes)),
+        ObjectNames.PREFIX_COUNT,
+        prefix ->
+            target.listObjects(
+                prefix,
+                page -> {
+                  if (!page.isEmpty()) {
+                    throw createNotEmptyException(page.getFirst().name());
+                  }
+                }));
+  }
+
+  static List<String> listPrefixes(String directory) {
+    return IntStream.range(0, ObjectNames.PREFIX_COUNT)
+        .mapToObj(index -> Integer.toHexString(index) + "/" + directory)
+        .toList();
   }
 
   void copyObject(String sourceName, String targetName, long expectedBytes) {
@@ -75,18 +112,44 @@ final class Transfer {
    *
    * @param update receives null if there is none, and throws to refuse the target
    */
-  void updateManifest(Function<@Nullable BackupManifest, BackupManifest> update) {
-    var _ =
+  BackupManifest updateManifest(Function<@Nullable BackupManifest, BackupManifest> update) {
+    String refusal = "The destination holds a bucket; choose an empty prefix";
+    return decodeManifest(
         target.updateObject(
             ObjectNames.FORMAT,
             body ->
-                Envelope.encodeObject(
-                    Envelope.Kind.BACKUP,
-                    update.apply(
-                        body == null
-                            ? null
-                            : decodeManifest(
-                                body, "The destination holds a bucket; choose an empty prefix"))));
+                encodeManifest(update.apply(body == null ? null : decodeManifest(body, refusal)))),
+        refusal);
+  }
+
+  /**
+   * Replaces the target's {@code format} object only if it is still {@code claim}, since what this
+   * command has written may otherwise be gone.
+   *
+   * @param isPublished recognizes {@code body} after an attempt whose reply was lost
+   */
+  void replaceClaim(BackupManifest claim, ByteString body, Predicate<ByteString> isPublished) {
+    ByteString claimBody = encodeManifest(claim);
+    if (!isPublished.test(
+        target.replaceObject(
+            ObjectNames.FORMAT, stored -> stored.equals(claimBody) ? body : stored))) {
+      throw new BackupException(
+          "Another command has changed the destination; choose an empty prefix");
+    }
+  }
+
+  void replaceClaim(BackupManifest claim, BackupManifest next) {
+    ByteString body = encodeManifest(next);
+    replaceClaim(claim, body, body::equals);
+  }
+
+  private static BackupException createNotEmptyException(String name) {
+    return new BackupException(
+        "The destination is not empty: it already has " + name + "; choose an empty prefix");
+  }
+
+  private static ByteString encodeManifest(BackupManifest manifest) {
+    return Envelope.encodeObject(Envelope.Kind.BACKUP, manifest);
   }
 
   static BackupManifest decodeManifest(ByteString body, String refusal) {

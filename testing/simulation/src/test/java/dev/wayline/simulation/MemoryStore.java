@@ -27,8 +27,16 @@ final class MemoryStore implements ObjectStore {
   /** Runs before each write, and refuses it for good by returning false. */
   Predicate<String> writeFilter = _ -> true;
 
+  /** Runs for each name that a listing would have, and omits it by returning false. */
+  Predicate<String> listingFilter = _ -> true;
+
   private final Multiset<String> readCounts = HashMultiset.create();
   private final Multiset<String> writeCounts = HashMultiset.create();
+
+  /** Makes the next read of each object a stale one. */
+  void resetReadCounts() {
+    readCounts.clear();
+  }
 
   FutureStore toFutureStore() {
     return new FutureStore(this, Runnable::run);
@@ -85,9 +93,10 @@ final class MemoryStore implements ObjectStore {
   public synchronized void list(String prefix, String pageToken, Consumer<ListResult> callback) {
     List<ListedObject> page =
         objects
-            .subMap(requireNonNullElse(pageToken, prefix), false, prefix + "~", false)
+            .subMap(requireNonNullElse(pageToken, prefix), pageToken == null, prefix + "~", false)
             .entrySet()
             .stream()
+            .filter(object -> listingFilter.test(object.getKey()))
             .limit(2)
             .map(object -> new ListedObject(object.getKey(), object.getValue().size(), 0))
             .toList();
