@@ -33,7 +33,7 @@ public final class NameRows {
     return PREFIX.withBytes(name);
   }
 
-  static ByteString getName(RowKey key) {
+  public static ByteString getName(RowKey key) {
     return key.getSuffixAfter(PREFIX);
   }
 }

@@ -21,6 +21,8 @@ import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKind;
 import dev.wayline.store.FutureStore;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -42,6 +44,11 @@ import java.util.stream.IntStream;
 public final class BucketBackup {
   private static final int PART_BYTES = 8 << 20;
   private static final int SHARED_ROOTS_PER_PART = 16;
+
+  /** Their sizes are unknown, and each can have an inline value of 64 KiB. */
+  private static final int UNLISTED_ROOTS_PER_PART = 64;
+
+  private static final int QUEUE_CONCURRENCY = 256;
   private static final int CONCURRENCY = ObjectNames.PREFIX_COUNT;
 
   /** A server treats it like an absent root. Creating it proves the absence. */
@@ -50,6 +57,7 @@ public final class BucketBackup {
 
   private final Transfer transfer;
   private final BlockingStore source;
+  private final IndexedKeys keys = new IndexedKeys();
 
   /** Lets a repeated command find only parts that are in this destination, and still current. */
   private String partNameSeed = "";
@@ -82,8 +90,9 @@ public final class BucketBackup {
 
     Format newestFormat = confirmFormat(format);
     List<SavedPart> parts = new ArrayList<>(saveSharedRoots(newestFormat));
-    Parallel.mapAll(Transfer.listPrefixes("key/"), CONCURRENCY, this::saveKeyRoots)
-        .forEach(parts::addAll);
+    if (newestFormat.getShardCount() == 0) {
+      parts.addAll(saveKeyRoots(newestFormat));
+    }
 
     servers.checkMarker(markerId);
     Parallel.runAll(parts, CONCURRENCY, this::checkUnchanged);
@@ -132,15 +141,17 @@ public final class BucketBackup {
       NameRows.listRoots(format).forEach(root -> names.add(ObjectNames.getRootName(root)));
     }
     StoredRoot catalog = StoredRoot.decodeRoot(confirmRoot(catalogName), source);
-    catalog
-        .scanRows(catalog.version().getPaged())
-        .forEachRemaining(
-            row -> {
-              QueueRoutes queue = QueueRoutes.of(format, row.getEntry().getQueue());
-              IntStream.range(0, queue.entry().getSpan())
-                  .forEach(index -> names.add(ObjectNames.getRootName(queue.getRoot(index))));
-            });
-    // A closed partition has no messages, but has counters and request records.
+    Iterable<Row> rows = () -> catalog.scanRows(catalog.version().getPaged());
+    Parallel.mapAll(
+            Iterables.filter(
+                rows,
+                row ->
+                    row.getEntry().hasQueue()
+                        && RowKind.fromKey(row.getKey()) != RowKind.ROOT_QUEUE),
+            QUEUE_CONCURRENCY,
+            row -> findPartitionNames(QueueRoutes.of(format, row.getEntry().getQueue())))
+        .forEach(names::addAll);
+    // A partition that was never in its queue's span can still have redirected a request.
     Parallel.mapAll(Transfer.listPrefixes("queue/"), CONCURRENCY, this::listRootNames)
         .forEach(names::addAll);
     parts.addAll(
@@ -149,16 +160,69 @@ public final class BucketBackup {
     return parts;
   }
 
+  /**
+   * Includes the closed partitions, which have request records and unique IDs. Each has committed
+   * its closing, so they end at the first absent root above the span.
+   */
+  private List<String> findPartitionNames(QueueRoutes queue) {
+    List<String> names = new ArrayList<>();
+    for (int index = 0; index < queue.getMaxCount() && !queue.isInShard(index); index++) {
+      String name = ObjectNames.getRootName(queue.getRoot(index));
+      names.add(name);
+      if (index >= queue.entry().getSpan() && confirmRoot(name).getBody().equals(EMPTY_ROOT)) {
+        break;
+      }
+    }
+    return names;
+  }
+
   private List<String> listRootNames(String prefix) {
     List<String> names = new ArrayList<>();
     source.listObjects(prefix, page -> groupIntoParts(page).forEach(names::addAll));
     return names;
   }
 
-  private List<SavedPart> saveKeyRoots(String prefix) {
+  private List<SavedPart> saveKeyRoots(Format format) {
+    List<String> allPrefixes = Transfer.listPrefixes("key/");
+    if (!format.getHasCompleteKeyIndex()) {
+      Parallel.runAll(allPrefixes, CONCURRENCY, this::awaitCurrentListing);
+    }
+    List<SavedPart> parts = new ArrayList<>();
+    for (List<String> prefixes : Lists.partition(allPrefixes, keys.computeMaxPrefixCount())) {
+      Map<String, Set<RootId>> indexedRoots = keys.scanRoots(format, prefixes);
+      Parallel.mapAll(
+              prefixes,
+              CONCURRENCY,
+              prefix -> savePrefix(prefix, requireNonNull(indexedRoots.get(prefix))))
+          .forEach(parts::addAll);
+    }
+    return parts;
+  }
+
+  /** Nothing but a listing may know a key that was last used before feature level 2. */
+  private void awaitCurrentListing(String prefix) {
+    String name = prefix + "marker-" + Digests.hashText(partNameSeed).toHex();
+    var _ = source.createObject(name, EMPTY_ROOT);
+    source.awaitListing(name);
+    source.deleteObjects(List.of(name));
+  }
+
+  /** Saves the listed roots, and then those of {@code indexedRoots} that the listing omits. */
+  private List<SavedPart> savePrefix(String prefix, Set<RootId> indexedRoots) {
     List<SavedPart> parts = new ArrayList<>();
     source.listObjects(
-        prefix, page -> groupIntoParts(page).forEach(names -> parts.add(savePart(names))));
+        prefix,
+        page -> {
+          for (List<String> names : groupIntoParts(page)) {
+            names.forEach(name -> indexedRoots.remove(ObjectNames.parseRootName(name)));
+            parts.add(savePart(names));
+          }
+        });
+    List<String> unlistedNames =
+        indexedRoots.stream().map(ObjectNames::getRootName).sorted().toList();
+    for (List<String> names : Lists.partition(unlistedNames, UNLISTED_ROOTS_PER_PART)) {
+      parts.add(savePart(names));
+    }
     return parts;
   }
 
@@ -200,6 +264,7 @@ public final class BucketBackup {
     for (BackupPart.Root root : part.getRootsList()) {
       if (!requireNonNull(ObjectNames.parseRootName(root.getName())).isSingleKey()) {
         hashes.put(root.getName(), hashRoot(root));
+        transfer.scanRoot(root, keys::addRoot);
       }
     }
     return new SavedPart(name, hashes);

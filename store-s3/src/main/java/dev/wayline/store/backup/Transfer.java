@@ -98,13 +98,18 @@ final class Transfer {
         object -> copyObject(object.getKey(), object.getKey(), object.getValue()));
   }
 
-  /** Runs {@code step} once there is memory for a scan of {@code stored}. */
+  /** As {@link #scanRoot}, and counts the root as done. */
   void visitRoot(BackupPart.Root stored, Consumer<StoredRoot> step) {
+    scanRoot(stored, step);
+    progress.rootCount.increment();
+  }
+
+  /** Runs {@code step} once there is memory for a scan of {@code stored}. */
+  void scanRoot(BackupPart.Root stored, Consumer<StoredRoot> step) {
     StoredRoot root = StoredRoot.decodeRoot(stored, source);
     scannedBytes.runStep(
         root.estimateScanBytes() + (root.id().isSingleKey() ? 0 : BATCH_BYTES),
         () -> step.accept(root));
-    progress.rootCount.increment();
   }
 
   /**
