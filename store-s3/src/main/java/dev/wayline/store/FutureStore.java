@@ -24,6 +24,10 @@ public final class FutureStore {
     this.loop = loop;
   }
 
+  public int getEndpointCount() {
+    return store.getEndpointCount();
+  }
+
   public CompletableFuture<GetResult> get(String name, @Nullable Range range) {
     return callOnLoop(callback -> store.get(name, range, callback));
   }

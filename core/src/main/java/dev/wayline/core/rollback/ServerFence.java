@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServerFence {
   /** Within this time a server that commits has checked its witness. */
-  private static final long EFFECT_MILLIS = 2 * CommitBarrier.CHECK_DELAY_MILLIS;
+  public static final long EFFECT_MILLIS = 2 * CommitBarrier.CHECK_DELAY_MILLIS;
 
   private static final int CONCURRENCY = 64;
 

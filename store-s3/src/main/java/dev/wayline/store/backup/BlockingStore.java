@@ -51,6 +51,10 @@ final class BlockingStore {
     this.store = store;
   }
 
+  int getEndpointCount() {
+    return store.getEndpointCount();
+  }
+
   /** Reads an object that must exist, so a 404 is taken for stale. */
   <T> T readObject(String name, @Nullable Range range, Decoder<T> decoder) {
     Retries retries = new Retries(name);
@@ -125,6 +129,18 @@ final class BlockingStore {
   /** Returns the newest body. An absent object is created with {@code defaultBody}. */
   ByteString confirmObject(String name, ByteString defaultBody) {
     return updateObject(name, stored -> requireNonNullElse(stored, defaultBody));
+  }
+
+  /** As {@link #confirmObject}, but returns {@code defaultBody} for a damaged object too. */
+  ByteString confirmUnlessDamaged(String name, ByteString defaultBody) {
+    try {
+      return confirmObject(name, defaultBody);
+    } catch (BackupException e) {
+      if (e.getCause() instanceof CorruptObjectException) {
+        return defaultBody;
+      }
+      throw e;
+    }
   }
 
   /** Creates an object unless it exists, and returns the body that is stored. */

@@ -21,6 +21,7 @@ import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.rollback.ServerFence;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.store.FutureStore;
@@ -83,10 +84,9 @@ public final class BucketBackup {
     }
     BackupManifest claim = claimTarget(format);
     ServerDetector servers = new ServerDetector(source);
-    long markerId = servers.addMarker();
-    partNameSeed = claim.getBackupId() + " " + markerId;
+    partNameSeed = claim.getBackupId() + " " + servers.getFingerprint();
     Thread.sleep(detectionTime);
-    servers.checkMarker(markerId);
+    servers.checkNoServer();
 
     Format newestFormat = confirmFormat(format);
     List<SavedPart> parts = new ArrayList<>(saveSharedRoots(newestFormat));
@@ -94,7 +94,8 @@ public final class BucketBackup {
       parts.addAll(saveKeyRoots(newestFormat));
     }
 
-    servers.checkMarker(markerId);
+    Thread.sleep(Math.min(detectionTime.toMillis(), ServerFence.EFFECT_MILLIS));
+    servers.checkNoServer();
     Parallel.runAll(parts, CONCURRENCY, this::checkUnchanged);
     transfer.replaceClaim(
         claim,

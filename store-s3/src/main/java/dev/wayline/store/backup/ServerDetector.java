@@ -1,13 +1,18 @@
 package dev.wayline.store.backup;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.proto.Members;
+import dev.wayline.core.proto.WitnessVersion;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +20,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Detects running servers through the bucket alone. It adds a marker to the member list as an
  * address of release 0.1.0, which every server removes when it starts, and periodically after that.
+ * Stale reads can hide the marker from a server, but one that commits also changes its witness.
  */
 final class ServerDetector {
   private static final String MARKER_PREFIX = "backup-";
+  private static final int CONCURRENCY = 256;
+
+  /** Only a store that has gone back lacks a running server's witness, and this tells it so. */
+  private static final ByteString EMPTY_WITNESS =
+      Envelope.encodeObject(Envelope.Kind.WITNESS, WitnessVersion.getDefaultInstance());
 
   private final BlockingStore store;
+  private final long markerId;
+  private final Set<String> witnessNames = new TreeSet<>();
+  private final List<ByteString> witnesses;
 
+  /** Starts to watch the bucket. */
   ServerDetector(BlockingStore store) {
     this.store = store;
-  }
-
-  /** Returns the marker's ID, which stays the same until a server runs. */
-  long addMarker() {
     long newId = new SecureRandom().nextLong();
     Members members =
         updateMembers(
@@ -37,16 +48,41 @@ final class ServerDetector {
                         .setCommitId(newId)
                         .addLegacyAddresses(MARKER_PREFIX + newId)
                         .build());
-    return findMarker(members).orElseThrow();
+    markerId = findMarker(members).orElseThrow();
+    for (int index = 0; index < store.getEndpointCount(); index++) {
+      for (Members.Member member : members.getMembersList()) {
+        witnessNames.add(ObjectNames.getWitnessName(index, member.getProcessId()));
+      }
+      // Its peers remove a server that they cannot reach from the member list.
+      store.listObjects(
+          ObjectNames.getWitnessPrefix(index),
+          page -> page.forEach(object -> witnessNames.add(object.name())));
+    }
+    witnesses = confirmWitnesses();
   }
 
-  void checkMarker(long markerId) {
+  /** Returns a text that is the same for a later detector only if no server has run meanwhile. */
+  String getFingerprint() {
+    return markerId
+        + " "
+        + Hashing.sha256().hashBytes(ByteString.copyFrom(witnesses).toByteArray());
+  }
+
+  /** Throws {@link BackupException} if a server has run since the start of the watch. */
+  void checkNoServer() {
     Members members = updateMembers(listed -> listed);
-    if (!findMarker(members).equals(Optional.of(markerId))) {
+    if (!findMarker(members).equals(Optional.of(markerId))
+        || !confirmWitnesses().equals(witnesses)) {
       throw new BackupException(
           "A server is running; stop all of them first. The bucket lists "
               + Lists.transform(members.getMembersList(), Members.Member::getAddress));
     }
+  }
+
+  /** A running server replaces its damaged witness, so one that stays damaged is unchanged. */
+  private List<ByteString> confirmWitnesses() {
+    return Parallel.mapAll(
+        witnessNames, CONCURRENCY, name -> store.confirmUnlessDamaged(name, EMPTY_WITNESS));
   }
 
   private Members updateMembers(UnaryOperator<Members> update) {

@@ -3,15 +3,23 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.rollback.ServerFence;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of a bucket whose listings and reads are not current. */
 final class BackupSourceTest {
@@ -54,6 +62,63 @@ final class BackupSourceTest {
     stopped.bucket.listingFilter = name -> !name.contains("/key/") || isCurrent.getAndSet(true);
 
     assertRestoresAll(stopped, "/key/", 1);
+  }
+
+  /** The server's reads of the member list are stale, so it leaves the backup's marker there. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupRefusesAServerThatWritesOnlyKeys(boolean isMember) {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+    long token = new ScriptedKeys(scripted).acquireKey("key");
+    StoppedBucket stopped = new StoppedBucket();
+    StoppedBucket.copyObjects(scripted.cluster, stopped.bucket.objects);
+    if (isMember) {
+      stopped.bucket.listingFilter = _ -> false;
+    } else {
+      stopped.bucket.objects.remove(ObjectNames.MEMBERS);
+    }
+    Map<String, ByteString> writes = releaseKey(scripted, token);
+    stopped.backup.writeFilter =
+        name -> {
+          if (name.contains("/backup/")) {
+            synchronized (stopped.bucket) {
+              stopped.bucket.objects.putAll(writes);
+            }
+          }
+          return true;
+        };
+
+    assertThatThrownBy(stopped::backUp).hasMessageContaining("A server is running");
+  }
+
+  @Test
+  void resumedBackupHasTheWritesSinceItsInterruption() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+    long token = new ScriptedKeys(scripted).acquireKey("key");
+    StoppedBucket stopped = new StoppedBucket();
+    StoppedBucket.copyObjects(scripted.cluster, stopped.bucket.objects);
+    stopped.backup.writeFilter =
+        name -> !name.equals(ObjectNames.FORMAT) || stopped.backup.objects.size() <= 1;
+    assertThatThrownBy(stopped::backUp).hasMessageContaining("interrupted");
+    stopped.backup.writeFilter = _ -> true;
+    stopped.backup.staleObjects.putAll(stopped.backup.objects);
+    stopped.bucket.objects.putAll(releaseKey(scripted, token));
+
+    stopped.backUp();
+    stopped.startServers(scripted, stopped.restore(0));
+
+    Response lease =
+        scripted.clients.createCall(GetLeaseRequest.newBuilder().setKey("key")).awaitSuccess();
+    assertThat(lease.getGetLease().getHeld()).isFalse();
+  }
+
+  /** Kills the servers afterwards, and returns the key's root and the witnesses. */
+  private static Map<String, ByteString> releaseKey(ScriptedCluster scripted, long token) {
+    scripted.createRelease("key", token).awaitSuccess();
+    scripted.scheduler.runForMillis(ServerFence.EFFECT_MILLIS);
+    return Maps.filterKeys(
+        StoppedBucket.stopServers(scripted).bucket.objects,
+        name -> name.contains("/key/") || name.contains("/witness/"));
   }
 
   private static void assertRestoresAll(StoppedBucket stopped, String directory, int rootCount) {
