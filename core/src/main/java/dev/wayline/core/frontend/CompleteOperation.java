@@ -34,13 +34,13 @@ final class CompleteOperation {
   void completeTask(Attempt attempt, CompleteRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    Receipt receipt = ReceiptOperations.parseReceipt(request.getQueue(), request.getReceipt());
+    QueueRoutes queue = directory.getRoutes(request.getQueue());
+    Receipt receipt = ReceiptOperations.parseReceipt(queue, request.getReceipt());
     if (receipt.getKey().isEmpty()) {
       throw Validation.createInvalid(
           "receipt belongs to a message without a key, which is not a task; use ack");
     }
     FollowUpEncoder followUps = new FollowUpEncoder(attempt, request.getFollowUpsList());
-    QueueRoutes queue = directory.getRoutes(request.getQueue());
     Command.Complete.Builder complete =
         Command.Complete.newBuilder().setHolder(ReceiptOperations.getHolder(queue, receipt));
     NextDequeue next =
@@ -102,15 +102,15 @@ final class CompleteOperation {
 
   /**
    * A task's own group cannot end before it, so only the other groups of its follow-ups need holds.
+   * The partition is asked about any group, because the client can have edited the receipt's.
    */
   private static void holdGroups(
       Attempt attempt, QueueRoutes queue, Receipt receipt, Set<String> groups, Runnable onHeld) {
-    Set<String> otherGroups =
-        groups.isEmpty() ? groups : Sets.difference(groups, Set.of(receipt.getGroup()));
-    if (otherGroups.isEmpty()) {
+    if (groups.isEmpty()) {
       onHeld.run();
       return;
     }
+    Set<String> otherGroups = Sets.difference(groups, Set.of(receipt.getGroup()));
     PartitionCaller.sendStep(
         attempt,
         queue,

@@ -28,6 +28,7 @@ import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.queue.Receipts;
 import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -135,7 +136,8 @@ final class ReceiptOperations {
         Response.Builder::setExtend);
   }
 
-  static Receipt parseReceipt(String queue, String text) {
+  static Receipt parseReceipt(QueueRoutes routes, String text) {
+    String queue = routes.entry().getName();
     Receipt receipt = Receipts.decodeReceipt(queue, text);
     if (receipt == null
         || Integer.compareUnsigned(receipt.getPartition(), MAX_PARTITION_INDEX) >= 0
@@ -147,7 +149,8 @@ final class ReceiptOperations {
               + queue
               + '"');
     }
-    return receipt;
+    // A receipt from before a restore in the other layout can name a shard that does not exist.
+    return routes.isPacked() ? receipt : receipt.toBuilder().clearInShard().build();
   }
 
   static Holder getHolder(QueueRoutes queue, Receipt receipt) {
@@ -172,7 +175,7 @@ final class ReceiptOperations {
     Map<Target, List<Integer>> indexesByTarget = new LinkedHashMap<>();
     for (int index = 0; index < texts.size(); index++) {
       try {
-        Receipt receipt = parseReceipt(queue, texts.get(index));
+        Receipt receipt = parseReceipt(routes, texts.get(index));
         receipts[index] = receipt;
         Target target =
             new Target(
@@ -266,8 +269,14 @@ final class ReceiptOperations {
     }
   }
 
+  /**
+   * A receipt without a generation is current only if its token or its sequence number proves it.
+   */
   private static boolean isBeforeRecovery(QueueRoutes queue, Receipt receipt) {
-    return receipt.hasGeneration() && receipt.getGeneration() < queue.format().getGeneration();
+    return receipt.hasGeneration()
+        ? receipt.getGeneration() != queue.format().getGeneration()
+        : Math.max(receipt.getToken(), receipt.getSequence())
+            <= Root.getNumberFloor(queue.format());
   }
 
   /**

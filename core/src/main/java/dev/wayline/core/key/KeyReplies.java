@@ -64,8 +64,10 @@ public final class KeyReplies {
                   + KeyRules.getHolder(command).getToken()
                   + " does not hold "
                   + subject
-                  + ", whose newest token is "
-                  + key.getToken()
+                  // A receipt can name any key, also one that its sender may not read.
+                  + (KeyRules.getHolder(command).hasTask()
+                      ? ""
+                      : ", whose newest token is " + key.getToken())
                   + "; stop the work, and acquire the key again";
         };
     return Outcomes.createFailureReply(code, message);

@@ -26,8 +26,25 @@ final class GroupHolds {
 
   static void holdGroups(Partition partition, Call call) {
     Command.HoldGroups request = call.getCommand().getHoldGroups();
+    Entry task = findTask(partition, request);
+    if (task != null
+        && !task.getMessage().getTraits().getGroup().equals(request.getReceipt().getGroup())) {
+      partition.root.confirmReply(
+          call,
+          Outcomes.createFailureReply(
+              FailureCode.INVALID_ARGUMENT,
+              "The receipt was not issued by "
+                  + call.describeSubject()
+                  + ", whose task has another group"));
+      return;
+    }
+    if (task != null && request.getGroupsCount() == 0) {
+      // A task's group never changes, so this answer needs no commit.
+      call.sendReply(Outcomes.createReply(Outcomes.ACCEPTED));
+      return;
+    }
     partition.groups.joinGroups(
-        findTask(partition, request) == null ? List.of() : request.getGroupsList(),
+        task == null ? List.of() : request.getGroupsList(),
         admission -> {
           Outcome outcome =
               partition

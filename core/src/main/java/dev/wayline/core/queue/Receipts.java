@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class Receipts {
   private Receipts() {}
 
-  /** Adds a checksum, which detects a damaged text and one from another {@code queue}. */
+  /** Adds a checksum, which detects a damaged text, and the digest of {@code queue}. */
   public static String encodeReceipt(String queue, Receipt receipt) {
-    ByteString data = receipt.toByteString();
+    ByteString data =
+        receipt.toBuilder().setQueueDigest(Digests.hashText(queue).high()).build().toByteString();
     ByteBuffer buffer =
         ByteBuffer.allocate(Integer.BYTES + data.size()).putInt(computeChecksum(queue, data));
     data.copyTo(buffer);
@@ -28,7 +29,13 @@ public final class Receipts {
       ByteBuffer buffer = ByteBuffer.wrap(HexFormat.of().parseHex(text));
       int checksum = buffer.getInt();
       ByteString data = ByteString.copyFrom(buffer);
-      return checksum == computeChecksum(queue, data) ? Receipt.parseFrom(data) : null;
+      if (checksum != computeChecksum(queue, data)) {
+        return null;
+      }
+      Receipt receipt = Receipt.parseFrom(data);
+      return !receipt.hasQueueDigest() || receipt.getQueueDigest() == Digests.hashText(queue).high()
+          ? receipt.toBuilder().clearQueueDigest().build()
+          : null;
     } catch (IllegalArgumentException
         | BufferUnderflowException
         | InvalidProtocolBufferException e) {
@@ -36,6 +43,7 @@ public final class Receipts {
     }
   }
 
+  /** Different names can have one hash code, but earlier releases verify nothing else. */
   private static int computeChecksum(String queue, ByteString data) {
     return Digests.computeCrc32c(data) ^ queue.hashCode();
   }

@@ -60,7 +60,9 @@ final class QueueAdministrationTest {
       script.createNack(delivery, 0).awaitSuccess();
     }
     assertThat(
-            sendRequest(Request.newBuilder().setEnqueue(newEnqueue().setRequestId(REQUEST_ID)))
+            script
+                .sendUnrecorded(
+                    Request.newBuilder().setEnqueue(newEnqueue().setRequestId(REQUEST_ID)))
                 .hasEnqueue())
         .isTrue();
     var redrive = RedriveQueueRequest.newBuilder().setQueue(QUEUE).setRequestId(REQUEST_ID);
@@ -81,7 +83,7 @@ final class QueueAdministrationTest {
                         .addAllMessageIds(ids)),
             Request.newBuilder().setRedriveQueue(redrive.clone().addAllMessageIds(ids)),
             Request.newBuilder().setRedriveQueue(redrive))) {
-      assertThat(sendRequest(request).getFailure().getCode())
+      assertThat(script.sendUnrecorded(request).getFailure().getCode())
           .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
       assertThat(script.getStatistics().getDeadCount())
           .as("after %s", request)
@@ -170,20 +172,6 @@ final class QueueAdministrationTest {
     servers.getFirst().kill();
     script.cluster.restrictClientsTo(servers.getLast().getAddress());
     script.scheduler.runForMillis(15_000);
-  }
-
-  private Response sendRequest(Request.Builder request) {
-    List<Response> responses = new ArrayList<>();
-    new ClientConnection(
-            script.scheduler,
-            script.cluster,
-            request.build(),
-            false,
-            false,
-            (response, _) -> responses.add(response))
-        .sendRequest(REQUEST_ID, Network.Traffic.OTHER);
-    script.measureMillisUntil(() -> !responses.isEmpty());
-    return responses.getFirst();
   }
 
   private EnqueueRequest.Builder newEnqueue() {

@@ -1,11 +1,14 @@
 package dev.wayline.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.proto.Receipt;
+import dev.wayline.core.queue.Receipts;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +48,19 @@ final class RecoveryTest {
   }
 
   @Test
+  void receiptWithoutAGenerationSettlesOnlyAMessageFromAfterTheRecovery() {
+    run.restartServers();
+    String earlierReceipt = removeGeneration(receiveMessage("", 900_000));
+    run.recoverBucket(RollbackRun.HEALTHY);
+    run.restartServers();
+
+    assertThat(sendReceipt("ack", earlierReceipt, "earlier").getError().getCode())
+        .isEqualTo(FailureCode.FENCED);
+    assertThat(sendReceipt("ack", removeGeneration(receiveMessage("", 0)), "later").getOk())
+        .isTrue();
+  }
+
+  @Test
   void earlierLeaseIsNotRenewed() {
     run.recoverBucket(RollbackRun.HEALTHY);
     run.restartServers();
@@ -55,12 +71,7 @@ final class RecoveryTest {
   @CsvSource({"ack,''", "nack,''", "extend,''", "ack,k", "nack,k", "extend,k", "complete,k"})
   void retryAfterRecoveryReplaysItsRecord(String operation, String key) {
     run.restartServers();
-    Request.Builder enqueue = Request.newBuilder();
-    enqueue.getEnqueueBuilder().setQueue(QUEUE).addMessagesBuilder().setKey(key);
-    run.awaitResult(enqueue);
-    Request.Builder dequeue = Request.newBuilder();
-    dequeue.getDequeueBuilder().setQueue(QUEUE).setWaitMs(20_000);
-    String receipt = run.awaitResult(dequeue).getDequeue().getMessages(0).getReceipt();
+    String receipt = receiveMessage(key, 0);
     assertThat(sendReceipt(operation, receipt, "applied").getOk()).isTrue();
 
     run.recoverBucket(RollbackRun.HEALTHY);
@@ -73,6 +84,20 @@ final class RecoveryTest {
       assertThat(sendReceipt(unrecorded, receipt, "new-" + unrecorded).getError().getCode())
           .isEqualTo(FailureCode.FENCED);
     }
+  }
+
+  private String receiveMessage(String key, int visibilityMillis) {
+    Request.Builder enqueue = Request.newBuilder();
+    enqueue.getEnqueueBuilder().setQueue(QUEUE).addMessagesBuilder().setKey(key);
+    run.awaitResult(enqueue);
+    Request.Builder dequeue = Request.newBuilder();
+    dequeue.getDequeueBuilder().setQueue(QUEUE).setWaitMs(20_000).setVisibilityMs(visibilityMillis);
+    return run.awaitResult(dequeue).getDequeue().getMessages(0).getReceipt();
+  }
+
+  private static String removeGeneration(String text) {
+    Receipt receipt = requireNonNull(Receipts.decodeReceipt(QUEUE, text));
+    return Receipts.encodeReceipt(QUEUE, receipt.toBuilder().clearGeneration().build());
   }
 
   private ReceiptResult sendReceipt(String operation, String receipt, String requestId) {

@@ -18,6 +18,7 @@ import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -107,6 +108,21 @@ final class ScriptedCluster {
 
   ClientCall createRelease(String key, long token) {
     return clients.createCall(ReleaseRequest.newBuilder().setKey(key).setToken(token));
+  }
+
+  /** Sends one attempt that the history checker does not see, such as an invalid request. */
+  Response sendUnrecorded(Request.Builder request) {
+    List<Response> responses = new ArrayList<>();
+    new ClientConnection(
+            scheduler,
+            cluster,
+            request.build(),
+            /* isStreamed= */ false,
+            /* isCancelled= */ false,
+            (response, _) -> responses.add(response))
+        .sendRequest("unrecorded", Network.Traffic.OTHER);
+    measureMillisUntil(() -> !responses.isEmpty());
+    return responses.getFirst();
   }
 
   /** Acquires unused keys, each with token 1. */
