@@ -17,6 +17,7 @@ public final class ReloadingValue<T> implements Supplier<T> {
   private final Loader<T> loader;
   private final Consumer<Exception> onFailure;
   private List<String> fileVersions;
+  private List<String> failedVersions = List.of();
   private volatile T value;
   private volatile long checkNanos = System.nanoTime();
 
@@ -52,11 +53,15 @@ public final class ReloadingValue<T> implements Supplier<T> {
     // Before the load, so that a change during it causes another.
     List<String> versions = readVersions();
     if (!versions.equals(fileVersions)) {
-      fileVersions = versions;
       try {
         value = loader.loadValue();
+        fileVersions = versions;
       } catch (IOException | IllegalArgumentException e) {
-        onFailure.accept(e);
+        // The cause may be transient, so each check tries again.
+        if (!versions.equals(failedVersions)) {
+          failedVersions = versions;
+          onFailure.accept(e);
+        }
       }
     }
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,8 +60,14 @@ public final class Ports {
     reservation.setReuseAddress(true);
   }
 
+  /**
+   * It binds without listening. A process that another thread is starting keeps a copy of the
+   * socket for a moment, and a listening one would pass for the port's server.
+   */
   static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+    try (Socket socket = new Socket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
       return true;
     } catch (IOException e) {
       return false;

@@ -21,6 +21,7 @@ final class LogRecovery {
     }
     // This also syncs the records that SIGKILL left in the page cache, before they can be read.
     active.truncateToRecords();
+    SyncMarker.writeMarker(active);
     for (LogEntry entry : entries.values()) {
       directory.addLiveEntry(entry);
       if (entry.isTombstone()) {
@@ -42,7 +43,10 @@ final class LogRecovery {
       }
       // A segment is truncated and synced before its successor exists, so only the last can be
       // torn.
-      if (input.hasRemaining() && (!isLast || RecordCodec.isCorruptAfterSync(input, segment))) {
+      if (input.hasRemaining()
+          && (!isLast
+              || RecordCodec.isCorruptAfterSync(input, segment)
+              || SyncMarker.hasLaterMarker(input, segment))) {
         throw new IOException(segment.path + " has a corrupt record at offset " + input.position());
       }
       return input.position();

@@ -93,6 +93,7 @@ final class LogWriter {
     codec.flushBuffer(segment);
     segment.channel.force(false);
     segment.syncedSize = segment.size;
+    SyncMarker.writeMarker(segment);
     pendingUpdates.forEach(Runnable::run);
     pendingUpdates.clear();
   }

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
@@ -89,13 +90,13 @@ class ObjectLogTest {
     writeObject("kept", 20);
     reopenLog();
     Path segment = listFiles(".segment").getLast();
-    int validSize = (int) Files.size(segment);
+    int validSize = (int) Files.size(segment) - SyncMarker.SIZE_BYTES;
     writeObject("torn", 20);
     expectedObjects.remove("torn");
     reopenLog();
     byte[] bytes = Files.readAllBytes(segment);
 
-    for (int size = validSize; size < bytes.length; size++) {
+    for (int size = validSize; size < bytes.length - SyncMarker.SIZE_BYTES; size++) {
       log.close();
       Files.write(segment, Arrays.copyOf(bytes, size));
       expectedObjects.remove("appended");
@@ -114,9 +115,15 @@ class ObjectLogTest {
       writeObject("lost", 100);
       writeObject("after", 100);
     }
-    waitUntilDurable();
+    reopenLog();
     log.close();
-    flipBit(listFiles(".segment").getFirst(), 80);
+    // A crash during the fsync leaves no marker.
+    Path segment = listFiles(".segment").getFirst();
+    Files.write(
+        segment,
+        Arrays.copyOf(
+            Files.readAllBytes(segment), (int) Files.size(segment) - SyncMarker.SIZE_BYTES));
+    flipBit(segment, 80);
     expectedObjects.clear();
 
     openLog();
@@ -137,6 +144,25 @@ class ObjectLogTest {
     log.close();
     Path segment = listFiles(".segment").getFirst();
     flipBit(segment, 1000);
+
+    assertThatIOException()
+        .isThrownBy(this::openLog)
+        .withMessage(segment + " has a corrupt record at offset 0");
+  }
+
+  /** The offsets are in the record's size and in its body. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, false", "1000, false", "1000, true"})
+  void corruptionOfTheLastSyncedRecordFailsRecovery(int offset, boolean isReopened)
+      throws IOException {
+    writeObject("only", 2000);
+    waitUntilDurable();
+    if (isReopened) {
+      reopenLog();
+    }
+    log.close();
+    Path segment = listFiles(".segment").getFirst();
+    flipBit(segment, offset);
 
     assertThatIOException()
         .isThrownBy(this::openLog)
