@@ -1,7 +1,10 @@
 import contextlib
 import gc
+import inspect
+import itertools
 import os
 import signal
+import sys
 import threading
 import time
 import traceback
@@ -206,7 +209,7 @@ def test_forked_child_leaves_the_leases_and_sockets_of_its_parent_alone(fake, fa
     )
     descriptor = parent_socket.fileno()
 
-    with hold_in_another_thread(lease._renewer._condition, fake_client._caller._budget._lock):
+    with hold_in_another_thread(lease._renewer._lock, fake_client._caller._budget._lock):
         if (child_id := os.fork()) == 0:
             try:
                 signal.alarm(60)
@@ -245,3 +248,94 @@ def hold_in_another_thread(first_lock, second_lock):
     barrier.wait()
     yield
     barrier.wait()
+
+
+def test_collected_lease_runs_its_loss_callback(fake, fake_client):
+    fake.set_replies("acquire", create_grant())
+    lost = threading.Event()
+    fake_client.lease("key").add_loss_callback(lost.set)
+    gc.collect()
+    assert lost.wait(20)
+
+
+def test_signal_handler_writes_during_another_write(fake, fake_client):
+    def interrupt_write():
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        wait_until(lambda: len(fake.requests["state"]) > 1)
+        return create_failure("SUPERSEDED")
+
+    fake.set_replies("acquire", create_grant())
+    fake.set_replies("state", interrupt_write, {"version": "1"}, create_failure("SUPERSEDED"))
+    with fake_client.lease("key") as lease:
+        previous_handler = signal.signal(signal.SIGUSR1, lambda *_: lease.write_state(b"final"))
+        try:
+            with pytest.raises(wayline.VersionMismatchError):
+                lease.write_state(b"progress")
+        finally:
+            signal.signal(signal.SIGUSR1, previous_handler)
+    assert fake.get_values("state", "sequence")[:2] == ["2", "3"]
+
+
+@pytest.mark.parametrize(
+    "use_lease",
+    [
+        lambda lease: lease.check_valid(),
+        lambda lease: lease.remaining,
+        lambda lease: lease.wait_for_loss(0.001),
+        lambda lease: lease.write_state_and_release(b""),
+    ],
+)
+def test_exception_after_any_call_leaves_no_lock_held(fake, fake_client, monkeypatch, use_lease):
+    """The interpreter delivers an asynchronous exception at a function's entry or after a call."""
+    fake.set_replies("acquire", create_grant())
+    monkeypatch.setattr(wayline._state, "put_state", lambda *arguments: {"version": 1})
+
+    def raise_at_event(frame, event, argument):
+        nonlocal remaining_count
+        is_call = event == "call" and not frame.f_code.co_flags & inspect.CO_GENERATOR
+        if is_call or (event == "c_return" and argument.__name__ != "close"):
+            remaining_count -= 1
+            if remaining_count < 0:
+                raise KeyboardInterrupt
+
+    def take_locks():
+        with contextlib.suppress(wayline.WaylineError):
+            lease.write_state_and_release(b"")
+        lease._send_release()
+
+    gc.collect()  # A finalizer must not get the exception.
+    leases = []
+    for event_count in itertools.count():
+        lease, remaining_count = fake_client.lease("key"), event_count
+        leases.append(lease)
+        errors = []  # A stored traceback keeps the generators of its frames open.
+        try:
+            sys.setprofile(raise_at_event)
+            use_lease(lease)
+        except KeyboardInterrupt as error:
+            errors.append(error)
+        finally:
+            sys.setprofile(None)
+        thread = threading.Thread(target=take_locks, daemon=True)
+        thread.start()
+        thread.join(20)
+        assert not thread.is_alive()
+        if not errors:
+            break
+
+
+def test_renewal_thread_that_cannot_start_loses_only_its_own_lease(fake, fake_client, monkeypatch):
+    start_thread = wayline._renewer.Renewer.start_thread
+
+    def start_unless_first(renewer):
+        if "first" in renewer._name:
+            raise RuntimeError("can't start new thread")
+        start_thread(renewer)
+
+    monkeypatch.setattr(wayline._renewer.Renewer, "start_thread", start_unless_first)
+    fake.set_replies("acquire", create_grant(900_000))
+    other_threads = list_renewer_threads()
+    first_lease = fake_client.lease("first", ttl=900)
+    with fake_client.lease("second", ttl=900):
+        assert first_lease.wait_for_loss(20)
+        wait_until(lambda: list_renewer_threads() - other_threads)

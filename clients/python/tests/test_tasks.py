@@ -4,6 +4,8 @@ import concurrent.futures
 import contextlib
 import functools
 import hashlib
+import io
+import logging
 import os
 import signal
 import sys
@@ -313,3 +315,43 @@ def test_concurrent_handlers_drain_when_one_loop_fails(fake, queue):
     with pytest.raises(wayline.AccessDeniedError):
         queue.run_worker(lambda task: time.sleep(barrier.wait() / 10), concurrency=3)
     assert len(fake.requests["complete"]) == 3
+
+
+def test_task_timeout_ends_a_handler_that_has_completed_its_task(fake, queue, suspend_machine):
+    stop, sleep_results = threading.Event(), []
+
+    def handle_task(task):
+        stop.set()
+        task.complete()
+        for _ in range(20):
+            suspend_machine(400)
+            time.sleep(0.3)
+        sleep_results.append("not interrupted")
+
+    queue.run_worker(handle_task, stop=stop, task_timeout=900)
+    assert not sleep_results
+
+
+@pytest.mark.parametrize("concurrency", [1, 2])
+def test_task_timeout_leaves_no_lock_of_logging_held(fake, queue, monkeypatch, concurrency):
+    monkeypatch.setattr(wayline._worker, "_POLL_DURATION", 0.05)
+    stop, log_handler = threading.Event(), logging.StreamHandler(io.StringIO())
+    fake.set_replies("dequeue", {"messages": [DELIVERY]}, {})
+
+    def handle_task(task):
+        stop.set()
+        lock_holder.start()
+        is_held.wait()
+        log_handler.handle(logging.makeLogRecord({}))
+        loop_forever()
+
+    def hold_lock():
+        with log_handler.lock:
+            is_held.set()
+            time.sleep(0.6)
+
+    is_held, lock_holder = threading.Event(), threading.Thread(target=hold_lock)
+    queue.run_worker(handle_task, stop=stop, task_timeout=0.3, concurrency=concurrency)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        assert pool.submit(log_handler.lock.acquire, timeout=20).result()
+        log_handler.lock = None  # The shutdown of logging would wait for it.

@@ -92,7 +92,7 @@ class RetryBudget:
     TOKENS_PER_SUCCESSFUL_RETRY = 10.0
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A signal handler can make a call.
         self._token_count = self.CAPACITY
         self._refilled_at = read_clock()
 

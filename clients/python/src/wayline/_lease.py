@@ -1,11 +1,12 @@
 """Handles for held keys."""
 
 import contextlib
+import itertools
 import math
 import os
 import threading
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import replace
 from types import TracebackType
 
@@ -32,9 +33,10 @@ class LeaseHandle:
         """The state at the time of the acquisition, or None if there was none."""
         self._caller = caller
         self._renewer = renewer
-        self._write_lock = threading.Lock()
-        self._sequence = _UNORDERED_SEQUENCE
-        weakref.finalize(self, renewer.stop)
+        self._write_lock = threading.RLock()  # A signal handler can write during a write.
+        self._sequences = itertools.count(_UNORDERED_SEQUENCE + 1)
+        finalizer = weakref.finalize(self, renewer.record_collection)
+        finalizer.atexit = False  # type: ignore[misc]
         try:
             renewer.start()
         except BaseException:
@@ -99,36 +101,47 @@ class LeaseHandle:
 
     def delete_state(self, *, expected_version: int | None = None) -> int:
         """Removes the key's state and returns the version of the removal."""
-        with self._guard_write(expected_version) as fields:
-            response = self._caller.call_json(
+        response = self._send_write(
+            lambda fields: self._caller.call_json(
                 Request("DELETE", "/v1/state", fields, is_resumable=True)
-            )
+            ),
+            expected_version,
+        )
         return int(response.get("version", 0))
 
     def _put_state(
         self, state: _state.StateSource, expected_version: int | None, *, release: bool
     ) -> int:
-        with (
-            _state.open_upload(state) as upload,
-            self._guard_write(expected_version, ends_lease=release) as fields,
-        ):
-            response = _state.put_state(self._caller, upload, {**fields, "release": release})
+        with _state.open_upload(state) as upload:
+            response = self._send_write(
+                lambda fields: _state.put_state(
+                    self._caller, upload, {**fields, "release": release}
+                ),
+                expected_version,
+                ends_lease=release,
+            )
         return int(response["version"])
 
-    @contextlib.contextmanager
-    def _guard_write(
-        self, expected_version: int | None, *, ends_lease: bool = False
-    ) -> Iterator[Json]:
-        """Runs writes one at a time, and yields the fields that number and fence one."""
+    def _send_write(
+        self,
+        send: Callable[[Json], Json],
+        expected_version: int | None,
+        *,
+        ends_lease: bool = False,
+    ) -> Json:
+        """Runs writes one at a time, and passes `send` the fields that number and fence one."""
         self.check_valid()  # A forked child must not wait for the lock.
-        with self._write_lock, self._renewer.guard_call(ends_lease=ends_lease):
-            self._sequence += 1
-            yield {
+        with self._write_lock:
+            fields = {
                 "key": self.key,
                 "token": self.token,
-                "sequence": self._sequence,
+                "sequence": next(self._sequences),
                 "expected_version": expected_version,
             }
+            if ends_lease:
+                return self._renewer.send_ending_call(lambda: send(fields))
+            with self._renewer.guard_call():
+                return send(fields)
 
     def _end_lease(self, request: Request) -> None:
         """Invalidates the handle, then sends `request` if the servers may still hold the lease."""

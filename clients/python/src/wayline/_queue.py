@@ -184,6 +184,8 @@ class Queue:
         concurrency: int,
         task_timeout: float | None,
         grace_period: float | None,
+        *,
+        uses_interrupt: bool = True,
     ) -> None:
         if concurrency < 1:
             raise ValueError(f"concurrency must be at least 1, not {concurrency}")
@@ -201,7 +203,16 @@ class Queue:
                 except OSError as error:
                     logger.warning("no task is extended while a handler holds the GIL: %s", error)
                     slot = None
-                Worker(self.name, consumer, handler, visibility, task_timeout, group, slot).run()
+                Worker(
+                    self.name,
+                    consumer,
+                    handler,
+                    visibility,
+                    task_timeout,
+                    group,
+                    slot,
+                    uses_interrupt,
+                ).run()
 
         group.run_loops(run_loop, concurrency)
 

@@ -1,26 +1,29 @@
 """Keeps one lease alive, and decides from the local clock when it is suspended or lost."""
 
 import contextlib
+import functools
 import logging
 import math
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
+from typing import TypeVar
 
 from ._backup import Slot
 from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeout
 from ._clock import jitter, read_clock
 from ._errors import LeaseLostError, OutcomeUnknownError, UnavailableError, WaylineError
+from ._notifier import Notifier
 from ._protocol import compute_expiry, get_single_result
 
 logger = logging.getLogger("wayline")
 
 _LAPSE_REASON = "no renewal was confirmed before it expired"
 _MAX_RENEWAL_DELAY = 0.5
-# A lock's timeout stops while the machine is suspended, so a waiter reads the clock this often.
-_MAX_WAIT_DURATION = 1.0
 _THREAD_START_DELAY = 0.25
+
+_T = TypeVar("_T")
 
 
 class _ThreadStarter:
@@ -39,7 +42,7 @@ class _ThreadStarter:
             self._renewers.append(renewer)
 
     def _reset_state(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A signal handler can acquire a lease.
         self._renewers: list[Renewer] = []
 
     def _start_threads(self) -> None:
@@ -47,7 +50,10 @@ class _ThreadStarter:
             renewers, self._renewers = self._renewers, []
         for renewer in renewers:
             if renewer.peek_remaining() is not None:
-                renewer.start_thread()
+                try:
+                    renewer.start_thread()
+                except RuntimeError as error:
+                    renewer.stop(f"its renewal thread could not start: {error}")
 
 
 _thread_starter = _ThreadStarter()
@@ -73,9 +79,12 @@ class Renewer:
         self._request = replace(request, attempt_timeout=attempt_timeout, is_renewal=True)
         self._ttl = ttl
         self._process_id = os.getpid()
-        # Reentrant, because the garbage collector can call stop() on a thread that holds it.
-        self._condition = threading.Condition(threading.RLock())
-        self._ending_lock = threading.Lock()
+        # Reentrant, because a signal handler can use the lease on a thread that holds them. Only
+        # `with` takes them, outside of generators, so that no exception leaves one held.
+        self._lock = threading.RLock()
+        self._ending_lock = threading.RLock()
+        self._notifier = Notifier()
+        self._is_collected = False
         self._is_stopped = False
         self._loss_reason: str | None = None
         self._unknown_ending: str | None = None
@@ -104,7 +113,7 @@ class Renewer:
 
     def set_backup(self, slot: Slot | None, task_timeout: float) -> None:
         """Lets the backup process renew in place of this one, until `stop` or `task_timeout`."""
-        with self._condition:
+        with self._lock:
             self._backup = None if self._is_stopped else slot
             self._timeout_at = self.read_running_clock() + task_timeout
             self._update_backup()
@@ -116,18 +125,23 @@ class Renewer:
         """Ends renewal, as a loss if there is a `loss_reason`. Only the first call counts."""
         if self.is_inherited():
             return
-        with self._condition:
+        with self._lock:
             if not self._is_stopped:
                 self._is_stopped, self._loss_reason = True, loss_reason
-                self._condition.notify_all()
+                self._notifier.notify_all()
                 if self._backup:
                     self._backup.clear_renewal()
+
+    def record_collection(self) -> None:
+        """Ends the lease as a loss. It takes no lock, because a finalizer runs on any thread."""
+        self._is_collected = True
+        self._notifier.notify_all()
 
     def stop_for_release(self) -> bool:
         """Ends renewal. Returns True, only once, if the servers may still hold the lease."""
         if self.is_inherited():
             return False
-        with self._condition:
+        with self._lock:
             self.peek_remaining()  # Records a loss that precedes the release.
             self.stop()
             needs_release, self._needs_release = self._needs_release, False
@@ -141,7 +155,13 @@ class Renewer:
         """Returns 0 while the lease is suspended, and None once it has ended."""
         if self.is_inherited():
             return None
-        with self._condition:
+        # Without the lock, a signal handler that interrupts `check_valid` delays no renewal.
+        remaining = self.expires_at - read_clock()
+        if remaining > self._ttl / 2 and not (self._is_stopped or self._is_collected):
+            return remaining
+        with self._lock:
+            if self._is_collected:
+                self.stop("its handle was garbage-collected without a release")
             # Read once: this thread can lose the GIL to a handler between any two lines.
             now = read_clock()
             if self._backup and self.expires_at - now < self._ttl / 2:
@@ -162,7 +182,7 @@ class Renewer:
         """Tells the application the remaining time, which makes a lapse at its end final."""
         if self.is_inherited():
             return 0
-        with self._condition:
+        with self._lock:
             remaining = self.peek_remaining()
             if not self._is_expiry_known:
                 self._is_expiry_known = True
@@ -174,7 +194,7 @@ class Renewer:
     def add_lapse_observer(self, count: int = 1) -> None:
         """A lapse is final while the lease has an observer, such as a loss callback."""
         if not self.is_inherited():
-            with self._condition:
+            with self._lock:
                 self._lapse_observer_count += count
                 self._update_backup()
 
@@ -188,14 +208,12 @@ class Renewer:
 
     def wait_for_resumption(self) -> None:
         """Waits while the lease is suspended."""
-        if not self.is_inherited():
-            with self._condition:
-                while self.peek_remaining() == 0:
-                    self._condition.wait(_MAX_WAIT_DURATION)
+        if self.peek_remaining() == 0:
+            self._notifier.wait_for(lambda: self.peek_remaining() != 0)
 
     def read_running_clock(self) -> float:
         """Reads a clock that stands still while the lease is suspended."""
-        with self._condition:
+        with self._lock:
             self.peek_remaining()  # Applies the backup's renewals.
             return min(read_clock(), self.expires_at) - self._past_suspended_duration
 
@@ -214,31 +232,28 @@ class Renewer:
             raise LeaseLostError(f"the lease on {self._name} has ended: {reason}", "FENCED")
 
     @contextlib.contextmanager
-    def guard_call(self, *, ends_lease: bool = False) -> Iterator[None]:
+    def guard_call(self) -> Iterator[None]:
         """Surrounds a call that needs the lease, and applies its result to the lease."""
         self.check_valid()
-        with self._guard_ending() if ends_lease else contextlib.nullcontext():
-            try:
-                yield
-            except LeaseLostError as error:
-                self._record_fencing(error)
-                raise
-            except (OutcomeUnknownError, UnavailableError):
-                self.observe_validity()
-                raise
+        with self._observe_failure():
+            yield
 
     def may_have_ended(self) -> bool:
         """Returns whether a call that ends the lease is in flight, or ended without a result."""
         return self._unknown_ending is not None
 
-    @contextlib.contextmanager
-    def _guard_ending(self) -> Iterator[None]:
-        """Another client can get the lease once the call is sent, so only a refusal restores it."""
+    def send_ending_call(self, send: Callable[[], _T]) -> _T:
+        """Like `guard_call`, for a call that ends the lease.
+
+        Another client can get the lease once the call is sent, so only a refusal restores it.
+        """
+        self.check_valid()  # A forked child must not wait for the lock.
         with self._ending_lock:
             self.check_valid()
             self._unknown_ending = f"a call that ends the lease on {self._name} has no result"
             try:
-                yield
+                with self._observe_failure():
+                    result = send()
             except OutcomeUnknownError as error:
                 self._unknown_ending = error.message
                 self.stop("a call that releases it has an unknown outcome")
@@ -248,6 +263,18 @@ class Renewer:
                 raise
             self.stop_for_release()
             self._unknown_ending = None
+            return result
+
+    @contextlib.contextmanager
+    def _observe_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except LeaseLostError as error:
+            self._record_fencing(error)
+            raise
+        except (OutcomeUnknownError, UnavailableError):
+            self.observe_validity()
+            raise
 
     def _get_resume_timeout(self) -> float:
         may_have_seen_lapse = self._lapse_observer_count or self._is_expiry_known
@@ -261,7 +288,7 @@ class Renewer:
             self._is_suspended = False
             self._is_expiry_known = False
             self._update_backup()
-            self._condition.notify_all()
+            self._notifier.notify_all()
 
     def _update_backup(self) -> None:
         if self._backup and not self._is_stopped:
@@ -276,14 +303,16 @@ class Renewer:
 
     def _wait_until_stopped(self, deadline: float) -> bool:
         """Returns False if the lease has not ended at the monotonic time `deadline`."""
-        if self.is_inherited():
-            return True
-        with self._condition:
-            while (remaining := self.peek_remaining()) is not None:
-                if (timeout := deadline - read_clock()) <= 0:
-                    return False
-                self._condition.wait(min(remaining or math.inf, timeout, _MAX_WAIT_DURATION))
-            return True
+        while (remaining := self.peek_remaining()) is not None:
+            if (timeout := deadline - read_clock()) <= 0:
+                return False
+            # A lapse has no notification, and a resumption sets a new time for it.
+            is_changed = functools.partial(self._has_ended_or_exceeds, remaining)
+            self._notifier.wait_for(is_changed, min(remaining or math.inf, timeout))
+        return True
+
+    def _has_ended_or_exceeds(self, duration: float) -> bool:
+        return (remaining := self.peek_remaining()) is None or remaining > duration
 
     def _repeat_renewals(self) -> None:
         renew_at = self.expires_at - self._ttl * 2 / 3
@@ -295,14 +324,14 @@ class Renewer:
             try:
                 min_deadline = read_clock() + min(self._ttl, MAX_ATTEMPT_TIMEOUT)
                 expires_at = self._send_renewal(max(self.expires_at, min_deadline))
-                with self._condition:
+                with self._lock:
                     self.peek_remaining()  # A final lapse precedes this reply.
                     self._extend_validity(expires_at)
             except LeaseLostError as error:
                 # A renewal that follows this client's own release or completion is not a loss.
                 with self._ending_lock:
                     self._record_fencing(error)
-            except (WaylineError, ValueError) as error:
+            except Exception as error:
                 logger.warning("renewal of the lease on %s failed: %s", self._name, error)
             delay = min(self._ttl / 10, _MAX_RENEWAL_DELAY) * jitter.uniform(0.5, 1)
             renew_at = max(self.expires_at - self._ttl * 2 / 3, read_clock() + delay)

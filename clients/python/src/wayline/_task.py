@@ -118,10 +118,13 @@ class Task(LeaseHandle):
         request.fields["next"] = next_fields
         request.is_resumable = True
         request.attempt_timeout = compute_attempt_timeout(self._visibility)
-        with self._renewer.guard_call(ends_lease=True):
+
+        def send_request() -> tuple[Json, float]:
             response, sent_at = self._caller.call_timed(request)
             get_single_result(response)
-        return response, sent_at
+            return response, sent_at
+
+        return self._renewer.send_ending_call(send_request)
 
     def _fail_attempt(self, error: BaseException | None) -> None:
         """Returns the task after `error`, which is no failure if the lease was lost before it."""

@@ -51,6 +51,7 @@ class Worker:
     task_timeout: float | None
     group: WorkerGroup
     backup_slot: Slot | None
+    uses_interrupt: bool
 
     def run(self) -> None:
         if (
@@ -101,7 +102,12 @@ class Worker:
                     result = self.handler(task)
                 else:
                     timeout = self.task_timeout or math.inf
-                    timer = TaskTimer(task, timeout, self.group.is_grace_period_over)
+                    timer = TaskTimer(
+                        task,
+                        timeout,
+                        self.group.is_grace_period_over,
+                        uses_interrupt=self.uses_interrupt,
+                    )
                     result = timer.call_handler(self.handler)
                 if _is_deferred_work(result):
                     if inspect.iscoroutine(result):

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 
 from ._clock import jitter, read_clock
+from ._notifier import Notifier
 
 _FAILURES_BEFORE_PAUSE = 3
 _MAX_DOUBLING_COUNT = 6
@@ -34,21 +35,24 @@ class WorkerGroup:
             except BaseException as error:
                 self._errors.append(error)
             finally:
-                ended.release()
+                running_threads.discard(threading.current_thread())
+                notifier.notify_all()
 
-        # Unlike Thread.join, a semaphore can be awaited again after a KeyboardInterrupt.
-        ended = threading.Semaphore(0)
-        running_count = 0
+        def have_loops_ended() -> bool:
+            return all(thread.ident is None for thread in running_threads.copy())
+
+        # Unlike Thread.join, a notifier can be awaited again after a KeyboardInterrupt.
+        notifier = Notifier()
+        running_threads: set[threading.Thread] = set()
         try:
             for _ in range(concurrency):
-                threading.Thread(target=run_and_record, name="wayline-worker", daemon=True).start()
-                running_count += 1
-            while running_count:
-                running_count -= ended.acquire()
+                thread = threading.Thread(target=run_and_record, name="wayline-worker", daemon=True)
+                running_threads.add(thread)
+                thread.start()
+            notifier.wait_for(have_loops_ended)
         except BaseException as error:
             self._errors.insert(0, error)
-            while running_count:
-                running_count -= ended.acquire()
+            notifier.wait_for(have_loops_ended)
         if self._errors:
             raise self._errors[0]
 

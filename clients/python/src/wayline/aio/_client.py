@@ -77,7 +77,13 @@ class Queue(Wrapper[_queue.Queue]):
 
         result = start_thread(
             lambda: self._blocking._run_worker(
-                call_handler, visibility, is_stopping, concurrency, task_timeout, grace_period
+                call_handler,
+                visibility,
+                is_stopping,
+                concurrency,
+                task_timeout,
+                grace_period,
+                uses_interrupt=False,
             )
         )
         try:

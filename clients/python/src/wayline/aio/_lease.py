@@ -1,6 +1,7 @@
 """Handles for held keys and deliveries."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from types import TracebackType
 from typing import TypeVar
@@ -36,7 +37,12 @@ class _LeaseHandle(Wrapper[_Handle]):
     def add_loss_callback(self, callback: Callable[[], object]) -> None:
         """Like `wayline.Lease.add_loss_callback`, but `callback` runs on the event loop."""
         loop = asyncio.get_running_loop()
-        self._blocking.add_loss_callback(lambda: loop.call_soon_threadsafe(callback))
+
+        def schedule_callback() -> None:
+            with contextlib.suppress(RuntimeError):  # The loop is closed.
+                loop.call_soon_threadsafe(callback)
+
+        self._blocking.add_loss_callback(schedule_callback)
 
     read_state = wrap_method(_lease.LeaseHandle.read_state)
     download_state = wrap_method(_lease.LeaseHandle.download_state)

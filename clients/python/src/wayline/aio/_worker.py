@@ -32,14 +32,12 @@ class HandlerCall:
             self._task._refund_attempt(None)
             return None
         self._loop.call_soon_threadsafe(self._start_handler)
-        try:
-            while not (has_ended := self._ended.wait(_POLL_INTERVAL)):
-                if worker_cancelled.is_set() or self._task._is_interrupted():
-                    break
-        finally:
-            if not self._ended.is_set():
+        while not (has_ended := self._ended.wait(_POLL_INTERVAL)):
+            task = self._task
+            if worker_cancelled.is_set() or task._is_interrupted() or task._has_timed_out:
                 self._loop.call_soon_threadsafe(lambda: self._asyncio_task.cancel())
                 self._ended.wait()
+                break
         # A handler that suppresses its cancellation has not finished its work either.
         if worker_cancelled.is_set() and (self._error or not has_ended):
             self._task._refund_attempt(self._error)
