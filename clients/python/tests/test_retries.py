@@ -114,6 +114,20 @@ def test_refused_connections_are_reported_as_not_applied(clock):
             wayline.Client(address).get_queue("jobs").enqueue(b"x")
 
 
+def test_retry_waits_only_for_the_rest_of_its_wait(fake, clock):
+    def disconnect_late():
+        clock.now += 8
+        return DISCONNECT
+
+    fake.set_replies("acquire", disconnect_late, {"token": "7", "valid_for_ms": 30_000})
+    with wayline.Client(fake.endpoints, timeout=5) as client:
+        request = _caller.Request("POST", "/v1/leases/acquire", {"wait_ms": 10_000})
+        client._caller.call_json(request)
+    first_wait_ms, retry_wait_ms = fake.get_values("acquire", "wait_ms")
+    assert first_wait_ms == 10_000
+    assert 1900 < retry_wait_ms <= 2000
+
+
 def test_read_is_never_unknown(fake, queue):
     fake.set_replies("jobs", DISCONNECT)
     with pytest.raises(wayline.UnavailableError):

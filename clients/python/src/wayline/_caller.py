@@ -155,7 +155,8 @@ class Caller:
             fields["request_id"] = request.request_id
             fields["first_attempt"] = False
         wait = fields.get("wait_ms", 0) / 1000
-        timeout_at = read_clock() + wait + self._timeout
+        wait_end = read_clock() + wait
+        timeout_at = wait_end + self._timeout
         attempt_timeout = request.attempt_timeout
         unknown_since = math.inf
         deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
@@ -181,6 +182,10 @@ class Caller:
                         # The ID's time orders the waiter after a failover; later calls reuse it.
                         fields["waiter_id"] = request.fields["waiter_id"] = fields["request_id"]
                     sent_at = read_clock()
+                if wait and attempt_count > 1:
+                    # A whole new wait could outlast the timeout on a server that works.
+                    wait = max(wait_end - sent_at, 0)
+                    fields["wait_ms"] = math.floor(wait * 1000)
                 target, headers, chunks = _encode_request(request, fields)
                 chunks = _stop_at_deadline(chunks, settle_by)
                 timeout = max(min(wait + attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
