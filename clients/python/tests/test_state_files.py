@@ -112,3 +112,20 @@ def test_holder_reads_what_another_program_wrote_with_its_token(fake, lease, pat
     assert lease.initial_state is None
     assert lease.download_state(path).version == 3
     assert lease.read_state().data == path.read_bytes() == DATA
+
+
+def test_slow_upload_gets_time_for_the_bytes_in_buffers(fake, lease, monkeypatch):
+    read_chunks = wayline._state.Upload.read_chunks
+
+    def read_slowly(upload):
+        for chunk in read_chunks(upload):
+            yield chunk
+            now[0] += 30
+
+    now = [0]
+    monkeypatch.setattr(wayline._transport, "read_clock", lambda: now[0])
+    monkeypatch.setattr(wayline._state.Upload, "read_chunks", read_slowly)
+    monkeypatch.setattr(wayline._state, "MAX_ATTEMPT_TIMEOUT", 0.4)
+    fake.set_replies("state", Reply({"version": "1"}, delay=0.6))
+    lease.write_state(DATA)
+    assert len(fake.requests["state"]) == 1

@@ -26,6 +26,8 @@ MAX_RETRY_DURATION = DEDUPLICATION_WINDOW / 2
 # within which a working server answers.
 FIRST_ATTEMPT_TIMEOUT = 3.0
 MAX_ATTEMPT_TIMEOUT = 12.0
+# A proxy that accepts a whole body at once hides its progress, so retries allow for this rate.
+_MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10
 
 _FIRST_BACKOFF = 0.05
 _MAX_BACKOFF = 2.0
@@ -165,6 +167,7 @@ class Caller:
         for attempt_count in itertools.count(1):
             endpoint = self._choose_endpoint()
             sent_at = read_clock()
+            body_size = 0
             try:
                 if self.is_closed:
                     raise ValueError("the client is closed")
@@ -187,6 +190,7 @@ class Caller:
                     wait = max(wait_end - sent_at, 0)
                     fields["wait_ms"] = math.floor(wait * 1000)
                 target, headers, chunks = _encode_request(request, fields)
+                body_size = int(headers.get("Content-Length", 0))
                 chunks = _stop_at_deadline(chunks, settle_by)
                 timeout = max(min(wait + attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
                 with endpoint.send_request(
@@ -204,7 +208,8 @@ class Caller:
                 if failure.partition_count:
                     self.partition_counts.record_count(request.path, failure.partition_count)
                 if isinstance(failure.__cause__, TimeoutError):
-                    attempt_timeout = min(2 * attempt_timeout, MAX_ATTEMPT_TIMEOUT)
+                    max_timeout = MAX_ATTEMPT_TIMEOUT + body_size // _MIN_UPLOAD_BYTES_PER_SECOND
+                    attempt_timeout = min(2 * attempt_timeout, max_timeout)
             except Exception as local_error:
                 if unknown_since < math.inf:
                     raise _create_unknown_error(request, fields, local_error) from local_error
@@ -297,7 +302,7 @@ def _encode_request(request: Request, fields: Json) -> tuple[str, dict[str, str]
         if len(data) > MAX_FRAME_BYTES:
             message = f"the request has {len(data)} bytes, the limit is {MAX_FRAME_BYTES}: split it"
             raise InvalidRequestError(message, "TOO_LARGE")
-        # A socket's timeout covers a whole send, so one large send would fail on a slow link.
+        # Between two chunks, a retry checks whether it is too late.
         chunks = (data[start : start + CHUNK_BYTES] for start in range(0, len(data), CHUNK_BYTES))
         return request.path, _create_headers("application/json", len(data)), chunks
     query = {

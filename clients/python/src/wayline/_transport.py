@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import math
 import os
@@ -22,6 +23,10 @@ CHUNK_BYTES = 256 << 10
 FAILURE_COOLDOWN = 60.0
 
 _CONNECT_TIMEOUT = 3.0
+# Without this limit, the kernel accepts megabytes at once and hides the progress of an upload.
+_MAX_UNSENT_BYTES = 64 << 10
+# The part of a sent body that can still be in the buffers of proxies and links.
+_MAX_BUFFERED_BYTES = 8 << 20
 # The shares of a connect timeout for which successive new connections may stay silent.
 _PROBE_TIMEOUT_FRACTIONS = (0.125, 0.125, 0.25, 0.5, 1)
 # A retry would get these statuses again. Any other status from a proxy is retried.
@@ -175,7 +180,7 @@ class Endpoint:
             connection.putrequest(method, target, skip_accept_encoding=True)
             for name, value in {**self._create_headers(), **headers}.items():
                 connection.putheader(name, value)
-            self._send_message(connection, chunks)
+            self._send_message(connection, chunks, timeout)
             with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
                 http_response = connection.getresponse()
             with http_response:
@@ -206,16 +211,25 @@ class Endpoint:
     __del__ = close
 
     def _send_message(
-        self, connection: http.client.HTTPConnection, chunks: Iterable[bytes]
+        self, connection: http.client.HTTPConnection, chunks: Iterable[bytes], timeout: float
     ) -> None:
+        """Extends `timeout` by the time that buffered bytes need at the rate of the upload."""
+        started_at, sent_size = read_clock(), 0
         remaining_chunks = iter(chunks)
-        first_chunk = next(remaining_chunks, None)
+        first_chunk = next(remaining_chunks, b"")
         try:
             with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
-                connection.endheaders(first_chunk)
-            for chunk in remaining_chunks:
-                with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
-                    connection.send(chunk)
+                connection.endheaders()
+            for chunk in itertools.chain([first_chunk], remaining_chunks):
+                unsent = memoryview(chunk)
+                while unsent:
+                    # The timeout of sendall() would cover the whole chunk.
+                    with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
+                        size = connection.sock.send(unsent)
+                    unsent, sent_size = unsent[size:], sent_size + size
+                    buffered_fraction = min(_MAX_BUFFERED_BYTES / sent_size, 1)
+                    drain_duration = (read_clock() - started_at) * buffered_fraction
+                    connection.sock.settimeout(timeout + drain_duration)
         except AttemptError as failure:
             # A server that refuses a request may close early. Its response gives the reason.
             if isinstance(failure.__cause__, TimeoutError):
@@ -302,6 +316,9 @@ class Endpoint:
         connection.ip_address = ip_address
         connection.sock = socket.create_connection((ip_address, self._port), timeout)
         connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with contextlib.suppress(AttributeError, OSError):  # Not every system has the option.
+            option = socket.TCP_NOTSENT_LOWAT
+            connection.sock.setsockopt(socket.IPPROTO_TCP, option, _MAX_UNSENT_BYTES)
         if self._tls:
             try:
                 connection.sock = self._tls.get_value().wrap_socket(
