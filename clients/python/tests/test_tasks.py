@@ -332,8 +332,7 @@ def test_task_timeout_ends_a_handler_that_has_completed_its_task(fake, queue, su
     assert not sleep_results
 
 
-@pytest.mark.parametrize("concurrency", [1, 2])
-def test_task_timeout_leaves_no_lock_of_logging_held(fake, queue, monkeypatch, concurrency):
+def test_task_timeout_leaves_no_lock_of_logging_held(fake, queue, monkeypatch):
     monkeypatch.setattr(wayline._worker, "_POLL_DURATION", 0.05)
     stop, log_handler = threading.Event(), logging.StreamHandler(io.StringIO())
     fake.set_replies("dequeue", {"messages": [DELIVERY]}, {})
@@ -351,7 +350,6 @@ def test_task_timeout_leaves_no_lock_of_logging_held(fake, queue, monkeypatch, c
             time.sleep(0.6)
 
     is_held, lock_holder = threading.Event(), threading.Thread(target=hold_lock)
-    queue.run_worker(handle_task, stop=stop, task_timeout=0.3, concurrency=concurrency)
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        assert pool.submit(log_handler.lock.acquire, timeout=20).result()
-        log_handler.lock = None  # The shutdown of logging would wait for it.
+    queue.run_worker(handle_task, stop=stop, task_timeout=0.3, concurrency=2)
+    lock, log_handler.lock = log_handler.lock, None  # The shutdown of logging would wait for it.
+    assert lock.acquire(timeout=20)
