@@ -1,3 +1,4 @@
+import threading
 import time
 from pathlib import Path
 
@@ -9,3 +10,7 @@ def wait_until(condition, timeout=60):
     while not condition():
         assert time.monotonic() < deadline, f"the condition was still false after {timeout} s"
         time.sleep(0.02)
+
+
+def wait_for_call_threads():
+    wait_until(lambda: "wayline-call" not in [thread.name for thread in threading.enumerate()])

@@ -8,7 +8,7 @@ import threading
 
 import pytest
 from fake_cluster import Reply, create_failure
-from support import wait_until
+from support import wait_for_call_threads, wait_until
 
 import wayline
 import wayline.aio
@@ -21,10 +21,6 @@ def client(fake):
     fake.set_replies("dequeue", {"messages": [DELIVERY]})
     with contextlib.closing(wayline.aio.Client(fake.endpoints)) as client:
         yield client
-
-
-def wait_for_call_threads():
-    wait_until(lambda: "wayline-call" not in [thread.name for thread in threading.enumerate()])
 
 
 @pytest.mark.parametrize("name", wayline.aio.__all__)

@@ -9,10 +9,11 @@ import time
 import urllib.parse
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Protocol, TypeVar
 
-from ._cancellation import check_cancellation
+from ._background import run_cleanup
+from ._cancellation import check_cancellation, is_call_cancelled
 from ._clock import jitter, read_clock
 from ._errors import InvalidRequestError, OutcomeUnknownError, UnavailableError, WaylineError
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
@@ -75,8 +76,12 @@ class Request:
     is_renewal: bool = False
     # Adds the resume timeout to the client's timeout, so that a job's call outlasts an outage.
     is_resumable: bool = False
-    # Makes a dequeue resumable once an attempt may have been applied, while this returns True.
+    # Makes a dequeue resumable once an attempt may have been applied. False ends its retries.
     may_resume_if_unknown: Callable[[], bool] | None = None
+    # A release or nack is also sent after a close or a cancellation.
+    ends_grant: bool = False
+    # Returns the request that gives back what a response has granted, if anything.
+    create_refund: "Callable[[Json], Request | None] | None" = None
 
 
 def compute_attempt_timeout(ttl: float) -> float:
@@ -151,12 +156,57 @@ class Caller:
         self, request: Request, read_response: Callable[[Response], _T]
     ) -> tuple[_T, float]:
         """Returns the result of `read_response` and the send time of the attempt that it read."""
-        is_mutation = request.method != "GET"
         fields = dict(request.fields)
+        try:
+            return self._send_attempts(request, fields, read_response)
+        except BaseException as error:
+            if fields.get("request_id") and self._is_abandoned(request, error):
+                self._settle_and_refund(request, fields)
+            raise
+        finally:
+            if self.is_closed:
+                self.close()
+
+    def send_in_background(self, request: Request | None) -> None:
+        """Sends a release or nack, if there is one, until it has a result or outlasts an outage."""
+        if request:
+            run_cleanup(lambda: self.call_json(replace(request, is_resumable=True)))
+
+    def _is_abandoned(self, request: Request, error: BaseException) -> bool:
+        """Returns whether `error` ended the call early, with an attempt that has no result."""
+        if isinstance(error, OutcomeUnknownError):
+            is_local = not isinstance(error.__cause__, WaylineError)
+            return (is_local or _is_stopped(request)) and not is_call_cancelled()
+        return not isinstance(error, WaylineError | ValueError)
+
+    def _settle_and_refund(self, request: Request, fields: Json) -> None:
+        """Repeats an abandoned call in the background, to learn its grant and give that back."""
+        if not (create_refund := request.create_refund):
+            return
+        repeat = Request(
+            request.method,
+            request.path,
+            {**fields, "wait_ms": None},
+            request_id=fields["request_id"],
+            is_resumable=True,
+            ends_grant=True,
+        )
+
+        def refund_grant() -> None:
+            if refund := create_refund(self.call_json(repeat)):
+                self.call_json(replace(refund, is_resumable=True))
+
+        run_cleanup(refund_grant)
+
+    def _send_attempts(
+        self, request: Request, fields: Json, read_response: Callable[[Response], _T]
+    ) -> tuple[_T, float]:
+        """Keeps the fields of the last attempt in `fields`."""
+        is_mutation = request.method != "GET"
         if is_mutation:
             fields["request_id"] = request.request_id
             fields["first_attempt"] = False
-        wait = fields.get("wait_ms", 0) / 1000
+        wait = (fields.get("wait_ms") or 0) / 1000
         wait_end = read_clock() + wait
         timeout_at = wait_end + self._timeout
         attempt_timeout = request.attempt_timeout
@@ -169,9 +219,9 @@ class Caller:
             sent_at = read_clock()
             body_size = 0
             try:
-                if self.is_closed:
+                if self.is_closed and not request.ends_grant:
                     raise ValueError("the client is closed")
-                if not request.is_renewal:
+                if not (request.is_renewal or request.ends_grant):
                     check_cancellation()
                 if is_mutation and not fields["request_id"]:
                     timeout = max(min(attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
@@ -245,9 +295,8 @@ class Caller:
         self, request: Request, timeout_at: float, unknown_since: float
     ) -> tuple[float, float]:
         """Returns the end of the retries, and the last time at which a refusal settles them."""
-        may_resume = request.may_resume_if_unknown
         is_resumable = request.is_resumable or (
-            unknown_since < math.inf and may_resume and may_resume()
+            unknown_since < math.inf and request.may_resume_if_unknown
         )
         if is_resumable and self.resume_timeout:
             # Its generated ID has a time, so a server that may have dropped its record says so.
@@ -288,10 +337,17 @@ class Caller:
         delay = retry_after + jitter.uniform(0, max(backoff, retry_after))
         while read_clock() + delay < deadline:
             time.sleep(delay)
+            if _is_stopped(request):
+                break
             if request.is_renewal or self._budget.take_token():
                 return read_clock() < deadline  # The process may have been paused.
             delay = jitter.uniform(0, _MAX_BACKOFF)
         return False
+
+
+def _is_stopped(request: Request) -> bool:
+    """Returns whether `request` is the dequeue of a worker that has been stopped."""
+    return request.may_resume_if_unknown is not None and not request.may_resume_if_unknown()
 
 
 def _encode_request(request: Request, fields: Json) -> tuple[str, dict[str, str], Iterable[bytes]]:

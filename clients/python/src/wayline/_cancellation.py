@@ -20,8 +20,12 @@ class Cancellation:
 current_cancellation: ContextVar[Cancellation | None] = ContextVar("cancellation", default=None)
 
 
+def is_call_cancelled() -> bool:
+    return (cancellation := current_cancellation.get()) is not None and cancellation.is_cancelled
+
+
 def check_cancellation() -> None:
-    if (cancellation := current_cancellation.get()) and cancellation.is_cancelled:
+    if is_call_cancelled():
         raise ValueError("the call was cancelled")
 
 

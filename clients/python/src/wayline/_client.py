@@ -13,7 +13,7 @@ from ._caller import Caller, Request
 from ._clock import read_clock
 from ._errors import LeaseHeldError, LeaseLostError, NotModifiedError
 from ._group import Group
-from ._lease import Lease
+from ._lease import Lease, create_release
 from ._models import (
     KeyInfo,
     KeyPolicy,
@@ -103,16 +103,16 @@ class Client:
             "ttl_ms": encode_ttl("ttl", ttl),
             "waiter_id": "",  # Becomes the first call's request ID.
         }
+        request = Request(
+            "POST",
+            "/v1/leases/acquire",
+            fields,
+            create_refund=lambda grant: create_release(key, int(grant["token"])),
+        )
         while True:
             fields["wait_ms"] = compute_wait_ms(deadline)
             try:
-                grant, sent_at = self._caller.call_timed(
-                    Request("POST", "/v1/leases/acquire", fields)
-                )
-                renewal = Request("POST", "/v1/leases/renew", {"key": key, "token": grant["token"]})
-                expires_at = compute_expiry(sent_at, grant)
-                renewer = Renewer(self._caller, f"key {key!r}", renewal, ttl, expires_at)
-                return Lease(self._caller, key, grant, renewer)
+                return self._create_lease(key, ttl, *self._caller.call_timed(request))
             except (LeaseHeldError, LeaseLostError):
                 if read_clock() >= deadline:
                     raise
@@ -208,7 +208,10 @@ class Client:
         return self._caller.call_json(Request("GET", "/v1/cluster"))
 
     def close(self) -> None:
-        """Closes idle connections and refuses further calls. Leases that are still held expire."""
+        """Closes idle connections and refuses further calls. Leases that are still held expire.
+
+        Releases and nacks are still sent.
+        """
         self._caller.close()
 
     def __enter__(self) -> "Client":
@@ -216,6 +219,16 @@ class Client:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _create_lease(self, key: str, ttl: float, grant: Json, sent_at: float) -> Lease:
+        try:
+            renewal = Request("POST", "/v1/leases/renew", {"key": key, "token": grant["token"]})
+            expires_at = compute_expiry(sent_at, grant)
+            renewer = Renewer(self._caller, f"key {key!r}", renewal, ttl, expires_at)
+            return Lease(self._caller, key, grant, renewer)
+        except BaseException:
+            self._caller.send_in_background(create_release(key, int(grant["token"])))
+            raise
 
     def _list_key_pages(self, prefix: str, held: bool | None) -> Iterator[list[KeyInfo]]:
         fields: Json = {"prefix": prefix, "held": held, "page_size": MAX_KEY_PAGE_SIZE}

@@ -1,6 +1,6 @@
 """Finds the partition of a queue that has messages, and takes deliveries from it."""
 
-import contextlib
+import functools
 from collections.abc import Callable, Iterator
 
 from ._caller import Caller, Request, compute_attempt_timeout
@@ -8,6 +8,7 @@ from ._clock import read_clock
 from ._errors import LeaseLostError
 from ._models import Completion
 from ._protocol import Json, compute_wait_deadline, compute_wait_ms, encode_ttl
+from ._refunds import create_refund
 from ._task import Task
 
 # Other consumers can empty each hinted partition first, so a call that is overdue must give up.
@@ -38,7 +39,7 @@ class Consumer:
         deadline = compute_wait_deadline(wait)
         fields = self._create_fields(max_messages, visibility)
         overdue_hint_count = 0
-        while overdue_hint_count <= _MAX_OVERDUE_HINT_COUNT:
+        while overdue_hint_count <= _MAX_OVERDUE_HINT_COUNT and self._is_active():
             # A frozen server shows only when the poll ends, and the retry must then still find
             # the delivery valid.
             poll_deadline = min(deadline, read_clock() + max(visibility / 3, _MIN_POLL_DURATION))
@@ -49,6 +50,7 @@ class Consumer:
                 fields,
                 attempt_timeout=compute_attempt_timeout(visibility),
                 may_resume_if_unknown=self._is_active,
+                create_refund=functools.partial(create_refund, self._queue_path),
             )
             response, sent_at = self._caller.call_timed(request)
             has_hint = self._follow_hint(response)
@@ -90,6 +92,11 @@ class Consumer:
         self, deliveries: list[Json], sent_at: float, visibility: float
     ) -> Task | None:
         for delivery in deliveries:
-            with contextlib.suppress(LeaseLostError):  # It ended in transit, and is redelivered.
+            try:
                 return Task(self._caller, self._queue_path, delivery, sent_at, visibility)
+            except BaseException as error:
+                refund = create_refund(self._queue_path, {"messages": [delivery]})
+                self._caller.send_in_background(refund)
+                if not isinstance(error, LeaseLostError):  # One that ended in transit is no error.
+                    raise
         return None

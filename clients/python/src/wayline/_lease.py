@@ -156,15 +156,11 @@ class LeaseHandle:
                     "%s failed, and is retried in the background: %s", request.path, error
                 )
         # An outage does not count toward expiry, so the request can still succeed after it.
-        arguments = (self._caller, replace(request, is_resumable=True))
-        threading.Thread(
-            target=_send_ignoring_errors, args=arguments, name="wayline-release", daemon=True
-        ).start()
+        self._caller.send_in_background(request)
 
 
-def _send_ignoring_errors(caller: Caller, request: Request) -> None:
-    with contextlib.suppress(WaylineError, ValueError):
-        caller.call_json(request)
+def create_release(key: str, token: int) -> Request:
+    return Request("POST", "/v1/leases/release", {"key": key, "token": token}, ends_grant=True)
 
 
 class Lease(LeaseHandle):
@@ -207,6 +203,4 @@ class Lease(LeaseHandle):
                 self._send_release()
 
     def _send_release(self) -> None:
-        self._end_lease(
-            Request("POST", "/v1/leases/release", {"key": self.key, "token": self.token})
-        )
+        self._end_lease(create_release(self.key, self.token))

@@ -21,7 +21,7 @@ MAX_MESSAGE_PAGE_SIZE = 1000
 MAX_STATE_BYTES = 1 << 30
 
 # Below the server's limit of 60 s, because a frozen server is noticed only when a poll ends.
-_MAX_POLL_DURATION = 10.0
+MAX_POLL_DURATION = 10.0
 
 
 def encode_duration(name: str, seconds: float) -> int:
@@ -60,7 +60,7 @@ def compute_wait_deadline(wait: float | None) -> float:
 
 def compute_wait_ms(deadline: float) -> int:
     """Returns `wait_ms` for the next poll of a wait that ends at `deadline`."""
-    return math.ceil(1000 * min(max(deadline - read_clock(), 0), _MAX_POLL_DURATION))
+    return math.ceil(1000 * min(max(deadline - read_clock(), 0), MAX_POLL_DURATION))
 
 
 def compute_expiry(sent_at: float, grant: Json) -> float:

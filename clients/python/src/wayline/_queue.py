@@ -35,6 +35,7 @@ from ._protocol import (
     encode_nack,
     encode_ttl,
 )
+from ._refunds import create_refund
 from ._renewer import logger
 from ._request_ids import parse_partition_count
 from ._task import Task
@@ -115,8 +116,15 @@ class Queue:
         if max_messages < 1:
             raise ValueError(f"max_messages must be at least 1, not {max_messages}")
         for deliveries, sent_at in self._consumer.poll_deliveries(max_messages, visibility, wait):
-            messages = [parse_message(delivery, sent_at) for delivery in deliveries]
-            if valid_messages := [message for message in messages if message.is_valid]:
+            valid_messages, expired_deliveries = [], []
+            for delivery in deliveries:
+                if (message := parse_message(delivery, sent_at)).is_valid:
+                    valid_messages.append(message)
+                else:
+                    expired_deliveries.append(delivery)  # The servers may still hold it.
+            refund = create_refund(self._path, {"messages": expired_deliveries})
+            self._caller.send_in_background(refund)
+            if valid_messages:
                 return valid_messages
         return []
 
@@ -306,6 +314,7 @@ class Queue:
         receipts = [message.receipt for message in batch]
         request = Request("POST", f"{self._path}/{operation}", {"receipts": receipts, **fields})
         request.is_resumable = operation == "ack"
+        request.ends_grant = operation == "nack"
         response, sent_at = self._caller.call_timed(request)
         refusals = []
         for message, result in zip(batch, response["results"], strict=True):

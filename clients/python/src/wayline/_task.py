@@ -1,5 +1,6 @@
 """The handle for one delivery that extends itself."""
 
+import functools
 import traceback
 from collections.abc import Iterable
 from types import TracebackType
@@ -11,6 +12,7 @@ from ._errors import WaylineError
 from ._lease import LeaseHandle
 from ._models import Completion, FollowUp, encode_message, parse_message
 from ._protocol import Json, encode_duration, encode_nack, get_single_result
+from ._refunds import create_refund
 from ._renewer import Renewer, logger
 
 _MAX_REDELIVERY_DELAY = 300
@@ -115,20 +117,26 @@ class Task(LeaseHandle):
             request = self._create_request("ack")
         else:
             raise ValueError(f"state and follow_ups need a key; message {self.message_id} has none")
-        request.fields["next"] = next_fields
+        if next_fields:
+            request.fields["next"] = next_fields
+            request.create_refund = functools.partial(create_refund, self._queue_path)
         request.is_resumable = True
         request.attempt_timeout = compute_attempt_timeout(self._visibility)
 
         def send_request() -> tuple[Json, float]:
             response, sent_at = self._caller.call_timed(request)
-            get_single_result(response)
+            try:
+                get_single_result(response)
+            except WaylineError:  # A refused ack can still deliver `next`.
+                self._caller.send_in_background(create_refund(self._queue_path, response))
+                raise
             return response, sent_at
 
         return self._renewer.send_ending_call(send_request)
 
     def _fail_attempt(self, error: BaseException | None) -> None:
-        """Returns the task after `error`, which is no failure if the lease was lost before it."""
-        if self._is_interrupted():
+        """Returns the task after `error`, which is no failure after a loss or `Client.close`."""
+        if self._is_interrupted() or self._caller.is_closed:
             self._refund_attempt(error)
         else:
             self._return_to_queue(error, refund_attempt=False)
@@ -150,7 +158,9 @@ class Task(LeaseHandle):
 
     def _create_request(self, operation: str, **fields: object) -> Request:
         path = f"{self._queue_path}/{operation}"
-        return Request("POST", path, {"receipts": [self._receipt], **fields})
+        return Request(
+            "POST", path, {"receipts": [self._receipt], **fields}, ends_grant=operation == "nack"
+        )
 
     def _stage_checkpoint(self, state: _state.StateSource) -> str:
         """Stages a state of any size, because a server verifies no `state` inside a completion."""

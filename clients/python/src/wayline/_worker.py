@@ -18,11 +18,13 @@ from dataclasses import dataclass
 from multiprocessing.pool import AsyncResult
 from multiprocessing.process import BaseProcess
 
+from ._background import REFUND_TIMEOUT, run_cleanup, start_thread
 from ._backup import Slot
 from ._clock import jitter
 from ._consumer import Consumer
 from ._errors import DataCorruptedError, OutcomeUnknownError, UnavailableError
 from ._models import Completion
+from ._notifier import Notifier
 from ._renewer import logger
 from ._task import Task
 from ._task_timer import TaskTimer
@@ -30,6 +32,7 @@ from ._worker_group import WorkerGroup
 
 # An idle worker notices its stop event after at most this many seconds.
 _POLL_DURATION = 5.0
+_STOP_POLL_INTERVAL = 0.1
 
 
 class _DeferredWorkError(TypeError):
@@ -86,17 +89,50 @@ class Worker:
 
     def _poll_task(self) -> Task | None:
         try:
-            return self.consumer.receive_task(self.visibility, _POLL_DURATION)
+            return self._receive_task()
         except (DataCorruptedError, OutcomeUnknownError, UnavailableError) as error:
             # A damaged object holds only some of the messages; the others are delivered.
             logger.warning("dequeue from queue %r failed: %s", self.queue_name, error)
             self.group.pause_loop(jitter.uniform(0, _POLL_DURATION))
             return None
 
+    def _receive_task(self) -> Task | None:
+        """Polls on another thread, so that a stop or a signal neither waits for a silent server
+        nor discards a delivery that is on its way.
+        """
+        notifier, has_ended = Notifier(), False
+
+        def run_poll() -> Task | None:
+            nonlocal has_ended
+            try:
+                return self.consumer.receive_task(self.visibility, _POLL_DURATION)
+            finally:
+                has_ended = True
+                notifier.notify_all()
+
+        def refund_late_task() -> None:
+            if task := poll.result():
+                task._refund_attempt(None)
+
+        poll = start_thread(run_poll)
+        try:
+            while not has_ended and self.group.is_active():
+                notifier.wait_for(lambda: has_ended, _STOP_POLL_INTERVAL)
+            if notifier.wait_for(lambda: has_ended, _POLL_DURATION - _STOP_POLL_INTERVAL):
+                return poll.result()
+        except BaseException:
+            run_cleanup(refund_late_task, _POLL_DURATION + REFUND_TIMEOUT)
+            raise
+        run_cleanup(refund_late_task)
+        return None
+
     def _process_task(self, task: Task) -> Task | None:
         """Returns the next task, if it came with the completion of `task`."""
         with task:
             task._renewer.set_backup(self.backup_slot, self.task_timeout or math.inf)
+            if not self.group.is_active():  # Its handler could outlast the grace period.
+                task._refund_attempt(None)
+                return None
             try:
                 if self.task_timeout is None and self.group.grace_period is None:
                     result = self.handler(task)

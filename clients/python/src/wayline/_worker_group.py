@@ -26,7 +26,11 @@ class WorkerGroup:
     def run_loops(self, run_loop: Callable[[], None], concurrency: int) -> None:
         """An exception of one loop, or on this thread, drains the others and is then raised."""
         if concurrency == 1:
-            run_loop()
+            try:
+                run_loop()
+            except BaseException as error:
+                self._errors.append(error)  # This ends a poll that is still open.
+                raise
             return
 
         def run_and_record() -> None:

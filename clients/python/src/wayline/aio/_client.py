@@ -1,16 +1,23 @@
 """The entry point and the queues. Each method has the meaning of its blocking namesake."""
 
 import asyncio
+import contextlib
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import Any
 
 from .. import _client, _group, _lease, _queue, _task
+from .._background import REFUND_TIMEOUT, delay_exit, start_thread
+from .._clock import read_clock
 from .._models import KeyInfo, Message
 from .._protocol import DEFAULT_TTL
 from ._lease import Lease, Task
-from ._threads import Wrapper, run_call, start_thread, wrap_method
+from ._threads import Wrapper, run_call, wrap_method
 from ._worker import HandlerCall
+
+# A cancelled worker waits this long, after its handlers, for its open calls and refunds.
+_CANCELLATION_TIMEOUT = 5.0
+_END_POLL_INTERVAL = 0.02
 
 
 class Queue(Wrapper[_queue.Queue]):
@@ -23,7 +30,7 @@ class Queue(Wrapper[_queue.Queue]):
     enqueue = wrap_method(_queue.Queue.enqueue)
     enqueue_batch = wrap_method(_queue.Queue.enqueue_batch)
     ack = wrap_method(_queue.Queue.ack)
-    nack = wrap_method(_queue.Queue.nack)
+    nack = wrap_method(_queue.Queue.nack, ends_grant=True)
     extend = wrap_method(_queue.Queue.extend)
     get_status = wrap_method(_queue.Queue.get_status)
     configure = wrap_method(_queue.Queue.configure)
@@ -69,11 +76,20 @@ class Queue(Wrapper[_queue.Queue]):
         loop = asyncio.get_running_loop()
         cancelled = threading.Event()
 
+        running_tasks: set[Task] = set()
+
+        async def track_handler(task: Task) -> object:
+            running_tasks.add(task)
+            try:
+                return await handler(task)
+            finally:
+                running_tasks.discard(task)
+
         def call_handler(task: _task.Task) -> object:
-            return HandlerCall(loop, handler, task).run_handler(cancelled)
+            return HandlerCall(loop, track_handler, task).run_handler(cancelled)
 
         def is_stopping() -> bool:
-            return cancelled.is_set() or (stop is not None and stop.is_set())
+            return cancelled.is_set() or loop.is_closed() or (stop is not None and stop.is_set())
 
         result = start_thread(
             lambda: self._blocking._run_worker(
@@ -90,7 +106,17 @@ class Queue(Wrapper[_queue.Queue]):
             await asyncio.wrap_future(result)
         except asyncio.CancelledError:
             cancelled.set()
-            await asyncio.wrap_future(result)
+            deadline = read_clock() + _CANCELLATION_TIMEOUT
+            while not result.done() and (running_tasks or read_clock() < deadline):
+                if running_tasks:
+                    deadline = read_clock() + _CANCELLATION_TIMEOUT
+                # asyncio.run cancels a second time, and the process would exit before the refunds.
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.sleep(_END_POLL_INTERVAL)
+            if result.done():
+                result.result()
+            else:
+                delay_exit(result, REFUND_TIMEOUT)
             raise
 
 
@@ -130,7 +156,8 @@ class Client(Wrapper[_client.Client]):
     ) -> Lease:
         return Lease(
             await run_call(
-                lambda: self._blocking.lease(key, ttl=ttl, wait=wait), release=_lease.Lease.release
+                lambda: self._blocking.lease(key, ttl=ttl, wait=wait),
+                release=_lease.Lease._send_release,
             )
         )
 

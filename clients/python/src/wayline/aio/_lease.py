@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from .. import _lease, _task
 from .._models import StateInfo
-from ._threads import Wrapper, run_call, start_thread, wrap_method
+from ._threads import Wrapper, run_call, run_ending_call, wrap_method
 
 _Handle = TypeVar("_Handle", _lease.Lease, _task.Task)
 
@@ -55,16 +55,13 @@ class _LeaseHandle(Wrapper[_Handle]):
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        # Unlike run_call, this goes on after a cancellation.
-        await asyncio.wrap_future(
-            start_thread(lambda: self._blocking.__exit__(error_type, error, traceback))
-        )
+        await run_ending_call(lambda: self._blocking.__exit__(error_type, error, traceback))
 
 
 class Lease(_LeaseHandle[_lease.Lease]):
     """Like `wayline.Lease`, for `async with`."""
 
-    release = wrap_method(_lease.Lease.release)
+    release = wrap_method(_lease.Lease.release, ends_grant=True)
     write_state_and_release = wrap_method(_lease.Lease.write_state_and_release)
 
     async def __aenter__(self) -> "Lease":
@@ -84,7 +81,7 @@ class Task(_LeaseHandle[_task.Task]):
         self.last_error = blocking.last_error
 
     complete = wrap_method(_task.Task.complete)
-    nack = wrap_method(_task.Task.nack)
+    nack = wrap_method(_task.Task.nack, ends_grant=True)
 
     async def __aenter__(self) -> "Task":
         return self

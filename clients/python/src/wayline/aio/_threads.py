@@ -1,15 +1,15 @@
 """Runs the blocking client's calls on threads. See journal/python-client.md."""
 
 import asyncio
-import contextlib
 import functools
-import threading
 from collections.abc import Callable, Coroutine
-from concurrent.futures import Future
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
+from .._background import REFUND_TIMEOUT, delay_exit, run_cleanup, start_thread
 from .._cancellation import Cancellation, current_cancellation
-from .._errors import WaylineError
+from .._protocol import MAX_POLL_DURATION
+
+_LATE_GRANT_TIMEOUT = MAX_POLL_DURATION + REFUND_TIMEOUT
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -22,13 +22,14 @@ class Wrapper(Generic[_Blocking]):
 
 
 def wrap_method(
-    method: Callable[Concatenate[Any, _P], _T],
+    method: Callable[Concatenate[Any, _P], _T], *, ends_grant: bool = False
 ) -> Callable[Concatenate[Any, _P], Coroutine[Any, Any, _T]]:
     """Turns a blocking method into a `Wrapper`'s coroutine method with the same signature."""
 
     @functools.wraps(method)
     async def call_method(wrapper: Wrapper[Any], /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
-        return await run_call(lambda: method(wrapper._blocking, *args, **kwargs))
+        run = run_ending_call if ends_grant else run_call
+        return await run(lambda: method(wrapper._blocking, *args, **kwargs))
 
     return call_method
 
@@ -41,30 +42,21 @@ async def run_call(call: Callable[[], _T], release: Callable[[_T], object] | Non
         current_cancellation.set(cancellation)
         return call()
 
-    def release_result() -> None:
-        with contextlib.suppress(WaylineError, ValueError):
-            if release:
-                release(result.result())
-
     result = start_thread(run_cancellably)
     try:
         return await asyncio.wrap_future(result)
     except asyncio.CancelledError:
         cancellation.cancel()
-        start_thread(release_result)
+        if release:
+            run_cleanup(lambda: release(result.result()), _LATE_GRANT_TIMEOUT)
         raise
 
 
-def start_thread(function: Callable[[], _T]) -> Future[_T]:
-    """Uses no pool, because long polls would fill one and delay the completions behind them."""
-    result: Future[_T] = Future()
-    result.set_running_or_notify_cancel()
-
-    def run_function() -> None:
-        try:
-            result.set_result(function())
-        except BaseException as error:
-            result.set_exception(error)
-
-    threading.Thread(target=run_function, name="wayline-call", daemon=True).start()
-    return result
+async def run_ending_call(call: Callable[[], _T]) -> _T:
+    """Unlike `run_call`, this goes on after a cancellation, and the process's exit waits for it."""
+    result = start_thread(call)
+    try:
+        return await asyncio.wrap_future(result)
+    except asyncio.CancelledError:
+        delay_exit(result, REFUND_TIMEOUT)
+        raise

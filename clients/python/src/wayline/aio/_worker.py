@@ -32,14 +32,17 @@ class HandlerCall:
             self._task._refund_attempt(None)
             return None
         self._loop.call_soon_threadsafe(self._start_handler)
-        while not (has_ended := self._ended.wait(_POLL_INTERVAL)):
-            task = self._task
-            if worker_cancelled.is_set() or task._is_interrupted() or task._has_timed_out:
+        was_cancelled = False
+        while not self._ended.wait(_POLL_INTERVAL):
+            if self._loop.is_closed():  # The handler never runs again.
+                self._task._refund_attempt(None)
+                raise RuntimeError("the event loop was closed while a handler was running")
+            is_over = self._task._is_interrupted() or self._task._has_timed_out
+            if (is_over or worker_cancelled.is_set()) and not was_cancelled:
+                was_cancelled = True
                 self._loop.call_soon_threadsafe(lambda: self._asyncio_task.cancel())
-                self._ended.wait()
-                break
         # A handler that suppresses its cancellation has not finished its work either.
-        if worker_cancelled.is_set() and (self._error or not has_ended):
+        if worker_cancelled.is_set() and (self._error or was_cancelled):
             self._task._refund_attempt(self._error)
             return None
         if self._error:

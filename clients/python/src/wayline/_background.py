@@ -1,0 +1,47 @@
+"""Calls that go on after their caller has left, and for which the process's exit waits."""
+
+import concurrent.futures
+import contextlib
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, TypeVar
+
+# The seconds for which the exit waits for a release or refund that no server has answered.
+REFUND_TIMEOUT = 3.0
+
+_T = TypeVar("_T")
+
+
+def start_thread(function: Callable[[], _T]) -> Future[_T]:
+    """Uses no pool, because long polls would fill one and delay the completions behind them."""
+    result: Future[_T] = Future()
+    result.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            result.set_result(function())
+        except BaseException as error:
+            result.set_exception(error)
+
+    threading.Thread(target=run_function, name="wayline-call", daemon=True).start()
+    return result
+
+
+def delay_exit(result: Future[Any], timeout: float) -> None:
+    """Keeps the process from exiting until `result` is done, for at most `timeout` seconds."""
+    # Unlike atexit, a thread that is no daemon also delays the exit of a multiprocessing child.
+    arguments = ([result], timeout)
+    with contextlib.suppress(RuntimeError):  # The interpreter is shutting down.
+        threading.Thread(
+            target=concurrent.futures.wait, args=arguments, name="wayline-exit", daemon=False
+        ).start()
+
+
+def run_cleanup(function: Callable[[], object], exit_delay: float = REFUND_TIMEOUT) -> None:
+    """Runs `function` in the background, and ignores its exception."""
+    try:
+        delay_exit(start_thread(function), exit_delay)
+    except RuntimeError:  # No thread can start.
+        with contextlib.suppress(Exception):
+            function()
