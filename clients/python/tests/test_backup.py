@@ -1,13 +1,18 @@
-"""A worker in its own process, whose handler holds the GIL until it reads a byte."""
+"""The backup process, and workers whose handlers hold the GIL until they read a byte."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import sys
+import threading
+import time
 
 import pytest
 from dev_cluster import create_environment
-from support import REPOSITORY
+from support import REPOSITORY, wait_until
+
+import wayline
 
 VISIBILITY = 5
 WORKER = f"""
@@ -65,3 +70,142 @@ def test_task_is_not_extended_past_its_timeout_while_the_gil_is_held(cluster, cl
     queue = client.get_queue("gil-timeout")
     with start_worker(cluster, queue, task_timeout=VISIBILITY):
         assert [message.attempt for message in queue.dequeue(wait=120)] == [2]
+
+
+DELIVERY = {
+    "message_id": "m1",
+    "receipt": "r1",
+    "attempt": 1,
+    "valid_for_ms": 900_000,
+    "key": "key",
+}
+OTHER_DELIVERY = {**DELIVERY, "receipt": "r2"}
+STALLING_WORKER = """
+import ctypes, sys, threading, wayline
+
+def handle_task(task):
+    print(task._receipt, flush=True)
+    if task._receipt == "r1":
+        sys.stdin.buffer.raw.read(1)
+        ctypes.PyDLL(None).write(1, b"stalled\\n", 8)
+        ctypes.PyDLL(None).getchar()
+
+sys.setswitchinterval(60)
+wayline.Client().get_queue("jobs").run_worker(handle_task, visibility=1, concurrency=2)
+"""
+EXECUTING_WORKER = """
+import os, sys, wayline
+
+def handle_task(task):
+    input()
+    os.execv(sys.executable, [sys.executable, "-c", "input()"])
+
+wayline.Client().get_queue("jobs").run_worker(handle_task)
+"""
+
+
+@contextlib.contextmanager
+def start_program(fake, source):
+    environment = create_environment(
+        WAYLINE_ENDPOINTS=fake.endpoints[0], PYTHONPATH=str(REPOSITORY / "clients/python/src")
+    )
+    command = [sys.executable, "-c", source]
+    with subprocess.Popen(
+        command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+    ) as program:
+        try:
+            yield program
+        finally:
+            program.kill()
+
+
+def list_live_children(process_id):
+    command = ["ps", "-o", "pid=,stat=", "--ppid", str(process_id)]
+    lines = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
+    return [int(line.split()[0]) for line in lines if "Z" not in line]
+
+
+@pytest.mark.parametrize("operation", ["dequeue", "complete"])
+def test_delivery_to_another_loop_is_refunded_while_the_gil_is_held(fake, operation):
+    is_stalled, is_repeatable = threading.Event(), threading.Event()
+    dequeued = {"messages": [OTHER_DELIVERY]}
+    reply = dequeued if operation == "dequeue" else {"next": dequeued}
+
+    def reply_during_stall():
+        is_repeatable.set()
+        return is_stalled.wait(60) and reply
+
+    second_task = {"messages": [{**DELIVERY, "receipt": "r3"}]}
+    fake.set_replies(
+        "dequeue",
+        {"messages": [DELIVERY]},
+        reply_during_stall if operation == "dequeue" else second_task,
+    )
+    fake.set_replies("complete", reply_during_stall)
+    with start_program(fake, STALLING_WORKER) as worker:
+        assert is_repeatable.wait(60)
+        worker.stdin.write(b"x")
+        while (line := worker.stdout.readline()) != b"stalled\n":
+            assert line
+        is_stalled.set()
+        wait_until(lambda: fake.requests["nack"], timeout=20)
+        assert fake.requests["nack"][0].fields["receipts"] == ["r2"]
+        assert fake.requests["nack"][0].fields["refund_attempt"]
+        assert len(set(fake.get_values(operation, "request_id")[-2:])) == 1
+
+
+def test_worker_does_not_handle_a_task_that_the_backup_process_has_claimed(
+    fake, fake_client, monkeypatch
+):
+    publish_call, stop = wayline._backup.Slot.publish_call, threading.Event()
+
+    def publish_and_claim(slot, *arguments, **options):
+        publish_call(slot, *arguments, **options)
+        if not fake.requests["nack"]:
+            slot.claim_call(slot.read_call())
+
+    monkeypatch.setattr(wayline._backup.Slot, "publish_call", publish_and_claim)
+    fake.set_replies("dequeue", {"messages": [DELIVERY]}, {"messages": [OTHER_DELIVERY]})
+    fake_client.get_queue("jobs").run_worker(lambda task: stop.set(), stop=stop)
+    assert fake.get_values("nack", "receipts") == [["r1"]]
+    assert fake.get_values("complete", "receipt") == ["r2"]
+
+
+def test_backup_process_ends_when_its_worker_calls_exec(fake):
+    fake.set_replies("dequeue", {"messages": [DELIVERY]})
+    with start_program(fake, EXECUTING_WORKER) as worker:
+        wait_until(lambda: list_live_children(worker.pid))
+        worker.stdin.write(b"\n")
+        wait_until(lambda: not list_live_children(worker.pid), timeout=20)
+        assert worker.poll() is None
+
+
+def test_killed_backup_process_is_restarted(fake_client, monkeypatch):
+    monkeypatch.setattr(wayline._backup, "_MIN_RESTART_INTERVAL", 0, raising=False)
+    with fake_client._backup.reserve_slot():
+        backup = fake_client._backup._processes[os.getpid()]
+        killed_process = backup.process
+        killed_process.kill()
+        wait_until(lambda: backup.process is not killed_process, timeout=20)
+
+
+def test_fork_waits_while_the_backup_process_starts(fake_client, monkeypatch):
+    start_process, events = subprocess.Popen, []
+
+    def fork_child():
+        if (child_id := os.fork()) == 0:
+            os._exit(0)
+        events.append("forked")
+        os.waitpid(child_id, 0)
+
+    def start_during_fork(*arguments, **options):
+        forker.start()
+        time.sleep(0.3)
+        events.append("started")
+        return start_process(*arguments, **options)
+
+    forker = threading.Thread(target=fork_child)
+    monkeypatch.setattr(subprocess, "Popen", start_during_fork)
+    with fake_client._backup.reserve_slot():
+        forker.join()
+    assert events == ["started", "forked"]

@@ -1,14 +1,21 @@
 """A process that extends a worker's tasks while a handler holds the GIL.
 
-Each worker loop has a slot of shared memory with two records: the renewal of its present task, and
-the expiry that the backup process last obtained for it. See journal/python-client.md.
+Each worker loop has a slot of shared memory with four records. The worker writes the renewal of its
+present task, and its open call that can deliver a task. The backup process writes the expiry that
+it last obtained, and its claim of an open call, whose delivery it then refunds. See
+journal/python-client.md and journal/bug-python-gil-sibling-loop.md.
 """
 
 import contextlib
+import fcntl
+import functools
+import itertools
 import json
+import logging
 import math
 import mmap
 import os
+import signal
 import struct
 import subprocess
 import sys
@@ -20,22 +27,39 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request
+from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeout
 from ._clock import read_clock
 from ._errors import WaylineError
+from ._notifier import Notifier
 from ._protocol import Json, compute_expiry, get_single_result
+from ._refunds import create_refund
 from ._settings import resolve_bearer_token, resolve_tls
 from ._transport import Endpoint
 
 _MAX_SLOT_COUNT = 4096
 _RECORD_BYTES = 8192
+_RECORDS_PER_SLOT = 4
+_RENEWAL, _EXPIRY, _CALL, _CLAIM = range(_RECORDS_PER_SLOT)
+_HEARTBEAT_INDEX = _MAX_SLOT_COUNT * _RECORDS_PER_SLOT
 _RECORD_HEADER = struct.Struct("II")  # The CRC-32 and the length of the JSON that follows.
 _POLL_INTERVAL = 0.1
+_MIN_STALL_DURATION = 0.5
+_MIN_RESTART_INTERVAL = 5.0
 _PROGRAM = "import sys; sys.path.append(sys.argv[1]); import wayline._backup as b; b.run_backup()"
+
+# Popen reads a pipe until its end, so a child that is forked meanwhile would block it.
+_spawn_lock = threading.RLock()
+os.register_at_fork(
+    before=_spawn_lock.acquire,
+    after_in_parent=_spawn_lock.release,
+    after_in_child=_spawn_lock.release,
+)
 
 
 def _write_record(memory: mmap.mmap, index: int, fields: Json) -> None:
-    data = json.dumps(fields).encode()
+    """Writes no fields if `fields` do not fit."""
+    if len(data := json.dumps(fields).encode()) > _RECORD_BYTES - _RECORD_HEADER.size:
+        data = b"{}"
     record = _RECORD_HEADER.pack(zlib.crc32(data), len(data)) + data
     memory[index * _RECORD_BYTES : index * _RECORD_BYTES + len(record)] = record
 
@@ -53,6 +77,8 @@ def _read_record(memory: mmap.mmap, index: int) -> Json | None:
 class Slot:
     memory: mmap.mmap
     index: int
+    is_released: bool = False
+    _call_id: str | None = None
 
     def publish_renewal(
         self,
@@ -69,31 +95,82 @@ class Slot:
             "resume_timeout": resume_timeout,
             "timeout_at": timeout_at,
         }
-        _write_record(self.memory, 2 * self.index, fields)
+        self._write(_RENEWAL, fields)
 
     def clear_renewal(self) -> None:
-        _write_record(self.memory, 2 * self.index, {})
+        self._write(_RENEWAL, {})
 
     def read_renewal(self) -> Json | None:
-        return _read_record(self.memory, 2 * self.index)
+        return self._read(_RENEWAL)
 
     def publish_expiry(self, request: Request, expires_at: float) -> None:
         fields = {"fields": request.fields, "expires_at": expires_at}
-        _write_record(self.memory, 2 * self.index + 1, fields)
+        self._write(_EXPIRY, fields)
 
     def read_expiry(self, request: Request) -> float:
-        record = _read_record(self.memory, 2 * self.index + 1)
+        record = self._read(_EXPIRY)
         return record["expires_at"] if record and record["fields"] == request.fields else -math.inf
+
+    def publish_call(self, path: str, fields: Json, visibility: float) -> None:
+        """Precedes each attempt of a dequeue, or of a call with `next`."""
+        if not self.is_released:  # A stopped worker's last poll can outlast its slot.
+            self._call_id = fields["request_id"]
+            wait_end = read_clock() + fields.get("wait_ms", 0) / 1000
+            call = {"path": path, "fields": fields, "visibility": visibility, "wait_end": wait_end}
+            self._write(_CALL, call)
+
+    def end_call(self) -> bool:
+        """Returns whether the last call's delivery is the worker's, and not claimed."""
+        self._write(_CALL, {})
+        claim = self._read(_CLAIM)
+        return not claim or claim["request_id"] != self._call_id
+
+    def read_call(self) -> Json | None:
+        return self._read(_CALL)
+
+    def claim_call(self, call: Json) -> None:
+        # A second write of the same claim would hide it from the worker for a moment.
+        if self._read(_CLAIM) != (claim := {"request_id": call["fields"]["request_id"]}):
+            self._write(_CLAIM, claim)
+
+    def _write(self, offset: int, fields: Json) -> None:
+        _write_record(self.memory, _RECORDS_PER_SLOT * self.index + offset, fields)
+
+    def _read(self, offset: int) -> Json | None:
+        return _read_record(self.memory, _RECORDS_PER_SLOT * self.index + offset)
 
 
 class _BackupProcess:
+    """Keeps a backup process running, and shows it that this process can run Python code."""
+
     def __init__(self, settings: Json) -> None:
         self.used_indexes: set[int] = set()
-        with tempfile.TemporaryFile() as file:
-            descriptor = file.fileno()
-            os.ftruncate(descriptor, 2 * _MAX_SLOT_COUNT * _RECORD_BYTES)
-            self.memory = mmap.mmap(descriptor, 0)
-            settings = {**settings, "descriptor": descriptor, "worker_id": os.getpid()}
+        self._settings = settings
+        self._lock = threading.Lock()
+        self._notifier = Notifier()
+        self._is_closed = False
+        with contextlib.ExitStack() as stack:
+            self._file = stack.enter_context(tempfile.TemporaryFile())
+            self._file.truncate((_HEARTBEAT_INDEX + 1) * _RECORD_BYTES)
+            self.memory = mmap.mmap(self._file.fileno(), 0)
+            self._start_process()
+            threading.Thread(target=self._supervise, name="wayline-backup", daemon=True).start()
+            stack.pop_all()
+
+    def close(self) -> None:
+        with self._lock, self._file:
+            self._is_closed = True
+            self._notifier.notify_all()
+            self.process.kill()
+            self.process.wait()
+
+    def _start_process(self) -> None:
+        self._started_at = read_clock()
+        descriptor = self._file.fileno()
+        # The backup process ends with this lock: at an exit or `exec`. No forked child has it.
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        settings = {**self._settings, "descriptor": descriptor, "worker_id": os.getpid()}
+        with _spawn_lock:
             # In its own session, it survives a signal to the group while the worker drains.
             self.process = subprocess.Popen(
                 [sys.executable, "-I", "-S", "-c", _PROGRAM, Path(__file__).parents[1]],
@@ -103,6 +180,20 @@ class _BackupProcess:
                 pass_fds=[descriptor],
                 start_new_session=True,
             )
+
+    def _supervise(self) -> None:
+        while not self._is_closed:
+            _write_record(self.memory, _HEARTBEAT_INDEX, {"time": read_clock()})
+            with self._lock:
+                is_due = read_clock() >= self._started_at + _MIN_RESTART_INTERVAL
+                if is_due and not self._is_closed and (status := self.process.poll()) is not None:
+                    logger = logging.getLogger("wayline")
+                    logger.warning("restarting the backup process, which had status %d", status)
+                    try:
+                        self._start_process()
+                    except OSError as error:
+                        logger.warning("the backup process could not start: %s", error)
+            self._notifier.wait_for(lambda: self._is_closed, _POLL_INTERVAL)
 
 
 class Backup:
@@ -136,23 +227,29 @@ class Backup:
         finally:
             if os.getpid() == process_id:
                 with self._locks[process_id]:
+                    slot.is_released = True
                     slot.clear_renewal()
+                    slot.end_call()
                     backup.used_indexes.remove(slot.index)
                     if not backup.used_indexes:
                         del self._processes[process_id]
-                        backup.process.kill()
-                        backup.process.wait()
+                        backup.close()
 
 
 def run_backup() -> None:
     """The main function of the backup process, which ends with the worker's process."""
+    # A service manager signals every process, and the worker then still drains.
+    for number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.SIG_IGN)
     settings = json.loads(os.environ["WAYLINE_BACKUP_SETTINGS"])
     memory = mmap.mmap(settings["descriptor"], 0)
     tls, bearer_token = resolve_tls(settings["tls"]), resolve_bearer_token(settings["bearer_token"])
     endpoints = [Endpoint(name, tls, bearer_token) for name in settings["addresses"]]
     caller = Caller(endpoints, timeout=math.inf, resume_timeout=0)
     threads: dict[str, threading.Thread] = {}
-    while os.getppid() == settings["worker_id"]:
+    refunder = _CallRefunder(caller, memory)
+    while _is_locked(settings["descriptor"]):
+        refunder.refund_stalled_calls()
         threads = {receipt: thread for receipt, thread in threads.items() if thread.is_alive()}
         for slot, request in _find_overdue_renewals(memory):
             (receipt,) = request.fields["receipts"]
@@ -163,12 +260,66 @@ def run_backup() -> None:
         time.sleep(_POLL_INTERVAL)
 
 
-def _find_overdue_renewals(memory: mmap.mmap) -> Iterator[tuple[Slot, Request]]:
-    for index in range(_MAX_SLOT_COUNT):
-        slot = Slot(memory, index)
-        if (renewal := slot.read_renewal()) is None:
+class _CallRefunder:
+    """Refunds the deliveries whose replies a stalled worker cannot read before they expire.
+
+    The worker clears its call and then reads the claim. This writes the claim, and reads the call
+    again one poll later. So one sees the other's write, and no handler gets a refunded task.
+    """
+
+    def __init__(self, caller: Caller, memory: mmap.mmap) -> None:
+        self._caller = caller
+        self._memory = memory
+        self._claimed_calls: dict[int, Json] = {}
+        self._refunded_calls: dict[int, Json] = {}
+
+    def refund_stalled_calls(self) -> None:
+        now = read_clock()
+        heartbeat = _read_record(self._memory, _HEARTBEAT_INDEX)
+        stall_duration = now - heartbeat["time"] if heartbeat else 0
+        if stall_duration < _MIN_STALL_DURATION:
             return
-        if renewal:
+        for slot in _list_slots(self._memory):
+            call = slot.read_call()
+            if not call or now < call["wait_end"] or stall_duration < call["visibility"] / 3:
+                continue
+            if self._claimed_calls.get(slot.index) != call:
+                slot.claim_call(call)
+                self._claimed_calls[slot.index] = call
+            elif self._refunded_calls.get(slot.index) != call:
+                self._refunded_calls[slot.index] = call
+                threading.Thread(target=self._refund_call, args=[call], daemon=True).start()
+
+    def _refund_call(self, call: Json) -> None:
+        request = Request(
+            "POST",
+            call["path"],
+            call["fields"],
+            deadline=read_clock() + call["visibility"] + MAX_ATTEMPT_TIMEOUT,
+            attempt_timeout=compute_attempt_timeout(call["visibility"]),
+            create_refund=functools.partial(create_refund, call["path"].rpartition("/")[0]),
+        )
+        with contextlib.suppress(WaylineError):
+            self._caller.repeat_and_refund(request)
+
+
+def _is_locked(descriptor: int) -> bool:
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except (BlockingIOError, PermissionError):
+        return True
+    return False
+
+
+def _list_slots(memory: mmap.mmap) -> Iterator[Slot]:
+    """Yields the slots that a worker has ever reserved."""
+    slots = (Slot(memory, index) for index in range(_MAX_SLOT_COUNT))
+    return itertools.takewhile(lambda slot: slot.read_renewal() is not None, slots)
+
+
+def _find_overdue_renewals(memory: mmap.mmap) -> Iterator[tuple[Slot, Request]]:
+    for slot in _list_slots(memory):
+        if renewal := slot.read_renewal():
             request = Request(**renewal["request"])
             now = read_clock()
             expires_at = max(renewal["expires_at"], slot.read_expiry(request))

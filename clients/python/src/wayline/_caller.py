@@ -82,6 +82,8 @@ class Request:
     ends_grant: bool = False
     # Returns the request that gives back what a response has granted, if anything.
     create_refund: "Callable[[Json], Request | None] | None" = None
+    # Gets the path and the fields of each attempt before it is sent.
+    record_attempt: Callable[[str, Json], None] | None = None
 
 
 def compute_attempt_timeout(ttl: float) -> float:
@@ -160,8 +162,9 @@ class Caller:
         try:
             return self._send_attempts(request, fields, read_response)
         except BaseException as error:
-            if fields.get("request_id") and self._is_abandoned(request, error):
-                self._settle_and_refund(request, fields)
+            may_have_grant = request.create_refund and fields.get("request_id")
+            if may_have_grant and self._is_abandoned(request, error):
+                run_cleanup(lambda: self.repeat_and_refund(replace(request, fields=fields)))
             raise
         finally:
             if self.is_closed:
@@ -172,31 +175,28 @@ class Caller:
         if request:
             run_cleanup(lambda: self.call_json(replace(request, is_resumable=True)))
 
+    def repeat_and_refund(self, request: Request) -> None:
+        """Learns what the call with the `request_id` in its fields has granted, and returns it."""
+        assert request.create_refund
+        repeat = Request(
+            request.method,
+            request.path,
+            {**request.fields, "wait_ms": None},
+            request_id=request.fields["request_id"],
+            deadline=request.deadline,
+            attempt_timeout=request.attempt_timeout,
+            is_resumable=True,
+            ends_grant=True,
+        )
+        if refund := request.create_refund(self.call_json(repeat)):
+            self.call_json(replace(refund, deadline=request.deadline, is_resumable=True))
+
     def _is_abandoned(self, request: Request, error: BaseException) -> bool:
         """Returns whether `error` ended the call early, with an attempt that has no result."""
         if isinstance(error, OutcomeUnknownError):
             is_local = not isinstance(error.__cause__, WaylineError)
             return (is_local or _is_stopped(request)) and not is_call_cancelled()
         return not isinstance(error, WaylineError | ValueError)
-
-    def _settle_and_refund(self, request: Request, fields: Json) -> None:
-        """Repeats an abandoned call in the background, to learn its grant and give that back."""
-        if not (create_refund := request.create_refund):
-            return
-        repeat = Request(
-            request.method,
-            request.path,
-            {**fields, "wait_ms": None},
-            request_id=fields["request_id"],
-            is_resumable=True,
-            ends_grant=True,
-        )
-
-        def refund_grant() -> None:
-            if refund := create_refund(self.call_json(repeat)):
-                self.call_json(replace(refund, is_resumable=True))
-
-        run_cleanup(refund_grant)
 
     def _send_attempts(
         self, request: Request, fields: Json, read_response: Callable[[Response], _T]
@@ -239,6 +239,8 @@ class Caller:
                     # A whole new wait could outlast the timeout on a server that works.
                     wait = max(wait_end - sent_at, 0)
                     fields["wait_ms"] = math.floor(wait * 1000)
+                if request.record_attempt:
+                    request.record_attempt(request.path, fields)
                 target, headers, chunks = _encode_request(request, fields)
                 body_size = int(headers.get("Content-Length", 0))
                 chunks = _stop_at_deadline(chunks, settle_by)

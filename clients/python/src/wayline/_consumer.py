@@ -3,6 +3,7 @@
 import functools
 from collections.abc import Callable, Iterator
 
+from ._backup import Slot
 from ._caller import Caller, Request, compute_attempt_timeout
 from ._clock import read_clock
 from ._errors import LeaseLostError
@@ -25,7 +26,9 @@ class Consumer:
         queue_path: str,
         get_owner: Callable[[], str],
         is_active: Callable[[], bool] = lambda: True,
+        backup_slot: Slot | None = None,
     ) -> None:
+        self._backup_slot = backup_slot
         self._is_active = is_active
         self._caller = caller
         self._queue_path = queue_path
@@ -51,6 +54,7 @@ class Consumer:
                 attempt_timeout=compute_attempt_timeout(visibility),
                 may_resume_if_unknown=self._is_active,
                 create_refund=functools.partial(create_refund, self._queue_path),
+                record_attempt=self._create_recorder(visibility),
             )
             response, sent_at = self._caller.call_timed(request)
             has_hint = self._follow_hint(response)
@@ -71,10 +75,16 @@ class Consumer:
         self, task: Task, completion: Completion, visibility: float
     ) -> Task | None:
         """Completes `task`, and returns the next one if the same call delivered it."""
-        response, sent_at = task._send_completion(completion, self._create_fields(1, visibility))
+        response, sent_at = task._send_completion(
+            completion, self._create_fields(1, visibility), self._create_recorder(visibility)
+        )
         dequeued = response.get("next") or {}
         self._follow_hint(dequeued)
         return self._create_task(dequeued.get("messages", []), sent_at, visibility)
+
+    def _create_recorder(self, visibility: float) -> Callable[[str, Json], None] | None:
+        slot = self._backup_slot
+        return functools.partial(slot.publish_call, visibility=visibility) if slot else None
 
     def _create_fields(self, max_messages: int, visibility: float) -> Json:
         return {

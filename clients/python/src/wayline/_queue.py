@@ -204,13 +204,15 @@ class Queue:
         group = WorkerGroup(is_stopping, grace_period)
 
         def run_loop() -> None:
-            consumer = Consumer(self._caller, self._path, self._get_owner, group.is_active)
             with contextlib.ExitStack() as stack:
                 try:
                     slot = stack.enter_context(self._backup.reserve_slot())
                 except OSError as error:
                     logger.warning("no task is extended while a handler holds the GIL: %s", error)
                     slot = None
+                consumer = Consumer(
+                    self._caller, self._path, self._get_owner, group.is_active, slot
+                )
                 Worker(
                     self.name,
                     consumer,

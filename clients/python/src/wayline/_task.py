@@ -1,8 +1,9 @@
 """The handle for one delivery that extends itself."""
 
 import functools
+import json
 import traceback
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from types import TracebackType
 
 from . import _state
@@ -16,6 +17,8 @@ from ._refunds import create_refund
 from ._renewer import Renewer, logger
 
 _MAX_REDELIVERY_DELAY = 300
+# The backup process must be able to repeat a call that delivers a task, from a record of 8 KiB.
+_MAX_BYTES_WITH_NEXT = 6 << 10
 
 
 class Task(LeaseHandle):
@@ -100,7 +103,10 @@ class Task(LeaseHandle):
                 self._refund_attempt(error)  # KeyboardInterrupt is not the task's failure.
 
     def _send_completion(
-        self, completion: Completion, next_fields: Json | None = None
+        self,
+        completion: Completion,
+        next_fields: Json | None = None,
+        record_attempt: Callable[[str, Json], None] | None = None,
     ) -> tuple[Json, float]:
         """Returns the response and its send time. `next_fields` ask for the next delivery."""
         # If this call fails, an empty completion at the block's end would drop its follow-ups.
@@ -117,7 +123,8 @@ class Task(LeaseHandle):
             request = self._create_request("ack")
         else:
             raise ValueError(f"state and follow_ups need a key; message {self.message_id} has none")
-        if next_fields:
+        if next_fields and len(json.dumps(fields)) <= _MAX_BYTES_WITH_NEXT:
+            request.record_attempt = record_attempt
             request.fields["next"] = next_fields
             request.create_refund = functools.partial(create_refund, self._queue_path)
         request.is_resumable = True

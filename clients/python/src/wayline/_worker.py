@@ -130,7 +130,9 @@ class Worker:
         """Returns the next task, if it came with the completion of `task`."""
         with task:
             task._renewer.set_backup(self.backup_slot, self.task_timeout or math.inf)
-            if not self.group.is_active():  # Its handler could outlast the grace period.
+            is_claimed = self.backup_slot and not self.backup_slot.end_call()
+            # After a stop, its handler could outlast the grace period.
+            if is_claimed or not self.group.is_active():
                 task._refund_attempt(None)
                 return None
             try:
