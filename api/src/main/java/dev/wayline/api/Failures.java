@@ -29,6 +29,18 @@ public final class Failures {
         .build();
   }
 
+  /**
+   * Returns the failure of a mutation that was not sent, because the {@code read} that prepares it
+   * failed. That does not settle an earlier call with the caller's {@code requestId}, if any.
+   */
+  public static Failure toMutationFailure(Failure read, String requestId) {
+    boolean isVerdict =
+        read.getCode() == FailureCode.INVALID_ARGUMENT || read.getCode() == FailureCode.NOT_FOUND;
+    return requestId.isEmpty() || isVerdict
+        ? read
+        : create(FailureCode.OUTCOME_UNKNOWN, read.getMessage());
+  }
+
   /** Returns whether another attempt with the same request ID can have a different result. */
   public static boolean isRetryable(FailureCode code) {
     return code == FailureCode.OVERLOADED

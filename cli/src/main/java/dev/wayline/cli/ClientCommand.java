@@ -4,6 +4,7 @@ import static picocli.CommandLine.ScopeType.INHERIT;
 
 import com.google.protobuf.Message;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.client.Outcome;
@@ -64,13 +65,19 @@ abstract class ClientCommand {
 
   /** Like {@link Outcome#getOrThrow}, but says how to settle an unknown outcome. */
   static <T> T getResponse(Outcome<T> outcome) {
-    if (outcome instanceof Outcome.Unknown<T>(Failure failure, String requestId)
-        && !requestId.isEmpty()) {
-      String remedy = "; to learn the outcome, repeat the command now with --request-id=";
-      throw new WaylineException(
-          failure.toBuilder().setMessage(failure.getMessage() + remedy + requestId).build());
+    if (outcome instanceof Outcome.Unknown<T>(Failure failure, String requestId)) {
+      throw createException(failure, requestId);
     }
     return outcome.getOrThrow();
+  }
+
+  static WaylineException createException(Failure failure, String requestId) {
+    String remedy =
+        failure.getCode() == FailureCode.OUTCOME_UNKNOWN && !requestId.isEmpty()
+            ? "; to learn the outcome, repeat the command now with --request-id=" + requestId
+            : "";
+    return new WaylineException(
+        failure.toBuilder().setMessage(failure.getMessage() + remedy).build());
   }
 
   final void printResult(Message result) throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.ListStateVersionsResponse;
@@ -16,6 +17,7 @@ import dev.wayline.api.v1.StateVersion;
 import dev.wayline.client.Lease;
 import dev.wayline.client.Reply;
 import dev.wayline.client.StateSource;
+import dev.wayline.client.WaylineException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -181,8 +183,8 @@ final class StateCommand extends ClientCommand {
             .setToken(lease.token)
             .setRelease(release)
             .setRequestId(requestId.value);
-    resolveVersion(lease.key, expectedVersion).ifPresent(request::setExpectedVersion);
-    resolveMaxVersion(lease.key, expectedVersion).ifPresent(request::setMaxVersion);
+    resolveVersion(lease.key, expectedVersion, requestId).ifPresent(request::setExpectedVersion);
+    resolveMaxVersion(lease.key, expectedVersion, requestId).ifPresent(request::setMaxVersion);
     printResult(uploadState(request, source));
   }
 
@@ -224,8 +226,8 @@ final class StateCommand extends ClientCommand {
             .setKey(lease.key)
             .setToken(lease.token)
             .setRequestId(requestId.value);
-    resolveVersion(lease.key, expectedVersion).ifPresent(request::setExpectedVersion);
-    resolveMaxVersion(lease.key, expectedVersion).ifPresent(request::setMaxVersion);
+    resolveVersion(lease.key, expectedVersion, requestId).ifPresent(request::setExpectedVersion);
+    resolveMaxVersion(lease.key, expectedVersion, requestId).ifPresent(request::setMaxVersion);
     printResult(sendRequest(Request.newBuilder().setDeleteState(request)).getDeleteState());
   }
 
@@ -233,20 +235,29 @@ final class StateCommand extends ClientCommand {
    * Returns the precondition that keeps a late write from replacing a later one. A key that never
    * had state gets none, which admits only the lease's first write; 0 would also match a deletion.
    */
-  private Optional<Long> resolveVersion(String key, ExpectedVersion option)
+  private Optional<Long> resolveVersion(String key, ExpectedVersion option, RequestId requestId)
       throws IOException, InterruptedException {
     return option.value.isPresent()
         ? option.value
-        : Optional.of(getClient().getLease(key).getOrThrow().getStateVersion())
-            .filter(version -> version != 0);
+        : Optional.of(readVersion(key, requestId)).filter(version -> version != 0);
   }
 
   /** Keeps a late write with {@code --expected-version 0} from matching a later deletion. */
-  private Optional<Long> resolveMaxVersion(String key, ExpectedVersion option)
+  private Optional<Long> resolveMaxVersion(String key, ExpectedVersion option, RequestId requestId)
       throws IOException, InterruptedException {
     return option.value.equals(Optional.of(0L))
-        ? Optional.of(getClient().getLease(key).getOrThrow().getStateVersion())
+        ? Optional.of(readVersion(key, requestId))
         : Optional.empty();
+  }
+
+  private long readVersion(String key, RequestId requestId)
+      throws IOException, InterruptedException {
+    try {
+      return getClient().getLease(key).getOrThrow().getStateVersion();
+    } catch (WaylineException e) {
+      throw createException(
+          Failures.toMutationFailure(e.getFailure(), requestId.value), requestId.value);
+    }
   }
 
   private State downloadState(GetStateRequest.Builder request, Duration wait, Path file)

@@ -316,13 +316,11 @@ public final class WorkQueue {
     return key;
   }
 
-  /** A failed {@code read} does not settle an earlier call with the caller's {@code requestId}. */
   private static <T> Outcome<T> toMutationFailure(Outcome<?> read, String requestId) {
-    Failure failure = ((Outcome.Refused<?>) read).failure();
-    return requestId.isEmpty() || !Failures.isRetryable(failure.getCode())
-        ? new Outcome.Refused<>(failure)
-        : new Outcome.Unknown<>(
-            Failures.create(FailureCode.OUTCOME_UNKNOWN, failure.getMessage()), requestId);
+    Failure failure = Failures.toMutationFailure(((Outcome.Refused<?>) read).failure(), requestId);
+    return failure.getCode() == FailureCode.OUTCOME_UNKNOWN
+        ? new Outcome.Unknown<>(failure, requestId)
+        : new Outcome.Refused<>(failure);
   }
 
   private Outcome<QueueDescription> sendSettings(QueueSettings settings, String requestId)
