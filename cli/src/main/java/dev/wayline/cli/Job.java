@@ -66,10 +66,9 @@ final class Job implements AutoCloseable {
     Path stateFile = guard.getDirectory().resolve("state");
     State state = checkpoint.getGrantedState().orElse(State.getDefaultInstance());
     if (state.hasData() || state.getSize() == 0) {
-      Files.write(
-          stateFile, checkpoint.getState().getOrThrow().orElse(state).getData().toByteArray());
+      Files.write(stateFile, state.getData().toByteArray());
     } else {
-      checkpoint.downloadState(stateFile).getOrThrow();
+      state = checkpoint.downloadState(stateFile).getOrThrow();
     }
     setVariable("WAYLINE_KEY", key);
     setVariable("WAYLINE_FENCING_TOKEN", token);

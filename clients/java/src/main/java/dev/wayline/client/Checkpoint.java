@@ -45,27 +45,20 @@ public final class Checkpoint {
     this.grantedState = grantedState;
   }
 
-  /** Returns the state at the time of the grant. It has {@code data} only if the value is small. */
+  /**
+   * Returns the state at the time of the grant. It has {@code data} only if the value is small and
+   * arrived intact.
+   */
   public Optional<State> getGrantedState() {
-    return Optional.ofNullable(grantedState);
+    return Optional.ofNullable(grantedState).map(Checkpoint::removeDamagedData);
   }
 
   /**
-   * Returns the state with its data, or empty if the key has none. Until this handle writes, a
-   * small value comes from the grant and costs no call.
+   * Returns the newest state with its data, or empty if the key has none. It asks a server, because
+   * any program with the token can write.
    */
   public Outcome<Optional<State>> getState() throws InterruptedException {
-    boolean isHeld = renewer.awaitResumption();
-    if (sequence.get() == UNORDERED_SEQUENCE && grantedState == null) {
-      return new Outcome.Applied<>(Optional.empty());
-    }
-    if (sequence.get() == UNORDERED_SEQUENCE
-        && grantedState != null
-        && grantedState.hasData()
-        && StateTransfers.computeSha256(grantedState.getData()).equals(grantedState.getSha256())) {
-      return new Outcome.Applied<>(Optional.of(grantedState));
-    }
-    Outcome<State> outcome = detectLoss(client.getState(key, isHeld));
+    Outcome<State> outcome = detectLoss(client.getState(key, renewer.awaitResumption()));
     return outcome.isRefusedWith(FailureCode.NOT_FOUND)
         ? new Outcome.Applied<>(Optional.empty())
         : outcome.map(Optional::of);
@@ -122,6 +115,12 @@ public final class Checkpoint {
       byte[] data = input.readNBytes(MAX_UNSTREAMED_BYTES + 1);
       return data.length > MAX_UNSTREAMED_BYTES ? null : UnsafeByteOperations.unsafeWrap(data);
     }
+  }
+
+  private static State removeDamagedData(State state) {
+    return StateTransfers.computeSha256(state.getData()).equals(state.getSha256())
+        ? state
+        : state.toBuilder().clearData().build();
   }
 
   private <T> Outcome<T> detectLoss(Outcome<T> outcome) {

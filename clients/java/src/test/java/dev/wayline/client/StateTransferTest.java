@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import static dev.wayline.api.v1.Request.OperationCase.ACQUIRE;
 import static dev.wayline.api.v1.Request.OperationCase.COMPLETE;
 import static dev.wayline.api.v1.Request.OperationCase.DEQUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +61,27 @@ final class StateTransferTest extends ClientTestBase {
                     && upload.getRequestId().equals(uploads.get(0).getRequestId()));
     assertThat(server.getRequests(COMPLETE).get(0).getComplete().getStagedState())
         .isEqualTo("staged");
+  }
+
+  @Test
+  void checkpointReadsAWriteOfAnotherProgram() throws Exception {
+    Checkpoint checkpoint = acquireCheckpoint(createState("old"));
+    server.getHandler =
+        stream -> {
+          stream.onNext(createState("new").build());
+          stream.onCompleted();
+        };
+
+    assertThat(checkpoint.getState().getOrThrow()).contains(createState("new").build());
+    assertThat(checkpoint.getGrantedState()).contains(createState("old").build());
+  }
+
+  @Test
+  void grantedStateOmitsDataThatArrivedDamaged() throws Exception {
+    Checkpoint checkpoint =
+        acquireCheckpoint(createState("100").setData(ByteString.copyFromUtf8("300")));
+
+    assertThat(checkpoint.getGrantedState()).contains(createState("100").clearData().build());
   }
 
   @Test
@@ -218,6 +240,18 @@ final class StateTransferTest extends ClientTestBase {
         }
       }
     };
+  }
+
+  private Checkpoint acquireCheckpoint(State.Builder grantedState) throws InterruptedException {
+    Response.Builder grant = createGrant(60_000);
+    grant.getAcquireBuilder().setState(grantedState);
+    server.setHandler(ACQUIRE, request -> grant);
+    return createClient().tryAcquireLease("key", MINUTE).getOrThrow().getCheckpoint();
+  }
+
+  private static State.Builder createState(String text) {
+    ByteString data = ByteString.copyFromUtf8(text);
+    return State.newBuilder().setData(data).setSha256(StateTransfers.computeSha256(data));
   }
 
   private static State.Builder createHeader() {
