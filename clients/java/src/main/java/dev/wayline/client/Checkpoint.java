@@ -110,7 +110,7 @@ public final class Checkpoint {
   }
 
   /** Returns null if the value must be streamed. */
-  static @Nullable ByteString readIfSmall(StateSource value) throws IOException {
+  private static @Nullable ByteString readIfSmall(StateSource value) throws IOException {
     try (InputStream input = value.openStream()) {
       byte[] data = input.readNBytes(MAX_UNSTREAMED_BYTES + 1);
       return data.length > MAX_UNSTREAMED_BYTES ? null : UnsafeByteOperations.unsafeWrap(data);
