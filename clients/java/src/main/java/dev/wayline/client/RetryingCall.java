@@ -45,7 +45,6 @@ final class RetryingCall implements Call {
   final @Nullable Transfer transfer;
   private final Dispatcher dispatcher;
   private final @Nullable RetryFields fields;
-  private final EnqueueRequest originalEnqueue;
   private final int waitMillis;
   private final Consumer<Reply> callback;
   private final long startNanos = System.nanoTime();
@@ -77,7 +76,6 @@ final class RetryingCall implements Call {
       Consumer<Reply> callback) {
     this.dispatcher = dispatcher;
     this.request = request;
-    originalEnqueue = request.getEnqueue();
     this.transfer = transfer;
     this.callback = callback;
     observer = dispatcher.options.observer;
@@ -132,6 +130,7 @@ final class RetryingCall implements Call {
     return fields != null && requestId.isEmpty();
   }
 
+  /** A call keeps its ID even after a refusal, which may answer a proxy's copy of the attempt. */
   void assignRequestId() {
     if (!needsRequestId()) {
       return;
@@ -145,9 +144,9 @@ final class RetryingCall implements Call {
               .build();
     }
     if (request.hasEnqueue()) {
+      EnqueueRequest enqueue = request.getEnqueue();
       int partitionCount =
-          dispatcher.router.localizeCount(
-              originalEnqueue, dispatcher.partitionCounts.selectCount(originalEnqueue));
+          dispatcher.router.localizeCount(enqueue, dispatcher.partitionCounts.selectCount(enqueue));
       requestId = PartitionCounts.appendCount(requestId, partitionCount);
       setPartitionCount(partitionCount);
     }
@@ -241,12 +240,7 @@ final class RetryingCall implements Call {
     }
     if (failure.hasPartitionCount()) {
       dispatcher.partitionCounts.recordCount(
-          originalEnqueue.getQueue(), failure.getPartitionCount());
-    }
-    boolean mayHaveGrown = request.hasEnqueue() && failure.getCode() == FailureCode.OVERLOADED;
-    if ((failure.hasClusterTimeMs() || mayHaveGrown) && !maybeApplied && fields != null) {
-      // No attempt was applied, so a generated ID can get a newer time and partition count.
-      requestId = fields.requestId();
+          request.getEnqueue().getQueue(), failure.getPartitionCount());
     }
     // A root's horizon never falls, so no retry can settle an ID that is below it.
     boolean isBelowHorizon =

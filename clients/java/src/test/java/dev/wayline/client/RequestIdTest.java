@@ -59,30 +59,33 @@ final class RequestIdTest extends ClientTestBase {
   }
 
   @Test
-  void idFromTheFutureIsReplaced() throws Exception {
+  void idFromTheFutureIsKeptAndCorrectsTheClock() throws Exception {
     addTimeRefusal(FailureCode.UNAVAILABLE, 1_000);
 
     queue.enqueue(List.of()).getOrThrow();
+    queue.enqueue(List.of()).getOrThrow();
 
-    assertThat(getIdTimeMillis(1)).isBetween(1_000L, 61_000L);
-    assertThat(getAttempts()).allMatch(EnqueueRequest::getFirstAttempt);
+    assertThat(getAttempts().get(1).getRequestId()).isEqualTo(getAttempts().get(0).getRequestId());
+    assertThat(getIdTimeMillis(2)).isBetween(1_000L, 61_000L);
+    assertThat(getAttempts())
+        .extracting(EnqueueRequest::getFirstAttempt)
+        .containsExactly(true, false, true);
   }
 
   @Test
-  void refusedEnqueueTakesTheNewPartitionCountUnlessItMayHaveBeenApplied() throws Exception {
-    for (int partitionCount : List.of(48, 96)) {
-      Response.Builder refusal = createFailure(FailureCode.OVERLOADED);
-      refusal.getFailureBuilder().setPartitionCount(partitionCount);
-      failures.add(refusal);
-      failures.add(createFailure(FailureCode.OUTCOME_UNKNOWN));
-    }
+  void refusedEnqueueKeepsItsIdAndPartitionCount() throws Exception {
+    Response.Builder refusal = createFailure(FailureCode.OVERLOADED);
+    refusal.getFailureBuilder().setPartitionCount(48);
+    failures.add(refusal);
+    failures.add(createFailure(FailureCode.PERMISSION_DENIED));
 
+    assertThat(queue.enqueue(List.of())).isInstanceOf(Outcome.Refused.class);
     queue.enqueue(List.of()).getOrThrow();
 
+    assertThat(getAttempts().get(1).getRequestId()).isEqualTo(getAttempts().get(0).getRequestId());
     assertThat(getAttempts())
         .extracting(EnqueueRequest::getPartitionCount)
-        .containsExactly(1, 48, 48, 48, 48);
-    assertThat(getAttempts().stream().map(EnqueueRequest::getRequestId).distinct()).hasSize(2);
+        .containsExactly(1, 1, 48);
   }
 
   @Test
