@@ -17,6 +17,8 @@ final class Responses {
   /** grpc-java exposes the HTTP status of a response that is not gRPC only in this text. */
   private static final Pattern HTTP_REFUSAL = Pattern.compile("HTTP status code (4\\d\\d)");
 
+  private static final String UNKNOWN_OUTCOME = "unknown";
+
   private Responses() {}
 
   static Response createFailure(FailureCode code, String message) {
@@ -32,7 +34,10 @@ final class Responses {
     };
   }
 
-  /** Converts the end of an RPC. Unless a server or a proxy refused it, the outcome is unknown. */
+  /**
+   * Converts the end of an RPC. Unless a server refused it, the outcome is unknown: a proxy may
+   * have forwarded the request before it answered. Its status only tells whether to retry.
+   */
   static Response fromStatus(Status status, @Nullable Metadata trailers) {
     Failure failure = trailers == null ? null : trailers.get(Failures.TRAILER);
     if (failure != null) {
@@ -47,12 +52,17 @@ final class Responses {
         switch (refusal.group(1)) {
           case "401" -> FailureCode.UNAUTHENTICATED;
           case "403" -> FailureCode.PERMISSION_DENIED;
-          case "408", "499" -> FailureCode.OUTCOME_UNKNOWN;
           case "413" -> FailureCode.TOO_LARGE;
           case "429" -> FailureCode.OVERLOADED;
-          default -> FailureCode.INVALID_ARGUMENT;
+          default -> FailureCode.OUTCOME_UNKNOWN;
         };
-    return createFailure(code, "a proxy answered with " + refusal.group());
+    Failure answer = Failures.create(code, "a proxy answered with " + refusal.group());
+    return Response.newBuilder().setFailure(answer.toBuilder().setOutcome(UNKNOWN_OUTCOME)).build();
+  }
+
+  static boolean hasUnknownOutcome(Failure failure) {
+    return failure.getCode() == FailureCode.OUTCOME_UNKNOWN
+        || failure.getOutcome().equals(UNKNOWN_OUTCOME);
   }
 
   static String describeStatus(Status status) {

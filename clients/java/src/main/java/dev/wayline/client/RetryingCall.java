@@ -227,14 +227,19 @@ final class RetryingCall implements Call {
     if (attemptCount > 1 && !response.hasFailure()) {
       dispatcher.budget.recordSuccessfulRetry();
     }
+    // Staging publishes nothing, so a proxy's refusal of it leaves nothing to settle.
+    boolean isUnknown =
+        request.getPutState().getStage()
+            ? failure.getCode() == FailureCode.OUTCOME_UNKNOWN
+            : Responses.hasUnknownOutcome(failure);
     if (!response.hasFailure()
-        || (settlesEarlierAttempts(failure.getCode()) && !isPastSettlementLimit())) {
+        || (!isUnknown && settlesEarlierAttempts(failure.getCode()) && !isPastSettlementLimit())) {
       deliverReply(response);
       return;
     }
     lastFailure = response;
     followsFailover = isFailover;
-    maybeApplied |= fields != null && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+    maybeApplied |= fields != null && isUnknown;
     if (failure.hasClusterTimeMs()) {
       dispatcher.requestIds.recordSample(failure.getClusterTimeMs(), sentBootNanos);
     }

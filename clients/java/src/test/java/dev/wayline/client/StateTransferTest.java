@@ -32,6 +32,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StateTransferTest extends ClientTestBase {
   private static final ByteString VALUE = createRandomBytes(3_000_001);
@@ -174,26 +177,53 @@ final class StateTransferTest extends ClientTestBase {
     assertThat(createClient().getState("key").isRefusedWith(FailureCode.NOT_FOUND)).isTrue();
   }
 
-  @Test
-  void proxysHttpRefusalIsNotRetried() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"403,false,OUTCOME_UNKNOWN", "413,false,OUTCOME_UNKNOWN", "413,true,TOO_LARGE"})
+  void proxysHttpRefusalIsNotRetriedAndSettlesNoWrite(
+      int httpStatus, boolean isStaged, FailureCode expectedCode) throws Exception {
     AtomicInteger attemptCount = new AtomicInteger();
-    // The status that grpc-java gives to an HTTP error page.
-    Status refusal =
-        Status.UNKNOWN.withDescription("HTTP status code 413\ninvalid content-type: text/html");
     server.putHandler =
         stream -> {
           attemptCount.incrementAndGet();
-          stream.onError(refusal.asException());
+          stream.onError(createProxyError(httpStatus));
           return receiveUpload(stream);
         };
 
     Reply reply =
         createClient(createOptions().setCallTimeout(Duration.ofSeconds(10)))
             .getExchangeClient()
+            .putState(
+                PutStateRequest.newBuilder().setStage(isStaged).build(), StateSource.of(VALUE));
+
+    assertThat(reply.response().getFailure().getCode()).isEqualTo(expectedCode);
+    assertThat(reply.response().getFailure().getMessage()).contains("status code " + httpStatus);
+    assertThat(attemptCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 404, 408, 429})
+  void proxysTransientAnswerIsRetried(int httpStatus) throws Exception {
+    AtomicInteger attemptCount = new AtomicInteger();
+    server.putHandler =
+        stream -> {
+          if (attemptCount.incrementAndGet() == 1) {
+            stream.onError(createProxyError(httpStatus));
+          } else {
+            Metadata trailers = new Metadata();
+            trailers.put(
+                Failures.TRAILER, Failures.create(FailureCode.PERMISSION_DENIED, "denied"));
+            stream.onError(Status.PERMISSION_DENIED.asException(trailers));
+          }
+          return receiveUpload(stream);
+        };
+
+    Reply reply =
+        createClient()
+            .getExchangeClient()
             .putState(PutStateRequest.getDefaultInstance(), StateSource.of(VALUE));
 
-    assertThat(reply.response().getFailure().getCode()).isEqualTo(FailureCode.TOO_LARGE);
-    assertThat(attemptCount).hasValue(1);
+    assertThat(reply.toOutcome()).isInstanceOf(Outcome.Unknown.class);
+    assertThat(attemptCount).hasValue(2);
   }
 
   @Test
@@ -240,6 +270,13 @@ final class StateTransferTest extends ClientTestBase {
         }
       }
     };
+  }
+
+  /** Returns the status that grpc-java gives to an HTTP error page. */
+  private static Exception createProxyError(int httpStatus) {
+    return Status.UNKNOWN
+        .withDescription("HTTP status code " + httpStatus + "\ninvalid content-type: text/html")
+        .asException();
   }
 
   private Checkpoint acquireCheckpoint(State.Builder grantedState) throws InterruptedException {
