@@ -58,6 +58,10 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
 
   private record JobResult(Ending ending, int status, String error) {}
 
+  private interface Poll {
+    Optional<ReceivedMessage> receiveMessage() throws InterruptedException;
+  }
+
   private static final int MAX_RETRY_DELAY_DOUBLINGS = 6;
 
   @Mixin Job.Options options;
@@ -77,7 +81,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "DURATION",
-      description = "Exit when no message arrives for this long. Default: no limit.")
+      description = "Exit when no command has run for this long. Default: no limit.")
   Duration wait = DurationConverter.UNLIMITED;
 
   @Option(
@@ -103,6 +107,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   private final FailureBackoff failureBackoff = new FailureBackoff();
   private final Set<Thread> pollingThreads = new HashSet<>();
   private volatile boolean isDraining;
+  private volatile boolean hasReceivedSigterm;
   private volatile int lastFailureStatus;
 
   @Override
@@ -112,11 +117,17 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
     checkArgument(taskTimeout.isPositive(), "--task-timeout is 0; it must be positive");
     GuardedCommand.checkPlatform();
     connection.resumeTimeout = options.resumeTimeout;
-    Signals.delayTermination(options.gracePeriod, this::startDrain);
+    Signals.delayTermination(
+        options.gracePeriod,
+        () -> {
+          hasReceivedSigterm = true;
+          startDrain();
+        });
     return Signals.runInterruptibly(this::runConsumers);
   }
 
   private int runConsumers() throws Exception {
+    IdleTimeout idleTimeout = new IdleTimeout(wait, concurrency);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       CompletionService<Boolean> consumers = new ExecutorCompletionService<>(executor);
       try {
@@ -124,7 +135,8 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
           var _ =
               consumers.submit(
                   () -> {
-                    new ConsumerLoop(getClient().getQueue(queueName)).consumeMessages();
+                    new ConsumerLoop(getClient().getQueue(queueName), idleTimeout)
+                        .consumeMessages();
                     return true;
                   });
         }
@@ -137,7 +149,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
         executor.shutdownNow();
       }
     }
-    return isDraining ? Signals.SIGTERM_STATUS : lastFailureStatus;
+    return hasReceivedSigterm ? Signals.SIGTERM_STATUS : lastFailureStatus;
   }
 
   private synchronized void startDrain() {
@@ -145,17 +157,25 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
     pollingThreads.forEach(Thread::interrupt);
   }
 
-  /** Returns empty after {@code --wait}, and as soon as the drain starts. */
-  private Optional<ReceivedMessage> pollMessage(WorkQueue queue, Duration pause) {
+  /** Returns empty after {@code --wait}. */
+  private Optional<ReceivedMessage> pollMessage(WorkQueue queue, IdleTimeout idleTimeout)
+      throws InterruptedException {
+    while (true) {
+      long startNanos = System.nanoTime();
+      List<ReceivedMessage> messages = dequeueMessage(queue, idleTimeout.computePollWait());
+      if (!messages.isEmpty() || !idleTimeout.shouldPollAgain(startNanos)) {
+        return messages.stream().findFirst();
+      }
+    }
+  }
+
+  /** Returns empty as soon as the drain starts. */
+  private Optional<ReceivedMessage> runUntilDrain(Poll poll) {
     synchronized (this) {
       pollingThreads.add(Thread.currentThread());
     }
     try {
-      if (isDraining) {
-        return Optional.empty();
-      }
-      Thread.sleep(pause);
-      return dequeueMessage(queue).stream().findFirst();
+      return isDraining ? Optional.empty() : poll.receiveMessage();
     } catch (InterruptedException _) {
       return Optional.empty();
     } finally {
@@ -172,10 +192,11 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
    * A worker without {@code --wait} is a service, so it retries after an outage, and after a
    * damaged object that holds only some of the messages.
    */
-  private List<ReceivedMessage> dequeueMessage(WorkQueue queue) throws InterruptedException {
+  private List<ReceivedMessage> dequeueMessage(WorkQueue queue, Duration pollWait)
+      throws InterruptedException {
     while (true) {
       try {
-        return queue.dequeue(1, options.ttl, wait).getOrThrow();
+        return queue.dequeue(1, options.ttl, pollWait).getOrThrow();
       } catch (WaylineException e) {
         FailureCode code = e.getFailure().getCode();
         boolean maySucceedLater = Failures.isRetryable(code) || code == FailureCode.DATA_CORRUPTED;
@@ -214,22 +235,35 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   /** Runs the command for one message at a time. */
   private final class ConsumerLoop {
     private final WorkQueue queue;
+    private final IdleTimeout idleTimeout;
     private Optional<ReceivedMessage> next = Optional.empty();
     private Duration pause = Duration.ZERO;
+    private boolean isBusy;
 
     /** Whether the next delivery has been counted toward {@code --max-messages}. */
     private boolean hasReservation;
 
-    ConsumerLoop(WorkQueue queue) {
+    ConsumerLoop(WorkQueue queue, IdleTimeout idleTimeout) {
       this.queue = queue;
+      this.idleTimeout = idleTimeout;
     }
 
     void consumeMessages() throws IOException, InterruptedException {
+      try {
+        runJobs();
+      } finally {
+        setBusy(false);
+        idleTimeout.removeConsumer();
+      }
+    }
+
+    private void runJobs() throws IOException, InterruptedException {
       while (reserveDelivery()) {
-        Optional<ReceivedMessage> received = next.or(() -> pollMessage(queue, pause));
+        Optional<ReceivedMessage> received = next.or(() -> runUntilDrain(this::pauseAndPoll));
         if (received.isEmpty()) {
           return;
         }
+        setBusy(true);
         next = Optional.empty();
         hasReservation = false;
         try (ReceivedMessage message = received.get()) {
@@ -238,10 +272,25 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
           reportDelivery(message.getDelivery(), result);
           // The refunded message would keep arriving, so --wait would never end.
           if (result.ending == Ending.NOT_STARTED && !wait.equals(DurationConverter.UNLIMITED)) {
-            return;
+            startDrain();
           }
         }
       }
+    }
+
+    private Optional<ReceivedMessage> pauseAndPoll() throws InterruptedException {
+      Thread.sleep(pause);
+      setBusy(false);
+      return pollMessage(queue, idleTimeout);
+    }
+
+    private void setBusy(boolean isBusy) {
+      if (isBusy && !this.isBusy) {
+        idleTimeout.recordBusy();
+      } else if (!isBusy && this.isBusy) {
+        idleTimeout.recordIdle();
+      }
+      this.isBusy = isBusy;
     }
 
     /** If a nack fails, the message returns when its delivery lease ends. */

@@ -1,0 +1,77 @@
+package dev.wayline.cli;
+
+import static dev.wayline.api.v1.Request.OperationCase.ACK;
+import static dev.wayline.api.v1.Request.OperationCase.DEQUEUE;
+import static dev.wayline.api.v1.Request.OperationCase.NACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.ReceiptsResponse;
+import dev.wayline.api.v1.Response;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WorkCommandTest extends CommandTestBase {
+  private final Queue<String> readyIds = new ConcurrentLinkedQueue<>(List.of("first"));
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void scriptQueue() {
+    handlers.put(DEQUEUE, _ -> Response.newBuilder().setDequeue(takeMessage()));
+    handlers.put(ACK, _ -> Response.newBuilder().setAck(createSuccess()));
+    handlers.put(NACK, _ -> Response.newBuilder().setNack(createSuccess()));
+  }
+
+  @Test
+  void idleConsumerOutlastsItsWaitWhileAnotherIsBusy() throws IOException {
+    // The second message arrives after an empty poll, and the first command waits for it.
+    handlers.put(
+        DEQUEUE,
+        _ -> {
+          if (getRequests(DEQUEUE).size() == 3) {
+            readyIds.add("second");
+          }
+          return Response.newBuilder().setDequeue(takeMessage());
+        });
+
+    assertThat(
+            runScript(
+                "--concurrency 2 --wait 0 --max-messages 2 --task-timeout 20s",
+                "touch $WAYLINE_MESSAGE_ID; until test -e second; do sleep 0.01; done"))
+        .isZero();
+    assertThat(getRequests(ACK)).hasSize(2);
+  }
+
+  @Test
+  void exitsOnceEveryConsumerIsIdle() throws IOException {
+    assertThat(runScript("--concurrency 4 --wait 0", "true")).isZero();
+    assertThat(getRequests(ACK)).hasSize(1);
+  }
+
+  private int runScript(String options, String script) throws IOException {
+    return runCommand(
+        "work jobs " + options + " -- sh -c", "cd \"$0\"; " + script, directory.toString());
+  }
+
+  private DequeueResponse.Builder takeMessage() {
+    String id = readyIds.poll();
+    DequeueResponse.Builder response = DequeueResponse.newBuilder();
+    return id == null
+        ? response
+        : response.addMessages(
+            Delivery.newBuilder().setMessageId(id).setReceipt(id).setValidForMs(30_000));
+  }
+
+  private static ReceiptsResponse.Builder createSuccess() {
+    return ReceiptsResponse.newBuilder().addResults(ReceiptResult.newBuilder().setOk(true));
+  }
+}
