@@ -12,6 +12,7 @@ import dev.wayline.client.WaylineClient;
 import dev.wayline.client.WaylineException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -57,6 +58,11 @@ abstract class ClientCommand {
     if (client != null) {
       client.close();
     }
+  }
+
+  /** Runs an action that asks for grants. After a signal, the exit waits for their return. */
+  final <T> T runInterruptibly(Callable<T> action) throws Exception {
+    return Signals.runInterruptibly(action, this::closeClient);
   }
 
   final Response sendRequest(Request.Builder request) throws IOException, InterruptedException {

@@ -37,6 +37,10 @@ final class ExitStatus {
 
   /** Prints {@code exception} and returns its exit status. Only a defect gets a stack trace. */
   static int reportException(Exception exception, PrintWriter errors) {
+    if (exception instanceof InterruptedException) {
+      // The JVM is already exiting, with 128 plus the number of the signal that it received.
+      return Signals.SIGTERM_STATUS;
+    }
     String suffix =
         switch (exception) {
           case NoSuchFileException _ -> ": no such file or directory";

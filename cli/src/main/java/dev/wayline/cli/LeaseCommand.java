@@ -52,9 +52,9 @@ final class LeaseCommand extends ClientCommand {
               defaultValue = "0",
               description = "How long to wait for the key. Default: 0.")
           Duration wait)
-      throws IOException, InterruptedException {
+      throws Exception {
     // Not closed: the lease outlives this process.
-    Lease lease = getClient().acquireLease(key, ttl, wait).getOrThrow();
+    Lease lease = runInterruptibly(() -> getClient().acquireLease(key, ttl, wait)).getOrThrow();
     AcquireResponse.Builder result =
         AcquireResponse.newBuilder()
             .setToken(lease.getToken())

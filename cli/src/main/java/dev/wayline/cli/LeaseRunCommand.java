@@ -46,7 +46,7 @@ final class LeaseRunCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     GuardedCommand.checkPlatform();
     parent.connection.resumeTimeout = options.resumeTimeout;
-    return Signals.runInterruptibly(this::runJob);
+    return parent.runInterruptibly(this::runJob);
   }
 
   private int runJob() throws IOException, InterruptedException, TimeoutException {

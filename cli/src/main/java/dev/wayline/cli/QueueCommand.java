@@ -19,6 +19,7 @@ import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Request;
+import dev.wayline.client.ReceivedMessage;
 import dev.wayline.client.WaylineException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -189,14 +190,14 @@ final class QueueCommand extends QueueAdministrationCommand {
               defaultValue = "0",
               description = "How long to wait for a message. Default: 0.")
           Duration wait)
-      throws IOException, InterruptedException {
+      throws Exception {
     // Not closed: the delivery leases outlive this process.
+    List<ReceivedMessage> messages =
+        runInterruptibly(
+                () -> getClient().getQueue(queue).dequeue(maxMessages, visibility.value, wait))
+            .getOrThrow();
     List<Delivery> deliveries =
-        getClient()
-            .getQueue(queue)
-            .dequeue(maxMessages, visibility.value, wait)
-            .getOrThrow()
-            .stream()
+        messages.stream()
             .map(
                 message ->
                     message.getDelivery().toBuilder()

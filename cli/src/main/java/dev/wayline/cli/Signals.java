@@ -16,8 +16,11 @@ final class Signals {
 
   private Signals() {}
 
-  /** Runs {@code action}. On a signal it is interrupted, and the JVM exits once it has ended. */
-  static int runInterruptibly(Callable<Integer> action) throws Exception {
+  /**
+   * Runs {@code action}. On a signal it is interrupted, and the JVM exits once it has ended and
+   * {@code cleanup} has run.
+   */
+  static <T> T runInterruptibly(Callable<T> action, Runnable cleanup) throws Exception {
     Thread thread = Thread.currentThread();
     Semaphore ended = new Semaphore(0);
     Runtime.getRuntime()
@@ -26,12 +29,10 @@ final class Signals {
                 () -> {
                   thread.interrupt();
                   ended.acquireUninterruptibly();
+                  cleanup.run();
                 }));
     try {
       return action.call();
-    } catch (InterruptedException _) {
-      // The JVM is already exiting, with 128 plus the number of the signal that it received.
-      return SIGTERM_STATUS;
     } finally {
       ended.release();
     }

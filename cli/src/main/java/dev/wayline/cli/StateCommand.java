@@ -140,15 +140,20 @@ final class StateCommand extends ClientCommand {
               defaultValue = "0",
               description = "How long to wait for the key. Default: 0.")
           Duration wait)
-      throws IOException, InterruptedException {
+      throws Exception {
     // The download comes first, because the writes of the present holder can drop the version.
     Path value = Input.createTemporaryFile();
     downloadState(
         GetStateRequest.newBuilder().setKey(key).setVersion(version), Duration.ZERO, value);
 
+    printResult(runInterruptibly(() -> writeUnderLease(key, value, wait)));
+  }
+
+  private PutStateResponse writeUnderLease(String key, Path value, Duration wait)
+      throws IOException, InterruptedException {
     try (Lease lease =
         getClient().acquireLease(key, DurationConverter.DEFAULT_TTL, wait).getOrThrow()) {
-      printResult(lease.releaseWithState(StateSource.of(value)).getOrThrow());
+      return lease.releaseWithState(StateSource.of(value)).getOrThrow();
     }
   }
 

@@ -123,7 +123,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
           hasReceivedSigterm = true;
           startDrain();
         });
-    return Signals.runInterruptibly(this::runConsumers);
+    return runInterruptibly(this::runConsumers);
   }
 
   private int runConsumers() throws Exception {

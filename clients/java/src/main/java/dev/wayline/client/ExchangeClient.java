@@ -35,8 +35,7 @@ public final class ExchangeClient implements AutoCloseable {
 
   /** Starts a call. {@code callback} runs exactly once. */
   public Call send(Request request, Consumer<Reply> callback) {
-    return dispatcher.startCall(
-        new RetryingCall(dispatcher, request, dispatcher.options.callTimeout, null, callback));
+    return startCall(request, /* isResumable= */ false, callback);
   }
 
   /** Starts a call that may take its {@code wait_ms} plus {@code timeout}. */
@@ -58,9 +57,14 @@ public final class ExchangeClient implements AutoCloseable {
    * resume timeout only once an attempt may have been applied.
    */
   public Call sendResumable(Request request, Consumer<Reply> callback) {
-    return dispatcher.startCall(
-        new RetryingCall(dispatcher, request, dispatcher.options.callTimeout, null, callback)
-            .makeResumable());
+    return startCall(request, /* isResumable= */ true, callback);
+  }
+
+  RetryingCall startCall(Request request, boolean isResumable, Consumer<Reply> callback) {
+    RetryingCall call =
+        new RetryingCall(dispatcher, request, dispatcher.options.callTimeout, null, callback);
+    dispatcher.startCall(isResumable ? call.makeResumable() : call);
+    return call;
   }
 
   /**
@@ -142,6 +146,10 @@ public final class ExchangeClient implements AutoCloseable {
    */
   public String createUniqueId() {
     return dispatcher.createUniqueId();
+  }
+
+  boolean isInEventLoop() {
+    return dispatcher.loop.inEventLoop();
   }
 
   boolean isClosed() {

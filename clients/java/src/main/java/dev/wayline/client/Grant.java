@@ -6,6 +6,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Something held for a limited time: a {@link Lease} or a {@link ReceivedMessage}. It renews itself
@@ -91,9 +92,11 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
       return;
     }
     markEnded();
+    CompletableFuture<Reply> reply = client.getExchangeClient().send(createReleaseRequest());
     try {
-      WaylineClient.awaitResult(client.getExchangeClient().send(createReleaseRequest()));
+      WaylineClient.awaitResult(reply);
     } catch (InterruptedException e) {
+      client.openReturns.addReturn(reply);
       Thread.currentThread().interrupt();
     }
   }
@@ -108,8 +111,14 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
 
   /** Gives back a grant that is lost or was never used, without waiting for the reply. */
   final void abandonGrant() {
+    client.openReturns.addReturn(sendAbandonRequest());
+  }
+
+  final CompletableFuture<Reply> sendAbandonRequest() {
     markEnded();
-    client.getExchangeClient().sendResumable(createAbandonRequest(), reply -> {});
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    client.getExchangeClient().sendResumable(createAbandonRequest(), reply::complete);
+    return reply;
   }
 
   private void markEnded() {

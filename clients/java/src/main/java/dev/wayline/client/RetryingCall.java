@@ -66,6 +66,7 @@ final class RetryingCall implements Call {
   private @Nullable Response lastFailure;
   private boolean maybeApplied;
   private boolean cancelled;
+  private boolean hasWaitEnded;
   private boolean followsFailover;
 
   RetryingCall(
@@ -115,15 +116,28 @@ final class RetryingCall implements Call {
 
   @Override
   public void cancel() {
+    dispatcher.loop.execute(() -> cancelled = true);
+    endWait();
+  }
+
+  /**
+   * Like {@link #cancel}, but retries an unknown attempt without a wait, because only its result
+   * has the token or receipt with which to give a grant back.
+   */
+  void endWait() {
     dispatcher.loop.execute(
         () -> {
-          cancelled = true;
+          hasWaitEnded = true;
           if (connection != null && waitMillis > 0) {
             connection.cancelWait(Objects.requireNonNull(attempt).request().getCallId());
-          } else if (dispatcher.removeUnsent(this)) {
+          } else if (haveRetriesEnded() && dispatcher.removeUnsent(this)) {
             abandonCall("the call was cancelled");
           }
         });
+  }
+
+  private boolean haveRetriesEnded() {
+    return cancelled || (hasWaitEnded && !maybeApplied);
   }
 
   boolean needsRequestId() {
@@ -185,7 +199,7 @@ final class RetryingCall implements Call {
       dispatcher.budget.recordFirstAttempt(dispatcher.countOpenCalls() + 1, nowNanos);
     } else if (waitMillis > 0) {
       int elapsedMillis = (int) NANOSECONDS.toMillis(nowNanos - startNanos);
-      remainingWaitMillis = Math.max(1, waitMillis - elapsedMillis);
+      remainingWaitMillis = hasWaitEnded ? 0 : Math.max(1, waitMillis - elapsedMillis);
     }
     if (fields != null) {
       // The first attempt has the caller's wait_ms, so that the server refuses an invalid one.
@@ -250,7 +264,7 @@ final class RetryingCall implements Call {
     // A root's horizon never falls, so no retry can settle an ID that is below it.
     boolean isBelowHorizon =
         failure.hasClusterTimeMs() && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
-    if (cancelled
+    if (haveRetriesEnded()
         || isBelowHorizon
         || dispatcher.isClosed()
         || !Failures.isRetryable(failure.getCode())) {

@@ -46,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * The blocking client. Thread-safe; a process needs one for each cluster.
  *
  * <p>Every operation retries and fails over by itself, and returns an {@link Outcome}. Interrupting
- * the calling thread ends the retries; a mutation may then have been applied.
+ * the calling thread ends the retries; a mutation may then have been applied. A call that may have
+ * been granted something is settled in the background, and its grant is given back.
  */
 public final class WaylineClient implements AutoCloseable {
   /** A reply and those of its grants that are not lost. */
@@ -57,6 +58,7 @@ public final class WaylineClient implements AutoCloseable {
   }
 
   final String owner;
+  final OpenReturns openReturns = new OpenReturns();
   private final ExchangeClient exchange;
 
   /** Creates a client for comma-separated {@code host:port} endpoints, with default options. */
@@ -288,9 +290,15 @@ public final class WaylineClient implements AutoCloseable {
     return exchange;
   }
 
-  /** Closes the connections. Leases and messages that are still open expire. */
+  /**
+   * Closes the connections, after waiting up to 10 seconds for the grants that are being given
+   * back. Leases and messages that are still open expire.
+   */
   @Override
   public void close() {
+    if (!exchange.isInEventLoop()) {
+      openReturns.awaitReturns();
+    }
     exchange.close();
   }
 
@@ -299,7 +307,7 @@ public final class WaylineClient implements AutoCloseable {
       Request request, boolean isResumable, Function<Reply, List<G>> grantFactory)
       throws InterruptedException {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    Call call = startCall(request, isResumable, reply);
+    RetryingCall call = startCall(request, isResumable, reply);
     CompletableFuture<List<G>> grants = reply.thenApply(grantFactory);
     try {
       for (G grant : awaitResult(grants)) {
@@ -307,8 +315,8 @@ public final class WaylineClient implements AutoCloseable {
         grant.renewer.awaitResumption();
       }
     } catch (InterruptedException e) {
-      call.cancel();
-      var unused = grants.thenAccept(late -> late.forEach(Grant::abandonGrant));
+      call.endWait();
+      openReturns.addReturn(grants.thenCompose(WaylineClient::abandonGrants));
       throw e;
     }
     List<G> validGrants = new ArrayList<>();
@@ -322,6 +330,11 @@ public final class WaylineClient implements AutoCloseable {
     return new Granted<>(reply.join(), validGrants);
   }
 
+  private static CompletableFuture<?> abandonGrants(List<? extends Grant> grants) {
+    return CompletableFuture.allOf(
+        grants.stream().map(Grant::sendAbandonRequest).toArray(CompletableFuture<?>[]::new));
+  }
+
   private Reply awaitReply(Request request, boolean isResumable) throws InterruptedException {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     Call call = startCall(request, isResumable, reply);
@@ -333,14 +346,13 @@ public final class WaylineClient implements AutoCloseable {
     }
   }
 
-  private Call startCall(Request request, boolean isResumable, CompletableFuture<Reply> reply)
+  private RetryingCall startCall(
+      Request request, boolean isResumable, CompletableFuture<Reply> reply)
       throws InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    return isResumable
-        ? exchange.sendResumable(request, reply::complete)
-        : exchange.send(request, reply::complete);
+    return exchange.startCall(request, isResumable, reply::complete);
   }
 
   static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)

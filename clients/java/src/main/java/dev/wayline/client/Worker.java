@@ -205,6 +205,8 @@ public final class Worker implements AutoCloseable {
         }
         Worker.this.stop();
       }
+      // The process may exit once the threads have ended.
+      queue.client.openReturns.awaitReturns();
     }
 
     private Optional<ReceivedMessage> processMessage(ReceivedMessage message) {

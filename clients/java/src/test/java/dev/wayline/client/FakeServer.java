@@ -3,6 +3,7 @@ package dev.wayline.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
@@ -72,6 +73,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   volatile boolean answersHandshakes = true;
   volatile float shedFraction;
   volatile boolean answersPings = true;
+  volatile boolean answersCancelledDequeues = true;
   volatile Duration delayPerBatch = Duration.ZERO;
   volatile String expectedAuthorization;
   volatile Function<StreamObserver<PutStateResponse>, StreamObserver<PutStateRequest>> putHandler;
@@ -80,6 +82,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   private final Map<Request.OperationCase, Function<Request, Response.Builder>> handlers =
       new ConcurrentHashMap<>();
   private final BlockingQueue<OpenCall> openCalls = new LinkedBlockingQueue<>();
+  private final Queue<OpenCall> dequeueCalls = new ConcurrentLinkedQueue<>();
   private final Server server;
   private final int port;
 
@@ -215,9 +218,19 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
       OpenCall call = new OpenCall(request, stream, shedFraction);
       Function<Request, Response.Builder> handler = handlers.get(request.getOperationCase());
       if (handler == null) {
+        if (request.hasDequeue()) {
+          dequeueCalls.add(call);
+        }
         openCalls.add(call);
       } else {
         call.sendResponse(handler.apply(request));
+      }
+    }
+    for (OpenCall call : dequeueCalls) {
+      if (answersCancelledDequeues
+          && call.stream.equals(stream)
+          && batch.getCancelledCallIdsList().contains(call.request.getCallId())) {
+        call.sendResponse(Response.newBuilder().setDequeue(DequeueResponse.getDefaultInstance()));
       }
     }
   }
