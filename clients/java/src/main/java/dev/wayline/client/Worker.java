@@ -87,7 +87,7 @@ public final class Worker implements AutoCloseable {
    * Waits until the worker has stopped.
    *
    * @throws WaylineException if it stopped because a dequeue failed in a way that no retry can fix,
-   *     such as a wrong bearer token
+   *     such as a wrong bearer token or a closed client
    */
   public void awaitTermination() throws InterruptedException {
     joinThreads();
@@ -283,7 +283,8 @@ public final class Worker implements AutoCloseable {
       } catch (WaylineException e) {
         FailureCode code = e.getFailure().getCode();
         // A damaged object does not affect the queue's other messages.
-        if (!Failures.isRetryable(code) && code != FailureCode.DATA_CORRUPTED) {
+        boolean maySucceedLater = Failures.isRetryable(code) || code == FailureCode.DATA_CORRUPTED;
+        if (!maySucceedLater || queue.client.getExchangeClient().isClosed()) {
           throw e;
         }
         LOGGER.log(

@@ -95,6 +95,16 @@ final class StopTest extends ClientTestBase {
     assertThat(server.getRequests(NACK)).hasSize(1);
   }
 
+  @Test
+  void workerOfAClosedClientStops() {
+    WaylineClient client = createClient();
+    client.close();
+
+    assertThatThrownBy(startWorker(client)::awaitTermination)
+        .isInstanceOf(WaylineException.class)
+        .hasMessageContaining("the client is closed");
+  }
+
   private static Worker startWorker(WaylineClient client) {
     return Worker.newBuilder(client.getQueue("queue"), message -> new Completion()).start();
   }
