@@ -254,6 +254,9 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
       } finally {
         setBusy(false);
         idleTimeout.removeConsumer();
+        if (next.isPresent()) {
+          refundUnused(next.get());
+        }
       }
     }
 
@@ -275,6 +278,13 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
             startDrain();
           }
         }
+      }
+    }
+
+    /** If an interrupt ends the request, closing the message repeats it. */
+    private void refundUnused(ReceivedMessage message) throws InterruptedException {
+      try (message) {
+        message.refundAttempt(Duration.ZERO, "the worker was stopped");
       }
     }
 

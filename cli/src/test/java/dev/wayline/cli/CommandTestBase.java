@@ -59,6 +59,12 @@ abstract class CommandTestBase {
     }
   }
 
+  /** Makes standard output fail, as a pipe does after its reader has exited. */
+  final void closeOutput() throws IOException {
+    output = Writer.nullWriter();
+    output.close();
+  }
+
   final List<Request> getRequests(Request.OperationCase operation) {
     return requests.stream().filter(request -> request.getOperationCase() == operation).toList();
   }

@@ -57,6 +57,22 @@ class WorkCommandTest extends CommandTestBase {
     assertThat(getRequests(ACK)).hasSize(1);
   }
 
+  @Test
+  void refundsTheNextMessageWhenOutputFails() throws IOException {
+    readyIds.add("second");
+    handlers.put(ACK, _ -> Response.newBuilder().setAck(createSuccess().setNext(takeMessage())));
+    closeOutput();
+
+    assertThat(runScript("--json", "true")).isOne();
+    assertRefunded("second");
+  }
+
+  private void assertRefunded(String receipt) {
+    assertThat(getRequests(NACK)).hasSize(1);
+    assertThat(getRequests(NACK).getFirst().getNack().getReceiptsList()).containsExactly(receipt);
+    assertThat(getRequests(NACK).getFirst().getNack().getRefundAttempt()).isTrue();
+  }
+
   private int runScript(String options, String script) throws IOException {
     return runCommand(
         "work jobs " + options + " -- sh -c", "cd \"$0\"; " + script, directory.toString());
