@@ -31,6 +31,15 @@ import java.util.function.Supplier;
  * If both are killed, the {@link SessionKiller} remains. See journal/process-group-kill.md.
  */
 final class GuardedCommand implements AutoCloseable {
+  /** The command was killed through no fault of its own. */
+  static final class WatchdogEndedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    WatchdogEndedException() {
+      super("the watchdog process ended, so the command was killed");
+    }
+  }
+
   private static final Path UPTIME_FILE = Path.of("/proc/uptime");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int POLLS_PER_GROUP_SCAN = 4;
@@ -165,7 +174,7 @@ final class GuardedCommand implements AutoCloseable {
 
   private void checkLease() throws IOException {
     if (!watchdog.isAlive()) {
-      throw new IOException("the watchdog process ended, so the command was killed");
+      throw new WatchdogEndedException();
     }
     if (!isGuarded()) {
       throw new WaylineException(

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -14,7 +15,14 @@ import java.util.function.Consumer;
 final class Signals {
   static final int SIGTERM_STATUS = 143;
 
+  private static final Set<Integer> STOP_STATUSES = Set.of(129, 130, SIGTERM_STATUS);
+
   private Signals() {}
+
+  /** Returns whether {@code status} is that of a process which one of these signals has ended. */
+  static boolean isStopStatus(int status) {
+    return STOP_STATUSES.contains(status);
+  }
 
   /**
    * Runs {@code action}. On a signal it is interrupted, and the JVM exits once it has ended and

@@ -21,11 +21,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
@@ -63,6 +65,9 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   }
 
   private static final int MAX_RETRY_DELAY_DOUBLINGS = 6;
+
+  /** How long after its command this process may handle a signal that was sent to both. */
+  private static final int MAX_SIGNAL_DELAY_MILLIS = 1_000;
 
   @Mixin Job.Options options;
 
@@ -106,8 +111,8 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   private final AtomicLong dequeueCount = new AtomicLong();
   private final FailureBackoff failureBackoff = new FailureBackoff();
   private final Set<Thread> pollingThreads = new HashSet<>();
+  private final CountDownLatch sigterm = new CountDownLatch(1);
   private volatile boolean isDraining;
-  private volatile boolean hasReceivedSigterm;
   private volatile int lastFailureStatus;
 
   @Override
@@ -120,7 +125,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
     Signals.delayTermination(
         options.gracePeriod,
         () -> {
-          hasReceivedSigterm = true;
+          sigterm.countDown();
           startDrain();
         });
     return runInterruptibly(this::runConsumers);
@@ -149,7 +154,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
         executor.shutdownNow();
       }
     }
-    return hasReceivedSigterm ? Signals.SIGTERM_STATUS : lastFailureStatus;
+    return sigterm.getCount() == 0 ? Signals.SIGTERM_STATUS : lastFailureStatus;
   }
 
   private synchronized void startDrain() {
@@ -335,6 +340,8 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
       try (Job job = new Job(message, options, command, connection.toEnvironment())) {
         try {
           return runCommand(message, job);
+        } catch (GuardedCommand.WatchdogEndedException e) {
+          return reportFailure(job.hasStarted() ? Ending.INTERRUPTED : Ending.NOT_STARTED, e);
         } catch (IOException e) {
           return reportFailure(job.hasStarted() ? Ending.FAILED : Ending.NOT_STARTED, e);
         }
@@ -363,6 +370,11 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
       if (status == 0) {
         completeMessage(message, job.readCompletion(message.isTask()));
         return new JobResult(Ending.COMPLETED, 0, "");
+      }
+      // SIGINT and SIGHUP interrupt the wait instead, which also refunds the attempt.
+      if (Signals.isStopStatus(status)
+          && sigterm.await(MAX_SIGNAL_DELAY_MILLIS, TimeUnit.MILLISECONDS)) {
+        return new JobResult(Ending.INTERRUPTED, status, "the worker was stopped");
       }
       return job.hasStarted()
           ? new JobResult(Ending.FAILED, status, "exit status " + status)

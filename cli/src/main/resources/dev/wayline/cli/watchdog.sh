@@ -4,6 +4,10 @@
 #
 # Each line of standard input is a deadline. Times are in centiseconds of /proc/uptime.
 # The file `permit` is not empty while the command may run, and is deleted before the kill.
+
+# A service manager may signal every process. The CLI decides what follows, and this ends with it.
+trap '' HUP INT TERM
+
 directory=$1
 resume_timeout=$2
 deadline=0

@@ -20,6 +20,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WorkCommandTest extends CommandTestBase {
+  /** Of this process's children, only the watchdog has the job's directory in its arguments. */
+  private static final String FIND_WATCHDOG =
+      """
+      for file in $(grep -lsx "PPid:.$PPID" /proc/[0-9]*/status); do
+        id=$(basename ${file%/*})
+        if grep -qsaF "${WAYLINE_BODY_FILE%/*}" /proc/$id/cmdline; then watchdog=$id; fi
+      done
+      """;
+
   private final Queue<String> readyIds = new ConcurrentLinkedQueue<>(List.of("first"));
 
   @TempDir Path directory;
@@ -65,6 +74,28 @@ class WorkCommandTest extends CommandTestBase {
 
     assertThat(runScript("--json", "true")).isOne();
     assertRefunded("second");
+  }
+
+  @Test
+  void completesACommandWhoseWatchdogGetsAStopSignal() throws IOException {
+    String script =
+        FIND_WATCHDOG + "for name in HUP INT TERM; do kill -s $name $watchdog; done; sleep 0.3";
+
+    assertThat(runScript("--max-messages 1", script)).isZero();
+    assertThat(getRequests(ACK)).hasSize(1);
+  }
+
+  @Test
+  void refundsACommandWhoseWatchdogIsKilled() throws IOException {
+    assertThat(runScript("--max-messages 1", FIND_WATCHDOG + "kill -s KILL $watchdog; sleep 100"))
+        .isOne();
+    assertRefunded("first");
+  }
+
+  @Test
+  void countsACommandThatASignalEndsWhileTheWorkerGetsNone() throws IOException {
+    assertThat(runScript("--max-messages 1", "kill $$")).isEqualTo(143);
+    assertThat(getRequests(NACK).getFirst().getNack().getRefundAttempt()).isFalse();
   }
 
   private void assertRefunded(String receipt) {

@@ -220,6 +220,21 @@ class CliJobsTest extends CliFixture {
   }
 
   @Test
+  void refundsACommandThatEndsByTheSigtermOfItsWorker() throws Exception {
+    shell.assertFailure(
+        """
+        wayline queue configure service --max-attempts 1
+        wayline queue enqueue service body
+        exec wayline work service -- sh -c 'kill $PPID $$'
+        """,
+        143,
+        "");
+
+    assertThat(shell.runScript("wayline queue get service --json | jq -r .dead_count"))
+        .isEqualTo("0");
+  }
+
+  @Test
   void doesNotCompleteATaskThatOutlastsTheDrain() throws Exception {
     shell.assertFailure(
         """
