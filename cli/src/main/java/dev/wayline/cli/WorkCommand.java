@@ -349,6 +349,9 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
         return reportFailure(Ending.NOT_STARTED, e);
       } catch (WaylineException e) {
         FailureCode code = e.getFailure().getCode();
+        if (code == FailureCode.UNAUTHENTICATED) {
+          return reportFailure(Ending.NOT_STARTED, e);
+        }
         boolean isInterruption = code == FailureCode.FENCED || Failures.isRetryable(code);
         return reportFailure(isInterruption ? Ending.INTERRUPTED : Ending.FAILED, e);
       } catch (TimeoutException | RuntimeException e) {

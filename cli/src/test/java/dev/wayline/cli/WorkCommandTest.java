@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Response;
@@ -96,6 +97,14 @@ class WorkCommandTest extends CommandTestBase {
   void countsACommandThatASignalEndsWhileTheWorkerGetsNone() throws IOException {
     assertThat(runScript("--max-messages 1", "kill $$")).isEqualTo(143);
     assertThat(getRequests(NACK).getFirst().getNack().getRefundAttempt()).isFalse();
+  }
+
+  @Test
+  void refundsAnAttemptThatFailsByTheWorkersCredentials() throws IOException {
+    handlers.put(ACK, _ -> createFailure(FailureCode.UNAUTHENTICATED));
+
+    assertThat(runScript("--max-messages 1", "true")).isEqualTo(84);
+    assertRefunded("first");
   }
 
   private void assertRefunded(String receipt) {

@@ -143,7 +143,7 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Reads the bearer token from a file. A changed file applies to later connections. */
+    /** Reads the bearer token from a file. A changed file applies to later streams. */
     public Builder setBearerTokenFile(Path file) throws IOException {
       bearerToken =
           new ReloadingValue<>(

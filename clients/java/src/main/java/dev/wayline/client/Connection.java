@@ -16,7 +16,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
-import io.grpc.stub.MetadataUtils;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
@@ -44,9 +43,6 @@ final class Connection {
     DRAINING,
     CLOSED
   }
-
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   /** By default every connection goes to a name's first address, also if that server is frozen. */
   private static final Map<String, ?> SHUFFLED_ADDRESSES =
@@ -98,9 +94,7 @@ final class Connection {
             .flowControlWindow(4 << 20)
             .maxInboundMessageSize(Limits.MAX_FRAME_BYTES);
     if (dispatcher.options.bearerToken != null) {
-      Metadata headers = new Metadata();
-      headers.put(AUTHORIZATION, "Bearer " + dispatcher.options.bearerToken.get());
-      builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+      builder.intercept(new BearerTokenInterceptor(dispatcher.options.bearerToken));
     }
     var factory = dispatcher.options.channelFactory;
     channel = factory == null ? builder.build() : factory.apply(endpoint.address, loop);

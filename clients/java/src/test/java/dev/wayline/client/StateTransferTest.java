@@ -88,6 +88,26 @@ final class StateTransferTest extends ClientTestBase {
   }
 
   @Test
+  void transferOnAnOpenConnectionSendsTheRotatedToken() throws Exception {
+    Path tokenFile = Files.writeString(directory.resolve("token"), "old");
+    server.expectedAuthorization = "Bearer old";
+    server.getHandler =
+        stream -> {
+          stream.onNext(createState("value").build());
+          stream.onCompleted();
+        };
+    WaylineClient client = createClient(createOptions().setBearerTokenFile(tokenFile));
+    client.getState("key").getOrThrow();
+
+    Files.writeString(tokenFile, "rotated");
+    server.expectedAuthorization = "Bearer rotated";
+    // The file is checked at most once a second.
+    Thread.sleep(1_100);
+
+    assertThat(client.getState("key")).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
   void failingSourceThrowsAndPublishesNothing() {
     server.putHandler = this::receiveUpload;
     InputStream failing =
