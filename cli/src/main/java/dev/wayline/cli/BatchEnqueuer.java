@@ -12,7 +12,6 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
-import dev.wayline.client.Reply;
 import dev.wayline.client.WaylineException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -26,13 +25,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Enqueues a message file, after checking all of it. An input that exceeds one request is sent in
- * <em>rounds</em> of concurrent requests, whose IDs derive from the round's, so that a failed round
- * can be repeated.
+ * <em>rounds</em> of requests, whose IDs derive from the round's, so that a failed round can be
+ * repeated.
  */
 final class BatchEnqueuer {
   private static final int REQUESTS_PER_ROUND = 4;
@@ -158,21 +156,20 @@ final class BatchEnqueuer {
   }
 
   /** Sends the round that starts at message {@code startIndex}, and returns the index after it. */
-  private long sendRound(InputStream requests, String roundId, long startIndex) throws IOException {
-    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+  private long sendRound(InputStream requests, String roundId, long startIndex)
+      throws IOException, InterruptedException {
+    List<Response> responses = new ArrayList<>();
     long index = startIndex;
-    while (replies.size() < REQUESTS_PER_ROUND && index < messageCount) {
+    // One at a time: the order of enqueues decides that of a key's tasks, and which of two messages
+    // with one unique ID stays.
+    while (responses.size() < REQUESTS_PER_ROUND && index < messageCount) {
       EnqueueRequest messages = EnqueueRequest.parseDelimitedFrom(requests);
-      replies.add(
-          command
-              .getClient()
-              .getExchangeClient()
-              .send(createRequest(messages, roundId + "." + index).build()));
+      Request request = createRequest(messages, roundId + "." + index).build();
+      responses.add(command.getClient().call(request).getOrThrow());
       index += messages.getMessagesCount();
     }
     // A failed round prints nothing, because its repeat prints all of its IDs.
-    for (Response response :
-        replies.stream().map(reply -> reply.join().toOutcome().getOrThrow()).toList()) {
+    for (Response response : responses) {
       printIds(response);
     }
     return index;
