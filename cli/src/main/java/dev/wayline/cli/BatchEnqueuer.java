@@ -48,6 +48,7 @@ final class BatchEnqueuer {
   private int openAttributeCount;
   private long messageCount;
   private long requestCount;
+  private @Nullable IOException outputFailure;
 
   /** {@code resumeCount} is the number of messages that an earlier, failed run has enqueued. */
   BatchEnqueuer(ClientCommand command, String queue, String requestId, @Nullable Long resumeCount) {
@@ -67,6 +68,9 @@ final class BatchEnqueuer {
       } else {
         sendRounds(requests);
       }
+    }
+    if (outputFailure != null) {
+      throw outputFailure;
     }
   }
 
@@ -169,8 +173,13 @@ final class BatchEnqueuer {
       index += messages.getMessagesCount();
     }
     // A failed round prints nothing, because its repeat prints all of its IDs.
-    for (Response response : responses) {
-      printIds(response);
+    try {
+      for (Response response : responses) {
+        printIds(response);
+      }
+    } catch (IOException e) {
+      // Its message says that the operation succeeded, so it waits for the last round.
+      outputFailure = e;
     }
     return index;
   }

@@ -33,6 +33,15 @@ class BatchEnqueuerTest extends CommandTestBase {
         .containsExactly(Limits.MAX_BATCH_COUNT, Limits.MAX_BATCH_COUNT, 1);
   }
 
+  @Test
+  void enqueuesEveryRoundWhenOutputFails() throws IOException {
+    closeOutput();
+
+    assertThat(enqueueBatch(LINE.repeat(4 * Limits.MAX_BATCH_COUNT + 1))).isOne();
+    assertThat(errors.toString()).contains("the operation succeeded");
+    assertThat(getRequests(ENQUEUE)).hasSize(5);
+  }
+
   private int enqueueBatch(String lines) throws IOException {
     Path file = Files.writeString(directory.resolve("messages.jsonl"), lines);
     return runCommand("queue enqueue-batch jobs --file", file.toString());
