@@ -92,6 +92,7 @@ final class BatchEnqueuer {
                 || openBytes + byteCount > Limits.MAX_BATCH_BYTES
                 || openAttributeCount + message.getAttributesCount() > MAX_ATTRIBUTES_PER_REQUEST
                 || (openGroups.size() == Limits.MAX_GROUPS_PER_REQUEST
+                    && !message.getGroup().isEmpty()
                     && !openGroups.contains(message.getGroup()))) {
               closeRequest(output);
               progress.showText(messageCount + " messages read");
@@ -99,7 +100,9 @@ final class BatchEnqueuer {
             openRequest.addMessages(message);
             openBytes += byteCount;
             openAttributeCount += message.getAttributesCount();
-            openGroups.add(message.getGroup());
+            if (!message.getGroup().isEmpty()) {
+              openGroups.add(message.getGroup());
+            }
             messageCount++;
           });
       closeRequest(output);

@@ -10,6 +10,8 @@ import dev.wayline.api.v1.Response;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +42,17 @@ class BatchEnqueuerTest extends CommandTestBase {
     assertThat(enqueueBatch(LINE.repeat(4 * Limits.MAX_BATCH_COUNT + 1))).isOne();
     assertThat(errors.toString()).contains("the operation succeeded");
     assertThat(getRequests(ENQUEUE)).hasSize(5);
+  }
+
+  @Test
+  void messagesWithoutAGroupDoNotSplitAnInputAtTheGroupLimit() throws IOException {
+    String groups =
+        IntStream.range(0, Limits.MAX_GROUPS_PER_REQUEST)
+            .mapToObj(index -> "{\"body_text\": \"\", \"group\": \"g" + index + "\"}\n")
+            .collect(Collectors.joining());
+
+    assertThat(enqueueBatch(LINE + groups + LINE)).isZero();
+    assertThat(getRequests(ENQUEUE)).hasSize(1);
   }
 
   private int enqueueBatch(String lines) throws IOException {
