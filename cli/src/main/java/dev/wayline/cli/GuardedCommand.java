@@ -40,6 +40,11 @@ final class GuardedCommand implements AutoCloseable {
     }
   }
 
+  private interface EndPoll {
+    /** Waits for up to one poll interval, and returns whether the supervision may end. */
+    boolean awaitEnd() throws IOException, InterruptedException;
+  }
+
   private static final Path UPTIME_FILE = Path.of("/proc/uptime");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int POLLS_PER_GROUP_SCAN = 4;
@@ -116,7 +121,11 @@ final class GuardedCommand implements AutoCloseable {
       try {
         session.guardLeader();
         Files.createFile(directory.resolve("guarded"));
-        if (superviseProcess(process, session, timeout, () -> permitFile.length() > 0)) {
+        if (superviseSession(
+            session,
+            () -> process.waitFor(POLL_INTERVAL),
+            timeout,
+            () -> permitFile.length() > 0)) {
           throw new TimeoutException(
               "the command exceeded --task-timeout of " + timeout.toMillis() + " ms");
         }
@@ -124,7 +133,8 @@ final class GuardedCommand implements AutoCloseable {
         // A stopped process gets the signal only if the watchdog continues it.
         session.guardNewGroups();
         session.signalGroups(SessionKiller.SIGTERM);
-        superviseProcess(process, session, gracePeriod, () -> true);
+        // A shell ends at once, and its children need the grace period.
+        superviseSession(session, () -> pollSessionEnd(process, session), gracePeriod, () -> true);
         throw e;
       } finally {
         session.signalGroups(SessionKiller.SIGKILL);
@@ -152,12 +162,12 @@ final class GuardedCommand implements AutoCloseable {
   }
 
   /** Returns whether {@code timeout} ended. It advances only while {@code isTimed} holds. */
-  private boolean superviseProcess(
-      Process process, SessionKiller session, Duration timeout, BooleanSupplier isTimed)
+  private boolean superviseSession(
+      SessionKiller session, EndPoll endPoll, Duration timeout, BooleanSupplier isTimed)
       throws IOException, InterruptedException {
     Duration elapsed = Duration.ZERO;
     long polledNanos = System.nanoTime();
-    for (int pollCount = 0; isGuarded() && !process.waitFor(POLL_INTERVAL); pollCount++) {
+    for (int pollCount = 0; isGuarded() && !endPoll.awaitEnd(); pollCount++) {
       long nowNanos = System.nanoTime();
       elapsed = isTimed.getAsBoolean() ? elapsed.plusNanos(nowNanos - polledNanos) : elapsed;
       polledNanos = nowNanos;
@@ -170,6 +180,12 @@ final class GuardedCommand implements AutoCloseable {
       }
     }
     return false;
+  }
+
+  private static boolean pollSessionEnd(Process leader, SessionKiller session)
+      throws IOException, InterruptedException {
+    Thread.sleep(POLL_INTERVAL);
+    return !leader.isAlive() && !session.hasLiveProcess();
   }
 
   private void checkLease() throws IOException {

@@ -45,8 +45,6 @@ final class SessionKiller implements AutoCloseable {
       linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle GETSID =
       linkFunction("getsid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-  private static final MethodHandle GETPGID =
-      linkFunction("getpgid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle KILL =
       linkFunction("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
   private static final MethodHandle PIPE2 =
@@ -75,22 +73,14 @@ final class SessionKiller implements AutoCloseable {
 
   /** Guards the groups that programs such as {@code timeout} create. Returns true if one is new. */
   boolean guardNewGroups() throws IOException {
-    String[] names = new File("/proc").list();
-    if (names == null) {
-      throw new IOException("/proc could not be listed");
-    }
     Set<Integer> emptyGroupIds = new HashSet<>(groupIds);
     emptyGroupIds.remove(sessionId);
     boolean hasNewGroup = false;
-    for (String name : names) {
-      int processId = Character.isDigit(name.charAt(0)) ? Integer.parseInt(name) : 0;
-      if (processId > 0 && callFunction(GETSID, processId) == sessionId) {
-        int groupId = callFunction(GETPGID, processId);
-        emptyGroupIds.remove(groupId);
-        if (groupId > 0 && !groupIds.contains(groupId)) {
-          guardGroup(groupId);
-          hasNewGroup = true;
-        }
+    for (ProcessStatus process : listProcesses()) {
+      emptyGroupIds.remove(process.groupId());
+      if (process.groupId() > 0 && !groupIds.contains(process.groupId())) {
+        guardGroup(process.groupId());
+        hasNewGroup = true;
       }
     }
     for (int groupId : emptyGroupIds) {
@@ -100,6 +90,11 @@ final class SessionKiller implements AutoCloseable {
       }
     }
     return hasNewGroup;
+  }
+
+  /** A process that has exited does not count, because its parent may never reap it. */
+  boolean hasLiveProcess() throws IOException {
+    return listProcesses().stream().anyMatch(process -> !process.hasExited());
   }
 
   void signalGroups(int signal) {
@@ -117,6 +112,24 @@ final class SessionKiller implements AutoCloseable {
       signalGroups(SIGKILL);
       pipes.forEach(SessionKiller::closePipe);
     }
+  }
+
+  private List<ProcessStatus> listProcesses() throws IOException {
+    String[] names = new File("/proc").list();
+    if (names == null) {
+      throw new IOException("/proc could not be listed");
+    }
+    List<ProcessStatus> processes = new ArrayList<>();
+    for (String name : names) {
+      int processId = Character.isDigit(name.charAt(0)) ? Integer.parseInt(name) : 0;
+      if (processId > 0 && callFunction(GETSID, processId) == sessionId) {
+        // It may have left the session since.
+        ProcessStatus.readStatus(processId)
+            .filter(process -> process.sessionId() == sessionId)
+            .ifPresent(processes::add);
+      }
+    }
+    return processes;
   }
 
   private void guardGroup(int groupId) throws IOException {

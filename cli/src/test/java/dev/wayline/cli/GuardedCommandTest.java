@@ -60,15 +60,7 @@ class GuardedCommandTest {
   @Test
   void killsACommandThatIgnoresSigtermAfterTheGracePeriod() throws Exception {
     Path pidFile = directory.resolve("pid");
-    AtomicInteger interruptCount = new AtomicInteger();
-    Supplier<Optional<Duration>> interruptOnceStarted =
-        () -> {
-          if (Files.exists(pidFile) && interruptCount.getAndIncrement() == 0) {
-            Thread.currentThread().interrupt();
-          }
-          return Optional.of(TTL);
-        };
-    try (GuardedCommand guard = new GuardedCommand(interruptOnceStarted, TTL, TTL)) {
+    try (GuardedCommand guard = createInterruptedGuard(pidFile)) {
       assertThatThrownBy(
               () -> runScript(guard, "trap '' TERM; echo $$ >new; mv new pid; sleep 600"))
           .isInstanceOf(InterruptedException.class);
@@ -78,6 +70,21 @@ class GuardedCommandTest {
             .map(ProcessHandle::onExit)
             .orElse(CompletableFuture.completedFuture(null));
     assertThat(exit).succeedsWithin(Duration.ofSeconds(60));
+  }
+
+  @Test
+  void givesTheGracePeriodToTheChildOfAShell() throws Exception {
+    String script =
+        """
+        sh -c 'trap "sleep 0.5; touch cleaned; exit" TERM; touch started; while :; do sleep 0.01; done'
+        true
+        """;
+    ProcessBuilder command = new ProcessBuilder("sh", "-c", script).directory(directory.toFile());
+    try (GuardedCommand guard = createInterruptedGuard(directory.resolve("started"))) {
+      assertThatThrownBy(() -> guard.runCommand(command, TTL, TTL))
+          .isInstanceOf(InterruptedException.class);
+    }
+    assertThat(directory.resolve("cleaned")).exists();
   }
 
   @Test
@@ -176,6 +183,19 @@ class GuardedCommandTest {
 
   private static GuardedCommand createGuard() throws IOException {
     return new GuardedCommand(() -> Optional.of(TTL), TTL, TTL);
+  }
+
+  /** Interrupts the supervising thread once {@code file} exists. */
+  private static GuardedCommand createInterruptedGuard(Path file) throws IOException {
+    AtomicInteger interruptCount = new AtomicInteger();
+    Supplier<Optional<Duration>> interruptOnceStarted =
+        () -> {
+          if (Files.exists(file) && interruptCount.getAndIncrement() == 0) {
+            Thread.currentThread().interrupt();
+          }
+          return Optional.of(TTL);
+        };
+    return new GuardedCommand(interruptOnceStarted, TTL, TTL);
   }
 
   /** Its lease lapses 2 s after {@code isRenewed} is cleared. */

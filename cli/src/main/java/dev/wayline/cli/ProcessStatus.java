@@ -1,0 +1,32 @@
+package dev.wayline.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+
+/** The fields of /proc/ID/stat that supervision needs. */
+record ProcessStatus(int id, boolean hasExited, int parentId, int groupId, int sessionId) {
+  /** Returns empty if the process no longer exists. */
+  static Optional<ProcessStatus> readStatus(int id) {
+    // Unlike a channel, this stream also works on an interrupted thread.
+    try (InputStream input = new FileInputStream("/proc/" + id + "/stat")) {
+      String text = new String(input.readAllBytes(), ISO_8859_1);
+      // The name, in parentheses, may have any character.
+      String[] fields = text.substring(text.lastIndexOf(')') + 1).strip().split(" ", 5);
+      return fields.length < 5
+          ? Optional.empty()
+          : Optional.of(
+              new ProcessStatus(
+                  id,
+                  fields[0].matches("[ZX]"),
+                  Integer.parseInt(fields[1]),
+                  Integer.parseInt(fields[2]),
+                  Integer.parseInt(fields[3])));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}
