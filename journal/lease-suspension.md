@@ -49,8 +49,8 @@ The kernel sends SIGHUP and SIGCONT to a stopped group when its parent's exit or
 | The pipes that fire when the CLI is killed | Each end of a pipe has its own owner, so the lower and the higher descriptors get opposite orders. Children then come first whether the kernel releases descriptors upward or downward |
 | `Process.destroyForcibly` of the leader, in a `finally` block | Missed in the first version. `GuardedCommandTest` found it: the stopped child logged a signal |
 
-"Newest first" follows process IDs within one 200 ms scan, so it is wrong if the IDs wrap around between a parent's and a child's group in that time.
-The order of the pipes rests on reasoning alone: with it reversed, `CliJobsTest` still passed, presumably because the kernel closes all of them before the leader can exit.
+Within one 200 ms scan, "newest first" follows the process tree. With the order of the pipes reversed, `CliJobsTest` still passed, presumably because the kernel
+closes all of them before the leader can exit; `SessionKillerTest` releases one at a time.
 
 ## A bug on the way
 

@@ -2,13 +2,32 @@ package dev.wayline.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.Maps;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** The fields of /proc/ID/stat that supervision needs. */
 record ProcessStatus(int id, boolean hasExited, int parentId, int groupId, int sessionId) {
+  /** Sorts by depth in the process tree. IDs do not give that order, because they wrap around. */
+  static List<ProcessStatus> sortAncestorsFirst(List<ProcessStatus> processes) {
+    Map<Integer, ProcessStatus> processesById = Maps.uniqueIndex(processes, ProcessStatus::id);
+    ToLongFunction<ProcessStatus> computeDepth =
+        process ->
+            Stream.iterate(process, Objects::nonNull, child -> processesById.get(child.parentId))
+                // The listing is no snapshot, so reused IDs could form a cycle.
+                .limit(processes.size())
+                .count();
+    return processes.stream().sorted(Comparator.comparingLong(computeDepth)).toList();
+  }
+
   /** Returns empty if the process no longer exists. */
   static Optional<ProcessStatus> readStatus(int id) {
     // Unlike a channel, this stream also works on an interrupted thread.

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.util.Comparator.comparingInt;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.primitives.Ints;
 import java.io.File;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Has the Linux kernel kill a session's process groups when this object is closed or this process
@@ -76,7 +78,7 @@ final class SessionKiller implements AutoCloseable {
     Set<Integer> emptyGroupIds = new HashSet<>(groupIds);
     emptyGroupIds.remove(sessionId);
     boolean hasNewGroup = false;
-    for (ProcessStatus process : listProcesses()) {
+    for (ProcessStatus process : ProcessStatus.sortAncestorsFirst(listProcesses())) {
       emptyGroupIds.remove(process.groupId());
       if (process.groupId() > 0 && !groupIds.contains(process.groupId())) {
         guardGroup(process.groupId());
@@ -95,6 +97,14 @@ final class SessionKiller implements AutoCloseable {
   /** A process that has exited does not count, because its parent may never reap it. */
   boolean hasLiveProcess() throws IOException {
     return listProcesses().stream().anyMatch(process -> !process.hasExited());
+  }
+
+  @VisibleForTesting
+  List<Integer> listDescriptors() {
+    return pipes.stream()
+        .flatMap(pipe -> Stream.of(pipe.lowerDescriptor, pipe.higherDescriptor))
+        .sorted()
+        .toList();
   }
 
   void signalGroups(int signal) {
@@ -189,13 +199,13 @@ final class SessionKiller implements AutoCloseable {
   }
 
   @SuppressWarnings("restricted")
-  private static MethodHandle linkFunction(
+  static MethodHandle linkFunction(
       String name, FunctionDescriptor descriptor, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
   }
 
-  private static int callFunction(MethodHandle function, Object... arguments) {
+  static int callFunction(MethodHandle function, Object... arguments) {
     try {
       return (int) function.invokeWithArguments(arguments);
     } catch (Throwable e) {
