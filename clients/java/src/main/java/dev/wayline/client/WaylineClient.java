@@ -34,9 +34,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -193,11 +196,17 @@ public final class WaylineClient implements AutoCloseable {
         FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       PosixFileAttributeView attributes =
           Files.getFileAttributeView(temporary, PosixFileAttributeView.class);
-      if (attributes != null && Files.exists(file)) {
-        attributes.setPermissions(Files.getPosixFilePermissions(file));
+      Set<PosixFilePermission> permissions =
+          attributes != null && Files.exists(file) ? Files.getPosixFilePermissions(file) : null;
+      if (permissions != null) {
+        // The file may be private, and it may be read-only, which would fail the download.
+        Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString("rw-------"));
       }
       Reply reply = exchange.getState(key, () -> Files.newOutputStream(temporary), isResumable);
       if (reply.response().hasGetState()) {
+        if (permissions != null) {
+          Files.setPosixFilePermissions(temporary, permissions);
+        }
         channel.force(/* metaData= */ true);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
       }

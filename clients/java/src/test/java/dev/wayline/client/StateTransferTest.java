@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +152,31 @@ final class StateTransferTest extends ClientTestBase {
     assertThat(Files.getPosixFilePermissions(file)).isEqualTo(permissions);
     assertThat(client.getState("key").getOrThrow().getData().toByteArray())
         .isEqualTo(VALUE.toByteArray());
+  }
+
+  @Test
+  void downloadReplacesAReadOnlyFile() throws Exception {
+    CompletableFuture<StreamObserver<State>> opened = new CompletableFuture<>();
+    server.getHandler = opened::complete;
+    var readOnly = PosixFilePermissions.fromString("r--r--r--");
+    Path file =
+        Files.setPosixFilePermissions(Files.createFile(directory.resolve("state")), readOnly);
+    WaylineClient client = createClient();
+    Future<Outcome<State>> download = startThread(() -> client.downloadState("key", file));
+    StreamObserver<State> stream = opened.get();
+
+    // The superuser can write any file, so success alone would prove nothing.
+    try (Stream<Path> files = Files.list(directory)) {
+      Path temporary = files.filter(path -> !path.equals(file)).findAny().orElseThrow();
+      assertThat(Files.getPosixFilePermissions(temporary))
+          .contains(PosixFilePermission.OWNER_WRITE);
+    }
+    stream.onNext(createState("new").build());
+    stream.onCompleted();
+
+    download.get().getOrThrow();
+    assertThat(file).hasContent("new");
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(readOnly);
   }
 
   @Test
