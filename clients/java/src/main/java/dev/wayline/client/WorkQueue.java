@@ -206,7 +206,17 @@ public final class WorkQueue {
       return toMutationFailure(status, requestId);
     }
     update.accept(settings);
-    return sendSettings(settings.build(), requestId);
+    Outcome<QueueDescription> outcome = sendSettings(settings.build(), requestId);
+    // A repeat differs from the first request if another setting has changed since.
+    return outcome.isRefusedWith(FailureCode.REQUEST_ID_CONFLICT)
+            && isInEffect(settings.build(), status)
+        ? status.map(
+            present ->
+                QueueDescription.newBuilder()
+                    .setQueue(name)
+                    .setSettings(present.getSettings())
+                    .build())
+        : outcome;
   }
 
   /** Returns the settings and the message counts. */
@@ -321,6 +331,15 @@ public final class WorkQueue {
     return failure.getCode() == FailureCode.OUTCOME_UNKNOWN
         ? new Outcome.Unknown<>(failure, requestId)
         : new Outcome.Refused<>(failure);
+  }
+
+  private static boolean isInEffect(QueueSettings settings, Outcome<GetQueueResponse> status) {
+    if (!(status instanceof Outcome.Applied)) {
+      return false;
+    }
+    QueueSettings present = status.getOrThrow().getSettings();
+    return settings.equals(
+        settings.getPartitions() == 0 ? present.toBuilder().clearPartitions().build() : present);
   }
 
   private Outcome<QueueDescription> sendSettings(QueueSettings settings, String requestId)

@@ -116,6 +116,30 @@ final class WorkQueueTest extends ClientTestBase {
   }
 
   @Test
+  void repeatedUpdateThatIsInEffectDoesNotConflict() throws Exception {
+    Response.Builder status = Response.newBuilder();
+    status
+        .getGetQueueBuilder()
+        .getSettingsBuilder()
+        .setPartitions(2)
+        .setMaxAttempts(5)
+        .setMaxInFlight(3);
+    server.setHandler(Request.OperationCase.GET_QUEUE, request -> status);
+    server.setHandler(
+        Request.OperationCase.CONFIGURE_QUEUE,
+        request -> createFailure(FailureCode.REQUEST_ID_CONFLICT));
+    WorkQueue queue = createClient().getQueue("queue");
+
+    Outcome<QueueDescription> repeat =
+        queue.updateSettings(settings -> settings.setMaxAttempts(5), "id");
+    Outcome<QueueDescription> reuse =
+        queue.updateSettings(settings -> settings.setMaxAttempts(6), "id");
+
+    assertThat(repeat.getOrThrow().getSettings()).isEqualTo(status.getGetQueue().getSettings());
+    assertThat(reuse.isRefusedWith(FailureCode.REQUEST_ID_CONFLICT)).isTrue();
+  }
+
+  @Test
   void staleReceiptIsRefusal() throws Exception {
     ReceiptResult.Builder stale =
         ReceiptResult.newBuilder().setError(Failures.create(FailureCode.FENCED, "stale"));

@@ -1,0 +1,13 @@
+# The repeat of an applied `updateSettings` was refused as a conflict
+
+**Found by** a model that read the code; a scripted server reproduced it.
+
+**Symptom and cause.** `updateSettings` and `wayline queue configure` read the settings and send all of them. If another setting changed
+between an unknown call and its repeat, the repeat was a different request under the same ID. It got `REQUEST_ID_CONFLICT`, although the update had been applied.
+
+**Fix.** After a conflict, an update that changes nothing in the settings just read is `Applied`. It costs nothing.
+
+**What remains.** The conflict stays if the update is not in effect: it was overwritten as well, or it is relative, such as adding 1. The
+client cannot tell that from an ID that was reused for another update. Reporting `Unknown` was rejected, because no repeat could ever settle it.
+
+**Test.** `WorkQueueTest.repeatedUpdateThatIsInEffectDoesNotConflict`.
