@@ -112,15 +112,16 @@ public final class ExchangeClient implements AutoCloseable {
    */
   public Reply getState(GetStateRequest request, Duration wait, StateSink sink)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
+    LongWait longWait = new LongWait(this, wait);
     while (true) {
-      int waitMillis =
-          Math.min(Durations.computeWaitMillis(wait, startNanos), StateTransfers.MAX_WAIT_MILLIS);
+      int waitMillis = Math.min(longWait.computeWaitMillis(), StateTransfers.MAX_WAIT_MILLIS);
       Reply reply =
           getState(
               request.toBuilder().setWaitMs(waitMillis).build(), sink, /* isResumable= */ false);
-      if (reply.response().getFailure().getCode() != FailureCode.NOT_MODIFIED
-          || Durations.computeWaitMillis(wait, startNanos) == 0) {
+      boolean mayContinue =
+          reply.response().getFailure().getCode() == FailureCode.NOT_MODIFIED
+              || longWait.shouldRetry(reply);
+      if (!mayContinue || longWait.computeWaitMillis() == 0) {
         return reply;
       }
     }

@@ -94,9 +94,9 @@ public final class WaylineClient implements AutoCloseable {
     if (!wait.isZero()) {
       request.setWaiterId(RetryingCall.NEW_WAITER_ID);
     }
-    long startNanos = System.nanoTime();
+    LongWait longWait = new LongWait(exchange, wait);
     while (true) {
-      request.setWaitMs(Durations.computeWaitMillis(wait, startNanos));
+      request.setWaitMs(longWait.computeWaitMillis());
       Granted<Lease> granted =
           requestGrants(
               Request.newBuilder().setAcquire(request).build(),
@@ -109,17 +109,23 @@ public final class WaylineClient implements AutoCloseable {
         return new Outcome.Applied<>(granted.grants().get(0));
       }
       Outcome<Response> outcome = granted.reply().toOutcome();
-      if (request.getWaiterId().equals(RetryingCall.NEW_WAITER_ID)) {
-        request.setWaiterId(granted.reply().requestId());
+      String requestId = granted.reply().requestId();
+      if (request.getWaiterId().equals(RetryingCall.NEW_WAITER_ID) && !requestId.isEmpty()) {
+        request.setWaiterId(requestId);
       }
       boolean mayContinue =
-          outcome instanceof Outcome.Applied || outcome.isRefusedWith(FailureCode.LEASE_HELD);
-      if (!mayContinue || Durations.computeWaitMillis(wait, startNanos) == 0) {
+          outcome instanceof Outcome.Applied
+              || outcome.isRefusedWith(FailureCode.LEASE_HELD)
+              || longWait.shouldRetry(granted.reply());
+      if (!mayContinue || longWait.computeWaitMillis() == 0) {
         String message =
             "the lease on key \"%s\" expired before its grant arrived; use a ttl above %d ms"
                 .formatted(key, ttlMillis);
-        return outcome.flatMap(
-            expired -> new Outcome.Refused<>(Failures.create(FailureCode.FENCED, message)));
+        return longWait
+            .selectResult(granted.reply())
+            .toOutcome()
+            .flatMap(
+                expired -> new Outcome.Refused<>(Failures.create(FailureCode.FENCED, message)));
       }
     }
   }

@@ -94,22 +94,24 @@ public final class WorkQueue {
             .setMaxMessages(maxMessages)
             .setVisibilityMs(visibilityMillis)
             .setOwner(client.owner);
-    long startNanos = System.nanoTime();
+    LongWait longWait = new LongWait(client.getExchangeClient(), wait);
     int lateHintCount = 0;
     while (true) {
-      request.setPartition(partition).setWaitMs(Durations.computeWaitMillis(wait, startNanos));
+      request.setPartition(partition).setWaitMs(longWait.computeWaitMillis());
       WaylineClient.Granted<ReceivedMessage> granted =
           client.requestGrants(
               Request.newBuilder().setDequeue(request).build(),
               /* isResumable= */ true,
               reply -> receiveDeliveries(reply, visibilityMillis));
+      if (longWait.shouldRetry(granted.reply())) {
+        continue;
+      }
       Response response = granted.reply().response();
       boolean hasHint = response.getDequeue().hasHintPartition();
       boolean mayContinue =
-          Durations.computeWaitMillis(wait, startNanos) > 0
-              || (hasHint && lateHintCount++ < MAX_HINTS_AFTER_WAIT);
+          longWait.computeWaitMillis() > 0 || (hasHint && lateHintCount++ < MAX_HINTS_AFTER_WAIT);
       if (response.hasFailure() || !granted.grants().isEmpty() || !mayContinue) {
-        return granted.reply().toOutcome().map(ignored -> granted.grants());
+        return longWait.selectResult(granted.reply()).toOutcome().map(ignored -> granted.grants());
       }
     }
   }

@@ -146,6 +146,28 @@ final class LeaseTest extends ClientTestBase {
   }
 
   @Test
+  void longWaitOutlastsAFailedCallAndItsRefusalDoesNotSettleThatCall() throws Exception {
+    // Unlike an outage, this failure ends its call at once.
+    Response.Builder unknown = createFailure(FailureCode.OUTCOME_UNKNOWN);
+    unknown.getFailureBuilder().setClusterTimeMs(FakeServer.CLUSTER_TIME_MILLIS);
+    server.setHandler(
+        ACQUIRE,
+        request ->
+            switch (server.getRequests(ACQUIRE).size()) {
+              case 1, 3 -> unknown;
+              case 2 -> createGrant(60_000);
+              default -> createFailure(FailureCode.PERMISSION_DENIED);
+            });
+    WaylineClient client = createClient();
+
+    client.acquireLease("key", MINUTE, Duration.ofHours(1)).getOrThrow().close();
+
+    assertThat(client.acquireLease("key", MINUTE, Duration.ofHours(1)))
+        .isInstanceOf(Outcome.Unknown.class);
+    assertThat(server.getRequests(ACQUIRE)).hasSize(4);
+  }
+
+  @Test
   void writesAreNumberedAndFinalWriteReleases() throws Exception {
     server.setHandler(
         PUT_STATE,
