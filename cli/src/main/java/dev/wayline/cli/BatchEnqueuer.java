@@ -21,9 +21,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +46,7 @@ final class BatchEnqueuer {
   private int openAttributeCount;
   private long messageCount;
   private long requestCount;
+  private long enqueuedCount;
   private @Nullable IOException outputFailure;
 
   /** {@code resumeCount} is the number of messages that an earlier, failed run has enqueued. */
@@ -122,7 +121,6 @@ final class BatchEnqueuer {
   }
 
   private void sendRounds(InputStream requests) throws IOException, InterruptedException {
-    long enqueuedCount = 0;
     while (resumeCount != null && enqueuedCount != resumeCount) {
       checkArgument(
           enqueuedCount < Math.min(resumeCount, messageCount),
@@ -135,23 +133,18 @@ final class BatchEnqueuer {
     try (Progress progress = new Progress(command.getErrors())) {
       while (enqueuedCount < messageCount) {
         roundId = roundId.isEmpty() ? generateRoundId() : roundId;
-        enqueuedCount = sendRound(requests, roundId, enqueuedCount);
+        sendRound(requests, roundId);
         progress.showText(enqueuedCount + " of " + messageCount + " messages enqueued");
         // A generated ID serves one round only, because servers refuse it after some minutes.
         roundId = resumeCount == null ? requestId : "";
       }
     } catch (WaylineException e) {
-      String remedy =
-          "; at least %d messages are enqueued. To continue, repeat the command now with --resume-after=%d%s"
-              .formatted(
-                  enqueuedCount,
-                  enqueuedCount,
-                  roundId.isEmpty() ? "" : " --request-id=" + roundId);
       Failure failure = e.getFailure();
       // The status of a refusal would say that a plain repeat is safe.
       FailureCode code =
           Failures.isRetryable(failure.getCode()) ? FailureCode.OUTCOME_UNKNOWN : failure.getCode();
-      throw new WaylineException(Failures.create(code, failure.getMessage() + remedy));
+      throw new WaylineException(
+          Failures.create(code, failure.getMessage() + describeRemedy(failure.getCode(), roundId)));
     }
   }
 
@@ -162,29 +155,32 @@ final class BatchEnqueuer {
     return RequestIds.generateId(time.getGetClusterTime().getTimeMs(), new SecureRandom());
   }
 
-  /** Sends the round that starts at message {@code startIndex}, and returns the index after it. */
-  private long sendRound(InputStream requests, String roundId, long startIndex)
+  private void sendRound(InputStream requests, String roundId)
       throws IOException, InterruptedException {
-    List<Response> responses = new ArrayList<>();
-    long index = startIndex;
     // One at a time: the order of enqueues decides that of a key's tasks, and which of two messages
     // with one unique ID stays.
-    while (responses.size() < REQUESTS_PER_ROUND && index < messageCount) {
+    for (int index = 0; index < REQUESTS_PER_ROUND && enqueuedCount < messageCount; index++) {
       EnqueueRequest messages = EnqueueRequest.parseDelimitedFrom(requests);
-      Request request = createRequest(messages, roundId + "." + index).build();
-      responses.add(command.getClient().call(request).getOrThrow());
-      index += messages.getMessagesCount();
-    }
-    // A failed round prints nothing, because its repeat prints all of its IDs.
-    try {
-      for (Response response : responses) {
+      Request request = createRequest(messages, roundId + "." + enqueuedCount).build();
+      Response response = command.getClient().call(request).getOrThrow();
+      enqueuedCount += messages.getMessagesCount();
+      try {
         printIds(response);
+      } catch (IOException e) {
+        // Its message says that the operation succeeded, so it waits for the last round.
+        outputFailure = e;
       }
-    } catch (IOException e) {
-      // Its message says that the operation succeeded, so it waits for the last round.
-      outputFailure = e;
     }
-    return index;
+  }
+
+  private String describeRemedy(FailureCode code, String roundId) {
+    // A server records these refusals, and would repeat them after their cause is gone.
+    boolean isRecorded = code == FailureCode.GROUP_CLOSED || code == FailureCode.NOT_FOUND;
+    return "; at least %d messages are enqueued. To continue, repeat the command now with --resume-after=%d %s"
+        .formatted(
+            enqueuedCount,
+            enqueuedCount,
+            isRecorded || roundId.isEmpty() ? "and no request ID" : "--request-id=" + roundId);
   }
 
   private Request.Builder createRequest(EnqueueRequest messages, String id) {

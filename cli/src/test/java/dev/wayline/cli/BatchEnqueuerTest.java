@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchEnqueuerTest extends CommandTestBase {
   private static final String LINE = "{\"body_text\": \"\"}\n";
@@ -22,12 +24,7 @@ class BatchEnqueuerTest extends CommandTestBase {
 
   @Test
   void requestDoesNotOvertakeAnEarlierOneThatIsRetried() throws IOException {
-    handlers.put(
-        ENQUEUE,
-        _ ->
-            getRequests(ENQUEUE).size() == 1
-                ? createFailure(FailureCode.OVERLOADED)
-                : Response.newBuilder().setEnqueue(EnqueueResponse.getDefaultInstance()));
+    failEnqueue(1, FailureCode.OVERLOADED);
 
     assertThat(enqueueBatch(LINE.repeat(Limits.MAX_BATCH_COUNT + 1))).isZero();
     assertThat(getRequests(ENQUEUE))
@@ -55,8 +52,30 @@ class BatchEnqueuerTest extends CommandTestBase {
     assertThat(getRequests(ENQUEUE)).hasSize(1);
   }
 
-  private int enqueueBatch(String lines) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"NOT_FOUND,83,and no request ID", "REQUEST_ID_CONFLICT,82,--request-id=chosen"})
+  void remedyStartsAtTheRefusedRequest(FailureCode code, int expectedStatus, String expectedEnd)
+      throws IOException {
+    failEnqueue(2, code);
+
+    assertThat(enqueueBatch(LINE.repeat(2 * Limits.MAX_BATCH_COUNT + 1), "--request-id=chosen"))
+        .isEqualTo(expectedStatus);
+    assertThat(errors.toString()).endsWith(" --resume-after=10000 " + expectedEnd + "\n");
+    assertThat(getRequests(ENQUEUE)).hasSize(2);
+  }
+
+  /** Refuses the attempt with {@code attemptNumber}, which counts from 1. */
+  private void failEnqueue(int attemptNumber, FailureCode code) {
+    handlers.put(
+        ENQUEUE,
+        _ ->
+            getRequests(ENQUEUE).size() == attemptNumber
+                ? createFailure(code)
+                : Response.newBuilder().setEnqueue(EnqueueResponse.getDefaultInstance()));
+  }
+
+  private int enqueueBatch(String lines, String... options) throws IOException {
     Path file = Files.writeString(directory.resolve("messages.jsonl"), lines);
-    return runCommand("queue enqueue-batch jobs --file", file.toString());
+    return runCommand("queue enqueue-batch jobs --file=" + file, options);
   }
 }
