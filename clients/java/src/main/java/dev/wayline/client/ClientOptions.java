@@ -21,7 +21,6 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable settings of a client. */
@@ -244,13 +243,13 @@ public final class ClientOptions {
     }
 
     private static ChannelCredentials loadTls(List<Path> trust, List<Path> identity)
-        throws SSLException {
+        throws IOException {
       SslContextBuilder tls = GrpcSslContexts.forClient();
       if (!trust.isEmpty()) {
         tls.trustManager(trust.get(0).toFile());
       }
       if (!identity.isEmpty()) {
-        tls.keyManager(identity.get(0).toFile(), identity.get(1).toFile());
+        ClientIdentity.loadIdentity(tls, identity.get(0), identity.get(1));
       }
       return NettySslContextChannelCredentials.create(tls.build());
     }

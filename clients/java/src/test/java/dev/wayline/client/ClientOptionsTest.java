@@ -10,6 +10,7 @@ import io.grpc.TlsServerCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,6 +106,21 @@ final class ClientOptionsTest extends ClientTestBase {
       assertThat(sendCall(incomplete.setCallTimeout(Duration.ofSeconds(1))))
           .isInstanceOf(Outcome.Refused.class);
     }
+  }
+
+  @Test
+  void keyOfAnotherCertificateIsRejected() throws Exception {
+    Path certificate = directory.resolve("certificate.pem");
+    Path key = directory.resolve("key.pem");
+    writeSelfSignedCertificate(certificate, key);
+    writePem(
+        key,
+        "PRIVATE KEY",
+        KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate().getEncoded());
+
+    assertThatThrownBy(() -> createOptions().setClientCertificate(certificate, key).build())
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("key.pem", "certificate.pem");
   }
 
   @Test
