@@ -334,7 +334,12 @@ final class RetryingCall implements Call {
 
   /** A transfer takes as long as its size requires, and has a timeout for each message instead. */
   boolean isAttemptExpired(long nowNanos) {
-    return transfer == null ? nowNanos - attemptDeadlineNanos >= 0 : isPastSettlementLimit();
+    if (transfer != null) {
+      return isPastSettlementLimit();
+    }
+    // On a slow link, the server's timeout starts only once a large request has arrived.
+    return nowNanos - attemptDeadlineNanos >= 0
+        && (!isInGracePeriod(nowNanos) || isExpired(nowNanos));
   }
 
   /**
