@@ -12,6 +12,9 @@
 failed `state stage` prints. An empty regular file and an empty `VALUE` are explicit, and are still stored. A message file refuses an empty
 or null `key`, `group` or `unique_id`, as the options do. A follow-up may have an empty `group`, because it passes on its task's.
 
+A model, as tester, then saw that `group create --follow-ups` accepted an empty pipe, which fixes the group without follow-ups. It refuses
+one too. `queue complete --follow-ups` does not, because a task may well have none.
+
 **Cost.** `state put --file /dev/null` needs `--allow-empty`, and a message file has to omit a field that it does not use.
 
 **Tests.** `EmptyInputTest`, and `MessageFileTest`.

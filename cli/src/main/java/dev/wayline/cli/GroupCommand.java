@@ -35,6 +35,8 @@ final class GroupCommand extends ClientCommand {
         CreateGroupRequest.newBuilder().setGroup(group).setRequestId(requestId.value);
     if (followUpsFile != null) {
       request.addAllFollowUps(MessageFile.readFollowUps(followUpsFile));
+      Input.checkStreamNotEmpty(
+          followUpsFile, request.getFollowUpsCount(), "omit --follow-ups for a group without any");
     }
     printResult(sendRequest(Request.newBuilder().setCreateGroup(request)).getCreateGroup());
   }

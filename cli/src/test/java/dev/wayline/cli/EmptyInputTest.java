@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A producer that failed without output must not erase a checkpoint. */
+/** A producer that failed without output must not erase a checkpoint or drop follow-ups. */
 class EmptyInputTest extends CommandTestBase {
   @TempDir Path directory;
 
@@ -20,7 +20,8 @@ class EmptyInputTest extends CommandTestBase {
       strings = {
         "state put key --token 1 --file",
         "state stage key --token 1 --file",
-        "queue complete jobs receipt --state-file"
+        "queue complete jobs receipt --state-file",
+        "group create run --follow-ups"
       })
   void refusesAnEmptyPipe(String command) throws Exception {
     Path pipe = directory.resolve("pipe");
