@@ -247,6 +247,7 @@ class CliCommandsTest extends CliFixture {
           state put a --token 1 --file missing      | 1 | No such file
           state put a --token 1                     | 2 | --allow-empty
           queue enqueue q $'caf\\xe9'                | 2 | argument 4 is not UTF-8
+          state put a --token 1 <&-                 | 1 | Bad file descriptor
           queue enqueue q body --key ""             | 2 | --key is empty
           queue enqueue q --file /dev/zero          | 2 | limit of 1048576 bytes
           queue enqueue q body --priority urgent    | 2 | low, normal, high
