@@ -57,11 +57,11 @@ final class GuardedCommand implements AutoCloseable {
       """
       wayline_directory=$1
       trap ': >"$wayline_directory/not-started"' EXIT
-      test -z "$BASH_VERSION" || shopt -s execfail
+      shopt -s execfail
       echo $$ >"$1/session" || exit
       until test -e "$1/guarded" && test -s "$1/permit"; do kill -0 "$2" && sleep 0.01 || exit; done
       shift 2
-      exec "$@"
+      exec -- "$@"
       """;
 
   private final Supplier<Optional<Duration>> remainingTime;
@@ -108,9 +108,19 @@ final class GuardedCommand implements AutoCloseable {
    */
   int runCommand(ProcessBuilder builder, Duration timeout, Duration gracePeriod)
       throws IOException, InterruptedException, TimeoutException {
+    // dash would drop variables whose names are not identifiers. With -p, bash passes on exported
+    // functions and BASH_ENV without using them.
     List<String> command =
         new ArrayList<>(
-            List.of("setsid", "sh", "-c", START_SCRIPT, "wayline", directory.toString()));
+            List.of(
+                "setsid",
+                "bash",
+                "--norc",
+                "-p",
+                "-c",
+                START_SCRIPT,
+                "wayline",
+                directory.toString()));
     command.add(Long.toString(ProcessHandle.current().pid()));
     command.addAll(builder.command());
     // Not earlier, because the download of a large checkpoint can take longer than the TTL.

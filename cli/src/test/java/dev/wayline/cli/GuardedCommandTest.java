@@ -105,6 +105,18 @@ class GuardedCommandTest {
   }
 
   @Test
+  void passesOnExportedFunctionsAndVariablesOfAnyName() throws Exception {
+    ProcessBuilder command = new ProcessBuilder("bash", "-c", "check_variable");
+    command.environment().put("my.variable", "1");
+    command.environment().put("BASH_FUNC_check_variable%%", "() { printenv my.variable\n}");
+    // The guard's own script must not use them.
+    command.environment().put("BASH_FUNC_test%%", "() { exit 3\n}");
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(guard.runCommand(command, TTL, TTL)).isZero();
+    }
+  }
+
+  @Test
   void returnsTheExitStatusAndDeletesItsDirectory() throws Exception {
     GuardedCommand guard = createGuard();
     try (guard) {
