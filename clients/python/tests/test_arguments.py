@@ -1,4 +1,5 @@
 import math
+from unittest import mock
 
 import pytest
 
@@ -58,3 +59,14 @@ def test_token_file_that_becomes_empty_keeps_the_previous_token(tmp_path, monkey
     for text, expected in [("", "first"), ("second", "second")]:
         path.write_text(text)
         assert bearer_token.get_value() == expected
+
+
+def test_failed_reload_is_retried_and_logged_once(tmp_path, caplog):
+    path = tmp_path / "token"
+    path.write_text("first")
+    error = OSError("too many open files")
+    load_value = mock.Mock(side_effect=["first", error, error, "second"])
+    credential = wayline._settings.ReloadingValue(load_value, str(path))
+    path.write_text("second")
+    assert [credential.get_value() for _ in range(4)] == ["first", "first", "second", "second"]
+    assert len(caplog.records) == 1

@@ -31,16 +31,19 @@ class ReloadingValue(Generic[_T]):
         self._load_value = load_value
         self._versions = self._read_versions()
         self._value = load_value()
+        self._last_failure = ""
 
     def get_value(self) -> _T:
         if self.paths and (versions := self._read_versions()) != self._versions:
-            self._versions = versions
             try:
                 if not (value := self._load_value()):  # A rewrite truncates the file first.
                     raise ValueError(f"{self.paths[0]} is empty")
-                self._value = value
+                self._value, self._versions, self._last_failure = value, versions, ""
             except (OSError, ValueError) as error:
-                logging.getLogger("wayline").warning("keeping the previous credentials: %s", error)
+                # The error can be transient, so each call loads again, but only one logs it.
+                if (failure := f"keeping the previous credentials: {error}") != self._last_failure:
+                    self._last_failure = failure
+                    logging.getLogger("wayline").warning(failure)
         return self._value
 
     def _read_versions(self) -> list[tuple[int, ...]] | None:
