@@ -58,3 +58,20 @@ def test_name_with_several_addresses_moves_to_another_one(fake, monkeypatch):
     with wayline.Client("wayline.invalid:7400") as client:
         client.get_lease("key")
     assert fake.requests["leases"][0].port != fake.requests["time"][0].port
+
+
+def test_probes_of_one_attempt_share_its_timeout_and_a_long_probe_follows(fake, monkeypatch):
+    timeouts = []
+
+    def time_out(address, timeout):
+        timeouts.append(timeout)
+        raise TimeoutError
+
+    monkeypatch.setattr(socket, "create_connection", time_out)
+    (endpoint,) = wayline.Client(fake.endpoints[0])._caller._endpoints
+    endpoint._left_at = wayline._clock.read_clock()
+    for expected_count in (4, 1, 4):
+        timeouts.clear()
+        with pytest.raises(wayline._transport.AttemptError):
+            endpoint._find_server(3)
+        assert (sum(timeouts), len(timeouts)) == (3, expected_count)

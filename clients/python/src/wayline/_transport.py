@@ -28,7 +28,7 @@ _MAX_UNSENT_BYTES = 64 << 10
 # The part of a sent body that can still be in the buffers of proxies and links.
 _MAX_BUFFERED_BYTES = 8 << 20
 # The shares of a connect timeout for which successive new connections may stay silent.
-_PROBE_TIMEOUT_FRACTIONS = (0.125, 0.125, 0.25, 0.5, 1)
+_PROBE_TIMEOUT_FRACTIONS = (0.125, 0.125, 0.25, 0.5)
 # A retry would get these statuses again. Any other status from a proxy is retried.
 _PROXY_FAILURE_CODES = {
     400: "INVALID_ARGUMENT",
@@ -158,6 +158,7 @@ class Endpoint:
         self._consecutive_failure_count = 0
         self._left_at = -math.inf
         self._left_ip_address = ""
+        self._needs_long_probe = False
         self._bearer_token = bearer_token
 
     def _create_headers(self) -> dict[str, str]:
@@ -271,13 +272,19 @@ class Endpoint:
     def _find_server(self, timeout: float) -> _Connection:
         """Opens a connection. After a recent failure, it skips silent and shedding servers."""
         if read_clock() - self._left_at < FAILURE_COOLDOWN:
-            for fraction in _PROBE_TIMEOUT_FRACTIONS:
+            # Short probes all fail on a slow link, so one with the whole timeout follows them.
+            is_long, self._needs_long_probe = self._needs_long_probe, False
+            fractions = (1.0,) if is_long else _PROBE_TIMEOUT_FRACTIONS
+            for fraction in fractions:
                 try:
                     connection = self._open_connection(timeout * fraction)
                     if self._probe_server(connection):
                         return connection
                 except AttemptError as failure:
-                    if not isinstance(failure.__cause__, TimeoutError) or fraction == 1:
+                    if not isinstance(failure.__cause__, TimeoutError):
+                        raise
+                    if fraction == fractions[-1]:
+                        self._needs_long_probe = not is_long
                         raise
         return self._open_connection(timeout)
 
