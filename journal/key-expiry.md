@@ -80,4 +80,4 @@ A write must not wait for the catalog, so each server caches the policies by a l
 ## Not solved
 
 A key does not know of the tasks that wait for it in queues, so it can expire under them. Telling it at each enqueue would add a write to every cycle. A flag for a failed last attempt would
-protect only retries, and would keep the key for ever once its task is purged.
+protect only retries, and would keep the key for ever once its task is purged. [A search for its tasks](bug-expiry-under-waiting-task.md) later solved this.

@@ -9,6 +9,8 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.RootRef;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Locates a queue's partitions, and selects one for a request.
@@ -79,6 +81,14 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
 
   public RootId getRoot(int index) {
     return RootId.forPartition(format, getPartition(index));
+  }
+
+  /** Returns the roots of the partitions that can hold messages, and are not in shards. */
+  public List<RootId> listPartitionRoots() {
+    return IntStream.range(0, entry.getSpan())
+        .filter(index -> !isInShard(index))
+        .mapToObj(this::getRoot)
+        .toList();
   }
 
   /** Returns the index of the partition that a shard, or one of the queue's own roots, can hold. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.KeyPolicy;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.policy.PolicyCache;
@@ -29,12 +30,18 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Passes over the names of one root, and asks each key that may be due to expire. Only the key
  * decides. Each batch first confirms the policies and the clock, so that stale ones remove nothing.
+ *
+ * <p>The keys that are due are marked, then searched for tasks, and removed if they have none and
+ * still have their marks.
  */
 final class KeyExpirer {
+  private static final Logger logger = LoggerFactory.getLogger(KeyExpirer.class);
   private static final int SCAN_BYTES = 16 << 10;
   private static final int MAX_BATCH_COUNT = 128;
 
@@ -53,6 +60,9 @@ final class KeyExpirer {
    * acquisition that may follow the key's removal, so it keeps its row.
    */
   private final Set<RowKey> unchangedNames = new HashSet<>();
+
+  /** The keys that have reported being due. A search is costly, so they span pages of names. */
+  private final Map<RowKey, Command.ExpireKey> dueKeys = new LinkedHashMap<>();
 
   KeyExpirer(Root root, CommandSender sender, PolicyCache policies) {
     this.root = root;
@@ -92,7 +102,8 @@ final class KeyExpirer {
     long maxClockMillis = policies.getMaxClockMillis(root.getLoop());
     List<Row> batch =
         page.rows().stream()
-            .filter(row -> createCommand(row, cached, maxClockMillis) != null)
+            .filter(
+                row -> createCommand(row.getKey(), getHint(row), cached, maxClockMillis) != null)
             .limit(MAX_BATCH_COUNT)
             .toList();
     RowKey next =
@@ -112,22 +123,36 @@ final class KeyExpirer {
             Pipeline.runSteps(
                 batch,
                 MAX_BATCH_COUNT,
-                (row, onDone) -> expireKey(row, confirmed, startMillis, onDone),
+                (row, onDone) -> visitKey(row, confirmed, startMillis, onDone),
                 finish);
           }
         };
     policies.refreshPolicies(root.getLoop(), sender, root.getScope().guardCallback(onPolicies));
   }
 
-  /** The timeout counts from {@code startMillis}, so it bounds the age of the policy as well. */
-  private void expireKey(Row row, Reply confirmed, long startMillis, Runnable onDone) {
-    Command.ExpireKey expiry =
-        createCommand(row, confirmed.getKeyPolicies(), confirmed.getRetentionClockMs());
+  private void visitKey(Row row, Reply confirmed, long startMillis, Runnable onDone) {
+    Command.ExpireKey expiry = createCommand(row.getKey(), getHint(row), confirmed);
     if (expiry == null) {
       onDone.run();
       return;
     }
-    String key = NameRows.getName(row.getKey()).toStringUtf8();
+    sendExpiry(
+        row.getKey(),
+        expiry,
+        startMillis,
+        reply -> {
+          long idleSinceMillis = reply.getExpiryHint().getIdleSinceMs();
+          if (idleSinceMillis != 0 && idleSinceMillis <= expiry.getMaxIdleSinceMs()) {
+            dueKeys.put(row.getKey(), expiry);
+          }
+          onDone.run();
+        });
+  }
+
+  /** The timeout counts from {@code startMillis}, so it bounds the age of the policy as well. */
+  private void sendExpiry(
+      RowKey name, Command.ExpireKey expiry, long startMillis, Consumer<Reply> callback) {
+    String key = toKey(name);
     Command command =
         Command.newBuilder()
             .setRoot(sender.getKeyRoot(key).toRef())
@@ -137,10 +162,10 @@ final class KeyExpirer {
             .build();
     Consumer<Reply> onReply =
         reply -> {
-          if (!reply.hasFailure() && unchangedNames.contains(row.getKey())) {
-            updateRow(row.getKey(), reply);
+          if (!reply.hasFailure() && unchangedNames.contains(name)) {
+            updateRow(name, reply);
           }
-          onDone.run();
+          callback.accept(reply);
         };
     sender.sendCommand(command, startMillis, root.getScope().guardCallback(onReply));
   }
@@ -164,6 +189,15 @@ final class KeyExpirer {
       root.afterCommit(() -> finishStep(next, rowCount));
       return;
     }
+    if (dueKeys.size() >= MAX_BATCH_COUNT || (next == null && !dueKeys.isEmpty())) {
+      int commandCount = 2 * dueKeys.size();
+      Removal removal =
+          new Removal(
+              isSearched ->
+                  finishStep(isSearched ? next : null, rowCount + ROWS_PER_COMMAND * commandCount));
+      removal.start();
+      return;
+    }
     RowKey prefix = requireNonNull(positions.pollFirstEntry()).getKey();
     if (next != null) {
       positions.put(prefix, next);
@@ -174,12 +208,122 @@ final class KeyExpirer {
     }
   }
 
+  private static String toKey(RowKey name) {
+    return NameRows.getName(name).toStringUtf8();
+  }
+
+  private static ExpiryHint getHint(Row row) {
+    return row.getEntry().getExpiryHint();
+  }
+
   private static Command.@Nullable ExpireKey createCommand(
-      Row row, KeyPolicies policies, long clockMillis) {
-    KeyPolicy policy =
-        PolicyRules.findPolicy(policies, NameRows.getName(row.getKey()).toStringUtf8());
+      RowKey name, ExpiryHint hint, Reply confirmed) {
+    return createCommand(name, hint, confirmed.getKeyPolicies(), confirmed.getRetentionClockMs());
+  }
+
+  private static Command.@Nullable ExpireKey createCommand(
+      RowKey name, ExpiryHint hint, KeyPolicies policies, long clockMillis) {
+    KeyPolicy policy = PolicyRules.findPolicy(policies, toKey(name));
     return PolicyRules.mayRemoveKeys(policies, policy, clockMillis)
-        ? RetentionRules.createCommand(policy, row.getEntry().getExpiryHint(), clockMillis)
+        ? RetentionRules.createCommand(policy, hint, clockMillis)
         : null;
+  }
+
+  /** Takes over the due keys, and removes those without a task. */
+  private final class Removal {
+    private final Map<RowKey, Command.ExpireKey> commands = new LinkedHashMap<>(dueKeys);
+    private final Map<RowKey, Long> markIds = new LinkedHashMap<>();
+    private final TaskKeySearch search;
+
+    /** Gets false if the search has failed. */
+    private final Consumer<Boolean> onDone;
+
+    Removal(Consumer<Boolean> onDone) {
+      this.onDone = onDone;
+      List<String> keys = commands.keySet().stream().map(KeyExpirer::toKey).toList();
+      search = new TaskKeySearch(root, sender, keys, this::onSearchFailure);
+    }
+
+    /** The slow part of the search precedes the marks, because they delay reads. */
+    void start() {
+      dueKeys.clear();
+      unchangedNames.addAll(commands.keySet());
+      search.runUnconfirmedRound(
+          () ->
+              Pipeline.runSteps(
+                  commands.keySet(), commands.size(), this::markKey, this::searchMarkedKeys));
+    }
+
+    private void markKey(RowKey name, Runnable onMarked) {
+      if (search.hasTask(toKey(name))) {
+        postponeVisit(name);
+        onMarked.run();
+        return;
+      }
+      sendExpiry(
+          name,
+          requireNonNull(commands.get(name)).toBuilder().setSetsMark(true).build(),
+          root.getLoop().getMonotonicMillis(),
+          reply -> {
+            if (reply.getExpiryMarkId() != 0) {
+              markIds.put(name, reply.getExpiryMarkId());
+            }
+            onMarked.run();
+          });
+    }
+
+    /** Otherwise every pass would visit the key and scan the queues, until the task has gone. */
+    private void postponeVisit(RowKey name) {
+      if (unchangedNames.contains(name)) {
+        updateRow(name, Reply.newBuilder().setExpiryHint(ExpiryHint.getDefaultInstance()).build());
+      }
+    }
+
+    private void searchMarkedKeys() {
+      if (markIds.isEmpty()) {
+        onDone.accept(true);
+      } else {
+        search.runConfirmedRounds(this::confirmPolicies);
+      }
+    }
+
+    private void confirmPolicies() {
+      long startMillis = root.getLoop().getMonotonicMillis();
+      policies.refreshPolicies(
+          root.getLoop(),
+          sender,
+          root.getScope()
+              .guardCallback(reply -> endMarks(reply.hasFailure() ? null : reply, startMillis)));
+    }
+
+    private void onSearchFailure(Failure failure) {
+      logger.warn(
+          "{} due keys of {} do not expire, because the search for their tasks failed: {}",
+          commands.size(),
+          root.getId(),
+          failure.getMessage());
+      endMarks(null, root.getLoop().getMonotonicMillis());
+    }
+
+    /** Without {@code confirmed} policies, no key is removed. */
+    private void endMarks(@Nullable Reply confirmed, long startMillis) {
+      Pipeline.runSteps(
+          markIds.entrySet(),
+          commands.size(),
+          (mark, onEnded) -> {
+            RowKey name = mark.getKey();
+            Command.ExpireKey removal =
+                confirmed == null || search.hasTask(toKey(name))
+                    ? null
+                    : createCommand(name, ExpiryHint.getDefaultInstance(), confirmed);
+            // No key is due by the default command.
+            Command.ExpireKey expiry =
+                requireNonNullElse(removal, Command.ExpireKey.getDefaultInstance()).toBuilder()
+                    .setMarkId(mark.getValue())
+                    .build();
+            sendExpiry(name, expiry, startMillis, _ -> onEnded.run());
+          },
+          () -> onDone.accept(confirmed != null));
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.wayline.core.index;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.ListKeysRequest;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
@@ -46,7 +47,10 @@ public final class KeyIndex implements StateMachine {
     switch (command.getOperationCase()) {
       case INDEX_KEYS -> addNames(call, command.getIndexKeys());
       case START_KEY_EXPIRY -> {
-        expirer.startPass(command.getStartKeyExpiryBytes());
+        // An older server cannot say which keys its tasks have.
+        if (root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+          expirer.startPass(command.getStartKeyExpiryBytes());
+        }
         call.sendReply(Reply.getDefaultInstance());
       }
       case START_KEY_SCAN -> {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link KeyRules} for the keys of one root, and gives each free key to its next waiter. */
@@ -31,6 +32,9 @@ public final class KeyMachine {
 
   /** Created by the first read, which most keys' own roots never get. */
   private @Nullable StateReader reader;
+
+  /** Created by the first visit of an expiry pass. */
+  private @Nullable ExpiryMarks marks;
 
   /** Is told about the leases of tasks. */
   public interface TaskLeaseListener {
@@ -53,6 +57,9 @@ public final class KeyMachine {
   }
 
   public void applyCall(KeyRow key, Call call) {
+    if (tryDeferRead(key, call)) {
+      return;
+    }
     switch (call.getCommand().getOperationCase()) {
       case ACQUIRE -> acquireLease(key, call);
       case GET_LEASE -> {
@@ -70,11 +77,16 @@ public final class KeyMachine {
       case DESCRIBE_KEY -> root.sendStaleReply(call, KeyReplies.describeKey(key.getState()));
       case GET_KEY_NAME -> KeyReplies.sendName(root, key, call);
       case EXPIRE_KEY ->
-          new KeyRemover(root, writer, taskLeases::hasTaskResult, this::onVersionChanged)
+          new KeyRemover(
+                  root, writer, getMarks(), taskLeases::hasTaskResult, this::onVersionChanged)
               .expireKey(key.getRowKey(), call);
       case WRITE_STATE, COMPLETE -> loadHistory(key, call, this::applyAsHolder);
       default -> applyAsHolder(key, call);
     }
+  }
+
+  public boolean hasExpiryMarks() {
+    return marks != null && !marks.isEmpty();
   }
 
   public void expireLease(KeyRow key) {
@@ -155,6 +167,30 @@ public final class KeyMachine {
   private void applyAsHolder(KeyRow key, Call call) {
     runRules(key, call);
     serveWaiters(key);
+  }
+
+  private boolean tryDeferRead(KeyRow key, Call call) {
+    Command command = call.getCommand();
+    if (marks == null
+        || !(command.hasGetState() || command.hasListStateVersions() || command.hasGetLease())) {
+      return false;
+    }
+    RowKey rowKey = key.getRowKey();
+    Consumer<KeyRow> read =
+        row -> {
+          if (call.isLive()) {
+            applyCall(row, call);
+          }
+        };
+    return marks.tryDeferRead(
+        key, call, () -> KeyRow.loadRow(root, rowKey, command.getKey(), read, call::sendFailure));
+  }
+
+  private ExpiryMarks getMarks() {
+    if (marks == null) {
+      marks = new ExpiryMarks(root);
+    }
+    return marks;
   }
 
   private StateReader getReader() {

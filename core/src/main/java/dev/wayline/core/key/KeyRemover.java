@@ -13,7 +13,11 @@ import java.util.function.Predicate;
 
 /** Performs what {@link RetentionRules} decides on an {@code expire_key}. */
 record KeyRemover(
-    Root root, KeyWriter writer, Predicate<RowKey> hasTaskResult, Consumer<KeyRow> onRemoved) {
+    Root root,
+    KeyWriter writer,
+    ExpiryMarks marks,
+    Predicate<RowKey> hasTaskResult,
+    Consumer<KeyRow> onRemoved) {
   /** A root sends its stored results again when it is loaded, so they are settled soon. */
   private static final long SETTLEMENT_CHECK_MILLIS = 100;
 
@@ -27,6 +31,7 @@ record KeyRemover(
       return;
     }
     RowKey rowKey = key.getRowKey();
+    boolean wasMarked = marks.tryEndMark(key, call.getCommand().getExpireKey().getMarkId());
     RetentionRules.Decision decision =
         key.exists()
             ? RetentionRules.decideExpiry(
@@ -40,8 +45,23 @@ record KeyRemover(
       }
       case AWAIT_SETTLEMENT ->
           root.getScope().scheduleTask(SETTLEMENT_CHECK_MILLIS, () -> expireKey(rowKey, call));
-      case REMOVE -> removeKey(key, call);
+      case REMOVE -> {
+        if (wasMarked || !key.exists()) {
+          removeKey(key, call);
+        } else {
+          reportDueKey(key, call);
+        }
+      }
     }
+  }
+
+  /** A sender of release 0.3.0 does not search for tasks, and never gets beyond this reply. */
+  private void reportDueKey(KeyRow key, Call call) {
+    Reply.Builder reply = createHint(key.getState()).toBuilder();
+    if (call.getCommand().getExpireKey().getSetsMark()) {
+      reply.setExpiryMarkId(marks.markKey(key));
+    }
+    call.sendReply(reply.build());
   }
 
   private void keepKey(KeyRow key, Call call) {

@@ -8,6 +8,7 @@ import dev.wayline.core.gc.OrphanCollector;
 import dev.wayline.core.index.IndexWriter;
 import dev.wayline.core.index.KeyIndex;
 import dev.wayline.core.index.NameLog;
+import dev.wayline.core.index.TaskKeyFinder;
 import dev.wayline.core.key.KeyWriter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.policy.PolicyCache;
@@ -26,6 +27,7 @@ import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.TaskKeys;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles the state machines that each kind of root has, for one loop. */
 final class RootMachines implements MachineFactory {
@@ -70,6 +72,9 @@ final class RootMachines implements MachineFactory {
     /** The partitions or the catalog, and the groups. */
     private final StateMachine queues;
 
+    /** Created by the first query, which most keys' own roots never get. */
+    private @Nullable TaskKeyFinder taskKeyFinder;
+
     CombinedMachine(Root root) {
       this.root = root;
       keys = new TaskKeys(root, sender, keyWriter, this::applyLocalResult);
@@ -94,6 +99,7 @@ final class RootMachines implements MachineFactory {
       switch (command.getOperationCase()) {
         case COLLECT -> OrphanCollector.collectOrphans(root, call);
         case CONFIRM -> root.confirmReply(call, Reply.getDefaultInstance());
+        case FIND_TASK_KEYS -> getTaskKeyFinder().applyCall(call);
         case GET_KEY_NAME -> keys.applyCall(call);
         case LIST_KEYS, INDEX_KEYS, START_KEY_EXPIRY, START_KEY_SCAN -> keyMetadata.applyCall(call);
         case PUT_KEY_POLICY, DELETE_KEY_POLICY, LIST_KEY_POLICIES, AWAIT_KEY_POLICIES ->
@@ -125,7 +131,8 @@ final class RootMachines implements MachineFactory {
     public boolean hasBackgroundWork() {
       return keys.hasBackgroundWork()
           || keyMetadata.hasBackgroundWork()
-          || queues.hasBackgroundWork();
+          || queues.hasBackgroundWork()
+          || (taskKeyFinder != null && taskKeyFinder.isScanning());
     }
 
     @Override
@@ -137,6 +144,13 @@ final class RootMachines implements MachineFactory {
     public void addStatus(ServerStatus.Builder status) {
       keys.addStatus(status);
       queues.addStatus(status);
+    }
+
+    private TaskKeyFinder getTaskKeyFinder() {
+      if (taskKeyFinder == null) {
+        taskKeyFinder = new TaskKeyFinder(root, sender);
+      }
+      return taskKeyFinder;
     }
 
     /** No key of {@code packed} is ever unindexed, so a shard's name log stays empty. */

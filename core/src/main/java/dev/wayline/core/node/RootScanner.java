@@ -100,11 +100,7 @@ final class RootScanner {
         command,
         reply -> {
           for (QueueEntry queue : reply.getQueuesList()) {
-            QueueRoutes routes = QueueRoutes.of(format, queue);
-            IntStream.range(0, queue.getSpan())
-                .filter(index -> !routes.isInShard(index))
-                .mapToObj(routes::getRoot)
-                .forEach(roots::add);
+            roots.addAll(QueueRoutes.of(format, queue).listPartitionRoots());
           }
           roots.removeIf(id -> !router.getView().isOwner(address, id));
           if (reply.hasFailure()) {

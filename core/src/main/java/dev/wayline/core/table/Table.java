@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableList;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
@@ -45,7 +46,13 @@ public final class Table {
   private final Map<RowKey, Entry> pinnedEntries = new HashMap<>(0);
   private final ExpiryIndex expiries = new ExpiryIndex();
   private final WorkRows work;
+  private final List<RowObserver> rowObservers = new ArrayList<>(0);
   private long changeCount;
+
+  /** Is told of each entry that a state machine stores, unless by {@link #overwritePaged}. */
+  public interface RowObserver {
+    void onRowStored(RowKey key, @Nullable Entry previous, Entry entry);
+  }
 
   Table(
       RootVersion version,
@@ -59,6 +66,12 @@ public final class Table {
     this.fetcher = fetcher;
     this.memory = memory;
     this.work = work;
+  }
+
+  /** No observer may be added or cancelled during the call of an observer. */
+  public Cancellable addRowObserver(RowObserver observer) {
+    rowObservers.add(observer);
+    return () -> rowObservers.remove(observer);
   }
 
   public ExpiryIndex getExpiries() {
@@ -96,7 +109,7 @@ public final class Table {
   }
 
   /** Visits the resident rows in any order. */
-  void forEachResident(BiConsumer<RowKey, Entry> visitor) {
+  public void forEachResident(BiConsumer<RowKey, Entry> visitor) {
     for (ResidentRow row : residentRows.values()) {
       if (row.entry != null) {
         visitor.accept(row.key, row.entry);
@@ -136,6 +149,7 @@ public final class Table {
     changeCount += previous == null && entry == null ? 0 : 1;
     countPayloads(previous, entry);
     storeRow(paged, key, previous, entry);
+    notifyObservers(key, previous, entry);
   }
 
   /** Replaces a paged row without reading it. No row of its kind may ever have a payload. */
@@ -292,6 +306,13 @@ public final class Table {
     if (!row.isChanged) {
       row.isChanged = true;
       changedRows.add(row);
+    }
+    notifyObservers(row.key, previous, entry);
+  }
+
+  private void notifyObservers(RowKey key, @Nullable Entry previous, @Nullable Entry entry) {
+    if (entry != null && !rowObservers.isEmpty()) {
+      rowObservers.forEach(observer -> observer.onRowStored(key, previous, entry));
     }
   }
 

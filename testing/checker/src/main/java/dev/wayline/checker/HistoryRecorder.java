@@ -38,6 +38,7 @@ public final class HistoryRecorder {
   private final long maxClockOffsetMicros;
   private final List<Consumer<Event>> shards;
   private final Set<Attempt> openAttempts = ConcurrentHashMap.newKeySet();
+  private final TaskConfirmations taskConfirmations = new TaskConfirmations();
   private volatile KeyExpectations keyExpectations = KeyExpectations.NONE;
   // A random start keeps the numbers of different processes apart.
   private final AtomicLong requestNumbers = new AtomicLong(ThreadLocalRandom.current().nextLong());
@@ -151,10 +152,14 @@ public final class HistoryRecorder {
               .build();
       CallEvents events = new CallEvents(template, request, response, deliveries, stagedSha256);
       first.recordEffects(events.getEffects());
+      List<Event> observations = events.getObservations();
+      if (keyExpectations.weakestPolicy().getRetentionMs() > 0) {
+        taskConfirmations.recordEnqueues(events.getEffects());
+        observations = taskConfirmations.addToReads(observations);
+      }
       for (Event observation :
           Iterables.concat(
-              events.getObservations(),
-              keyExpectations.listObservations(template, request, response))) {
+              observations, keyExpectations.listObservations(template, request, response))) {
         routeEvent(keyExpectations.addPolicy(observation));
       }
       replays.recordResponse(template, request, response);

@@ -97,9 +97,13 @@ final class LeaseChecks {
 
   /** Returns whether the key can have expired between {@code use} and {@code absence}. */
   boolean mayHaveExpired(Event use, Event absence) {
+    return mayHaveExpiredBy(use, absence, getReceiveMicros(absence));
+  }
+
+  boolean mayHaveExpiredBy(Event use, Event absence, long latestMicros) {
     long idleSinceMicros = Math.max(getFirstSendMicros(use), getLease(use).getEndMicros());
     return absence.getRetentionMicros() > 0
-        && getReceiveMicros(absence) - idleSinceMicros >= absence.getRetentionMicros();
+        && latestMicros - idleSinceMicros >= absence.getRetentionMicros();
   }
 
   private void checkOverlaps() {

@@ -117,17 +117,30 @@ final class StateChecks {
   }
 
   /**
-   * Returns whether the key can have expired after each lease that wrote or saw {@code version}.
+   * Returns whether the key can have expired after each lease that wrote or saw {@code version},
+   * and before the enqueue of the task with which {@code read} was delivered.
    */
   private boolean mayHaveExpired(long version, Event read) {
+    long taskMicros = read.getTaskConfirmedMicros();
+    long latestMicros = taskMicros == 0 ? getReceiveMicros(read) : taskMicros;
     return read.getRetentionMicros() > 0
+        && (taskMicros == 0 || !wasReadAfter(version, taskMicros))
         && history.getEvents().stream()
             .filter(
                 event ->
                     Events.isApplied(event)
                         && event.getToken() > 0
                         && event.getVersion() == version)
-            .allMatch(use -> leases.mayHaveExpired(use, read));
+            .allMatch(use -> leases.mayHaveExpiredBy(use, read, latestMicros));
+  }
+
+  private boolean wasReadAfter(long version, long timeMicros) {
+    return history.getEvents().stream()
+        .anyMatch(
+            event ->
+                event.getKind() == Kind.READ
+                    && event.getVersion() == version
+                    && event.getSendMicros() > timeMicros);
   }
 
   private void attributeToUnknownWrite(Event read) {

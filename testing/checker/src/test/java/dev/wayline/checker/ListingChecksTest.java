@@ -47,6 +47,38 @@ final class ListingChecksTest {
   }
 
   @Test
+  void detectsAnExpiryUnderAWaitingTask() {
+    recordEnqueue();
+    calls.advanceMillis(20_000);
+    recordDeliveryWithoutState();
+
+    assertThat(calls.findViolations()).contains(Check.STALE_READ);
+  }
+
+  @Test
+  void acceptsAnExpiryBeforeTheEnqueue() {
+    calls.advanceMillis(20_000);
+    recordEnqueue();
+    recordDeliveryWithoutState();
+
+    assertThat(calls.findViolations()).doesNotContain(Check.STALE_READ);
+  }
+
+  private void recordEnqueue() {
+    calls.recordCall(
+        "enqueue { queue: 'q' messages { key: 'k' " + Calls.formatBody(1) + " } }",
+        "enqueue { message_ids: 'm' }");
+  }
+
+  private void recordDeliveryWithoutState() {
+    calls.recordCall(
+        "dequeue { queue: 'q' }",
+        "dequeue { messages { message_id: 'm' key: 'k' token: 2 attempt: 1 valid_for_ms: 1000 "
+            + Calls.formatBody(1)
+            + " } }");
+  }
+
+  @Test
   void acceptsPagesThatDoNotCoverTheKey() {
     calls.recordCall("list_keys {}", "list_keys { next_page_token: 'k' }");
     calls.recordCall("list_keys { page_token: 'k' }", "list_keys { keys { key: 'k' } }");

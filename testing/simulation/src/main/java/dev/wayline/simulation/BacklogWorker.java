@@ -33,7 +33,10 @@ final class BacklogWorker {
   void enqueueTasks() {
     EnqueueRequest.Builder enqueue = EnqueueRequest.newBuilder().setQueue(queue);
     for (int count = random.nextInt(5, 20); count > 0; count--) {
-      enqueue.addMessagesBuilder().setKey(workload.drawKey()).setBody(workload.drawMessageBody());
+      enqueue
+          .addMessagesBuilder()
+          .setKey(workload.drawTaskKey())
+          .setBody(workload.drawMessageBody());
     }
     var dequeue =
         DequeueRequest.newBuilder()

@@ -16,6 +16,7 @@ import dev.wayline.checker.KeyExpectations;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** A client that sets key policies, lists keys, reads their history and waits for their changes. */
 final class KeyOperator {
@@ -73,7 +74,9 @@ final class KeyOperator {
     }
   }
 
-  /** Lets the checker see all names and histories, and waits for the idle keys to expire. */
+  /**
+   * Lets the checker see all names and histories, and waits for the keys without tasks to expire.
+   */
   void auditKeys() {
     if (!hasLatestLevel) {
       return;
@@ -91,11 +94,21 @@ final class KeyOperator {
             key);
       }
     }
+    awaitExpiry(workload.getTaskKeys());
+  }
+
+  /** Waits until only keys in {@code protectedKeys} remain. */
+  void awaitExpiry(Set<String> protectedKeys) {
+    if (!hasLatestLevel) {
+      return;
+    }
     long deadlineMillis = scheduler.getMillis() + EXPIRY_TIMEOUT_MILLIS;
     List<String> keys = listAllKeys(clients, POLICY_PREFIX);
     if (weakestPolicy.getRetentionMs() > 0) {
       clients.createCall(drawPolicy(POLICY_PREFIX)).awaitSuccess();
-      for (; !keys.isEmpty(); keys = listAllKeys(clients, POLICY_PREFIX)) {
+      // The keys of the waiting tasks become due, and the checker sees their later deliveries.
+      scheduler.runForMillis(3 * weakestPolicy.getRetentionMs());
+      for (; !protectedKeys.containsAll(keys); keys = listAllKeys(clients, POLICY_PREFIX)) {
         verify(
             scheduler.getMillis() < deadlineMillis, "No progress: the keys %s do not expire", keys);
         scheduler.runForMillis(10_000);

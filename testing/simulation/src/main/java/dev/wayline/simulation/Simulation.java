@@ -11,6 +11,7 @@ import dev.wayline.core.port.Layout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,8 @@ final class Simulation {
       new OutageRun(this).runRandomOutage();
     }
     workload.getPipelines().finishGroups(audit);
+    drainQueues(workload.getQueues());
+    keyOperator.awaitExpiry(Set.of());
     finishAudit(workload.getKeys(), workload.getQueues());
     // Last, because servers may report corruption from here on. It needs the newest feature level.
     if (!isUpgrade && random.drawBoolean(0.1)) {
@@ -151,8 +154,12 @@ final class Simulation {
     }
   }
 
-  void finishAudit(List<String> keys, List<String> queues) {
+  private void drainQueues(List<String> queues) {
     audit.drainQueues(Stream.concat(queues.stream(), Stream.of(Workload.SINK_QUEUE)).toList());
+  }
+
+  void finishAudit(List<String> keys, List<String> queues) {
+    drainQueues(queues);
     // Before the keys are acquired, because that ends their tokens and so helps the cleanup.
     audit.awaitCleanup();
     audit.readKeys(keys);

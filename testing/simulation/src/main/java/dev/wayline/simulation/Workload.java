@@ -41,6 +41,7 @@ final class Workload {
   private final double singleAttemptFraction;
   private final Set<ByteString> confirmedSinkBodies = new LinkedHashSet<>();
   private final Set<String> longLeaseKeys = new LinkedHashSet<>();
+  private final Set<String> taskKeys = new LinkedHashSet<>();
   private final List<IdKind> idKinds;
   private final PipelineWorkload pipelines;
   private long idleStartMillis;
@@ -162,7 +163,18 @@ final class Workload {
 
   /** Returns the empty key for a plain message. */
   String drawMessageKey() {
-    return random.drawBoolean(taskFraction) ? drawKey() : "";
+    return random.drawBoolean(taskFraction) ? drawTaskKey() : "";
+  }
+
+  String drawTaskKey() {
+    String key = drawKey();
+    taskKeys.add(key);
+    return key;
+  }
+
+  /** Returns every key that a task may have had. */
+  Set<String> getTaskKeys() {
+    return taskKeys;
   }
 
   int drawKeyTtlMillis(String key) {
