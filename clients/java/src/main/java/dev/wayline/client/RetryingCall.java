@@ -35,6 +35,9 @@ final class RetryingCall implements Call {
   private static final int INITIAL_JITTER_MILLIS = 50;
   private static final int MAX_JITTER_MILLIS = 1_000;
 
+  /** One ping timeout suggests a frozen server, and a second one the link. */
+  private static final int PING_TIMEOUTS_OF_SLOW_LINK = 2;
+
   /** How long after the server's deadline its response may still arrive. */
   private static final long RESPONSE_GRACE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -361,6 +364,10 @@ final class RetryingCall implements Call {
    * doubles the time for which this call's next attempt may keep its connection silent.
    */
   boolean isInGracePeriod(long nowNanos) {
+    // Flow control shows an upload's progress only once a megabyte. Its own timeout remains.
+    if (transfer != null && pingTimeoutCount >= PING_TIMEOUTS_OF_SLOW_LINK) {
+      return true;
+    }
     return pingTimeoutCount > 0
         && nowNanos - Objects.requireNonNull(attempt).sentNanos()
             < SECONDS.toNanos(1L << Math.min(pingTimeoutCount, 6));

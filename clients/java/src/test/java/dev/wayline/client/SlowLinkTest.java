@@ -3,7 +3,6 @@ package dev.wayline.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class SlowLinkTest extends ClientTestBase {
@@ -12,25 +11,43 @@ final class SlowLinkTest extends ClientTestBase {
     Dispatcher dispatcher = new Dispatcher(createOptions().build());
     RetryingCall call =
         new RetryingCall(dispatcher, createAcquireRequest(0), MINUTE, null, reply -> {});
+    beginAttempt(dispatcher, call);
 
-    List<Boolean> expirations =
-        dispatcher
-            .loop
-            .submit(
-                () -> {
-                  call.beginAttempt(
-                      dispatcher.openConnection(new Endpoint(dispatcher, server.getEndpoint())), 1);
-                  dispatcher.close();
-                  return List.of(
-                      isExpiredAfter(call, /* pingTimeoutCount= */ 0, /* seconds= */ 20),
-                      isExpiredAfter(call, /* pingTimeoutCount= */ 5, /* seconds= */ 20),
-                      isExpiredAfter(call, /* pingTimeoutCount= */ 0, /* seconds= */ 33),
-                      isExpiredAfter(call, /* pingTimeoutCount= */ 1, /* seconds= */ 61));
-                })
-            .get();
+    assertThat(isExpiredAfter(call, /* pingTimeoutCount= */ 0, /* seconds= */ 20)).isTrue();
+    assertThat(isExpiredAfter(call, /* pingTimeoutCount= */ 5, /* seconds= */ 20)).isFalse();
+    assertThat(isExpiredAfter(call, /* pingTimeoutCount= */ 0, /* seconds= */ 33)).isTrue();
+    // This is within the grace period of 64 s, but after the call's timeout.
+    assertThat(isExpiredAfter(call, /* pingTimeoutCount= */ 1, /* seconds= */ 61)).isTrue();
+  }
 
-    // The last is within the grace period of 64 s, but after the call's timeout.
-    assertThat(expirations).containsExactly(true, false, true, true);
+  @Test
+  void transferMayKeepItsConnectionSilentAfterTwoPingTimeouts() throws Exception {
+    Dispatcher dispatcher = new Dispatcher(createOptions().build());
+    RetryingCall call =
+        new RetryingCall(
+            dispatcher,
+            createAcquireRequest(0),
+            MINUTE,
+            (channel, request, callback) -> {},
+            reply -> {});
+    beginAttempt(dispatcher, call);
+    long laterNanos = call.getSentNanos() + SECONDS.toNanos(100);
+
+    call.recordPingTimeout();
+    assertThat(call.isInGracePeriod(laterNanos)).isFalse();
+    call.recordPingTimeout();
+    assertThat(call.isInGracePeriod(laterNanos)).isTrue();
+  }
+
+  /** Closes {@code dispatcher} too, so that only the test uses {@code call}. */
+  private void beginAttempt(Dispatcher dispatcher, RetryingCall call) throws Exception {
+    Runnable begin =
+        () -> {
+          call.beginAttempt(
+              dispatcher.openConnection(new Endpoint(dispatcher, server.getEndpoint())), 1);
+          dispatcher.close();
+        };
+    dispatcher.loop.submit(begin).get();
   }
 
   /** Adds {@code pingTimeoutCount} ping timeouts first. */
