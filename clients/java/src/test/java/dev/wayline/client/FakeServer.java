@@ -3,6 +3,7 @@ package dev.wayline.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
@@ -196,7 +197,9 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     if (Objects.equals(authorization, expectedAuthorization)) {
       return next.startCall(call, headers);
     }
-    call.close(Status.UNAUTHENTICATED.withDescription("unknown token"), new Metadata());
+    Metadata trailers = new Metadata();
+    trailers.put(Failures.TRAILER, Failures.create(FailureCode.UNAUTHENTICATED, "unknown token"));
+    call.close(Status.UNAUTHENTICATED.withDescription("unknown token"), trailers);
     return new ServerCall.Listener<>() {};
   }
 
