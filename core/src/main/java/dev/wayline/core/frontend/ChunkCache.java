@@ -8,8 +8,10 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChunkCache {
   static final long PROTECTION_MILLIS = 1000;
+  private static final int MAX_DAMAGED_NAME_COUNT = 1024;
 
   private final long capacityBytes;
   private final Map<String, Chunk> chunksByName = new LinkedHashMap<>(16, 0.75f, true);
   private final SetMultimap<String, Subscriber> subscribersByName = LinkedHashMultimap.create();
+  private final SequencedSet<String> damagedNames = new LinkedHashSet<>();
   private long usedBytes;
 
   /** A reader of chunks. */
@@ -94,12 +98,29 @@ public final class ChunkCache {
     if (data == null) {
       removeChunk(chunk);
     } else {
+      damagedNames.remove(name);
       usedBytes += data.size() - chunk.reservedBytes;
       chunk.reservedBytes = data.size();
       chunk.data = data;
       chunk.fetchedMillis = nowMillis;
     }
     return List.copyOf(subscribersByName.get(name));
+  }
+
+  /** Remembers, until a fetch of it succeeds, that a chunk has failed its checksum. */
+  synchronized void recordDamage(String name) {
+    damagedNames.addLast(name);
+    if (damagedNames.size() > MAX_DAMAGED_NAME_COUNT) {
+      damagedNames.removeFirst();
+    }
+  }
+
+  synchronized boolean hasDamagedChunks() {
+    return !damagedNames.isEmpty();
+  }
+
+  synchronized boolean wasDamaged(String name) {
+    return damagedNames.contains(name);
   }
 
   /** Frees {@code neededBytes}, least recently used first, or evicts nothing and returns false. */

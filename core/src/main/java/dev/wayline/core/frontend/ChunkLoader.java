@@ -2,6 +2,7 @@ package dev.wayline.core.frontend;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.admission.AdmissionQueue;
 import dev.wayline.core.frontend.ChunkCache.Admission;
 import dev.wayline.core.objectstore.CorruptObjectException;
@@ -48,6 +49,9 @@ record ChunkLoader(Storage storage, ChunkCache cache, AdmissionQueue waiters) {
 
   private void finishFetch(
       ChunkPointer chunk, @Nullable ByteString data, @Nullable Failure failure) {
+    if (failure != null && failure.getCode() == FailureCode.DATA_CORRUPTED) {
+      cache.recordDamage(chunk.name);
+    }
     cache
         .finishFetch(chunk.name, data, storage.loop().getMonotonicMillis())
         .forEach(subscriber -> subscriber.onFetched(failure));

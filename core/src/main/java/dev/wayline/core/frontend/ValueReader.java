@@ -8,7 +8,6 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service.DownloadSink;
-import dev.wayline.core.proto.Blob;
 import dev.wayline.core.proto.Reply;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -33,6 +32,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private Cancellable memoryWait = Cancellable.NONE;
   private int nextChunkIndex;
   private int chunkOffset;
+  private boolean isRecheckingChunk;
   private boolean hasSentHeader;
   private boolean hasSentAllData;
   private boolean isWaitingForMemory;
@@ -52,7 +52,10 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
     if (reply.hasFailure()) {
       failRead(reply.getFailure());
     } else if (!isFinished) {
-      fillWindow();
+      isRecheckingChunk = tryAddDamagedChunk();
+      if (!isRecheckingChunk) {
+        fillWindow();
+      }
       advanceRead();
     }
   }
@@ -81,6 +84,11 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
     ByteString chunk = findCurrentChunk();
     if (chunk == null) {
       awaitCurrentChunk();
+    } else if (isRecheckingChunk) {
+      isRecheckingChunk = false;
+      loader.cache().unsubscribe(window.removeFirst().name(), this);
+      fillWindow();
+      advanceRead();
     } else {
       sendSlice(chunk);
     }
@@ -117,16 +125,40 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
         });
   }
 
+  /**
+   * Fetches a chunk that failed an earlier read before anything is sent, because HTTP cannot give
+   * the reason of a failure after its headers.
+   */
+  private boolean tryAddDamagedChunk() {
+    int chunkCount =
+        loader.cache().hasDamagedChunks() ? pointer.getBlob().getChunkCrc32CCount() : 0;
+    for (int index = 0; index < chunkCount; index++) {
+      if (loader.cache().wasDamaged(getChunkName(index))) {
+        addChunk(index);
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void fillWindow() {
-    Blob blob = pointer.getBlob();
-    int maxBytes =
-        (int) Math.min(pointer.getState().getSize(), loader.storage().config().chunkBytes());
-    while (window.size() < WINDOW_CHUNK_COUNT && nextChunkIndex < blob.getChunkCrc32CCount()) {
-      String name = ObjectNames.getChunkName(root, key, blob, nextChunkIndex);
-      loader.cache().subscribe(name, this);
-      window.add(new ChunkPointer(name, maxBytes, blob.getChunkCrc32C(nextChunkIndex++)));
+    int chunkCount = pointer.getBlob().getChunkCrc32CCount();
+    while (window.size() < WINDOW_CHUNK_COUNT && nextChunkIndex < chunkCount) {
+      addChunk(nextChunkIndex++);
     }
     readAhead();
+  }
+
+  private void addChunk(int index) {
+    int maxBytes =
+        (int) Math.min(pointer.getState().getSize(), loader.storage().config().chunkBytes());
+    String name = getChunkName(index);
+    loader.cache().subscribe(name, this);
+    window.add(new ChunkPointer(name, maxBytes, pointer.getBlob().getChunkCrc32C(index)));
+  }
+
+  private String getChunkName(int index) {
+    return ObjectNames.getChunkName(root, key, pointer.getBlob(), index);
   }
 
   private void awaitCurrentChunk() {

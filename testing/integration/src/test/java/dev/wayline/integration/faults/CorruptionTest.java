@@ -52,10 +52,12 @@ class CorruptionTest extends ClusterFixture {
     String name = corruptStoredCopy(value.substring(corruptOffset, corruptOffset + 32));
 
     for (int index = 0; index < SERVER_COUNT; index++) {
-      client.selectServer(index).assertRefused(createGetState(KEY), FailureCode.DATA_CORRUPTED);
       ByteString received = downloadUntilFailure(client.getConnections().get(index));
       assertThat(received.size()).isLessThan(corruptOffset);
       assertThat(value.startsWith(received)).isTrue();
+      // Over HTTP, only a failure that precedes the first byte has a code.
+      assertThat(downloadUntilFailure(client.getConnections().get(index)).size()).isZero();
+      client.selectServer(index).assertRefused(createGetState(KEY), FailureCode.DATA_CORRUPTED);
     }
     assertValueIsServedAfterRepair(name, value);
   }
