@@ -114,7 +114,8 @@ final class MessageListingTest {
   void interruptedScanFindsATaskThatHasEnteredALaneBehindIt() {
     String taskId = enqueueMessages(List.of(script.createMessage("running"))).getFirst();
     Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
-    script.configureQueue(QueueSettings.newBuilder());
+    // This keeps all rows in one partition. A part of them could be cached, and its scan would end.
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
     enqueueMessages(
         IntStream.range(0, 5_000)
             .mapToObj(
