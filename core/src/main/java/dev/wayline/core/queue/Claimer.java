@@ -34,6 +34,9 @@ final class Claimer {
   /** Bounds the time for which the acquisitions of a {@code next} delay its call's reply. */
   private static final long NEXT_TIMEOUT_MILLIS = 300;
 
+  /** How long a message that could not be read waits, so that it takes few turns from others. */
+  private static final int UNREADABLE_DELAY_MILLIS = 5000;
+
   final Prefetcher prefetcher;
   private final Partition partition;
   private final Root root;
@@ -176,6 +179,8 @@ final class Claimer {
     }
     backlog.recordAttempt(claimable.isEmpty() && hasHeldKey);
     DequeueReply reply = new DequeueReply(partition, keys, call);
+    reply.setUnreadableHandler(
+        delivery -> speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS));
     if (!claimable.isEmpty()
         && backlog.limit.mayClaim(
             Lists.transform(claimable, candidate -> candidate.message.entry()))

@@ -20,7 +20,10 @@ import dev.wayline.core.runtime.Call;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the reply to a dequeue. Bodies and states are read while the commit is in flight. */
@@ -36,7 +39,13 @@ final class DequeueReply {
   private final Call call;
   private final List<Delivery.Builder> deliveries = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>(1);
+
+  /** By message ID, the deliveries whose body or state could not be read. The reply omits them. */
+  private final Map<String, Entry> unreadable = new LinkedHashMap<>(0);
+
   private final long initialUnsentEndCount;
+  private Consumer<Entry> postponeDelivery = _ -> {};
+  private @Nullable Failure lastReadFailure;
   private long validityEndMillis = Long.MAX_VALUE;
   private @Nullable Failure failure;
   private boolean tasksSkipNext;
@@ -95,7 +104,12 @@ final class DequeueReply {
           setContent(delivery, MessageContent.of(message, data));
           finishStep();
         },
-        this::failStep);
+        readFailure -> omitDelivery(entry, delivery, readFailure));
+  }
+
+  /** Sets what ends an unreadable delivery that was never sent. By default it is left to expire. */
+  void setUnreadableHandler(Consumer<Entry> postponeDelivery) {
+    this.postponeDelivery = postponeDelivery;
   }
 
   /** Marks the receipts of the tasks added afterwards, so that their {@code next} is skipped. */
@@ -163,7 +177,36 @@ final class DequeueReply {
           }
           finishStep();
         },
-        this::failStep);
+        readFailure -> omitDelivery(task, delivery, readFailure));
+  }
+
+  private void omitDelivery(Entry entry, Delivery.Builder delivery, Failure readFailure) {
+    unreadable.put(delivery.getMessageId(), entry);
+    lastReadFailure = readFailure;
+    finishStep();
+  }
+
+  private void removeUnreadable() {
+    entries.removeAll(unreadable.values());
+    deliveries.removeIf(delivery -> unreadable.containsKey(delivery.getMessageId()));
+    if (entries.isEmpty()) {
+      failure = lastReadFailure;
+    }
+    List<Entry> removed = List.copyOf(unreadable.values());
+    unreadable.clear();
+    pendingCount++;
+    if (partition.scope.isClosed()) {
+      finishStep();
+      return;
+    }
+    partition.scope.runTask(
+        () -> {
+          removed.stream()
+              .filter(entry -> isInFlight(entry) && partition.unsent.containsDelivery(entry))
+              .forEach(postponeDelivery);
+          // Until that is committed, another owner would count an attempt for them.
+          sendAfterCommit();
+        });
   }
 
   /** Returns the {@code valid_for_ms} of a lease that ends at the monotonic {@code endMillis}. */
@@ -219,12 +262,13 @@ final class DequeueReply {
   void finishStepAsEmpty() {
     deliveries.clear();
     entries.clear();
+    unreadable.clear();
     validityEndMillis = Long.MAX_VALUE;
     finishStep();
   }
 
-  void failStep(Failure readFailure) {
-    failure = readFailure;
+  void failStep(Failure stepFailure) {
+    failure = stepFailure;
     finishStep();
   }
 
@@ -232,7 +276,9 @@ final class DequeueReply {
     if (--pendingCount > 0) {
       return;
     }
-    if (failure != null) {
+    if (!unreadable.isEmpty()) {
+      removeUnreadable();
+    } else if (failure != null) {
       call.sendFailure(failure);
     } else if (partition.scope.isClosed()) {
       sendDeliveries(/* isLate= */ false);

@@ -290,8 +290,8 @@ final class PartitionMachine {
         .build();
   }
 
-  private void requeueDelivery(Entry delivery) {
-    settlement.requeueDelivery(delivery);
+  private void requeueDelivery(Entry delivery, int delayMillis) {
+    settlement.requeueDelivery(delivery, delayMillis);
   }
 
   private void onLoadChange() {

@@ -94,11 +94,11 @@ final class Settlement {
   }
 
   /** Ends a delivery that no consumer has received, and that none can receive. */
-  void requeueDelivery(Entry delivery) {
+  void requeueDelivery(Entry delivery, int delayMillis) {
     applyTransition(
         delivery,
         SettlementRules.nackDelivery(
-            delivery, 0, NackReason.getDefaultInstance(), createContext(delivery)));
+            delivery, delayMillis, NackReason.getDefaultInstance(), createContext(delivery)));
   }
 
   void expireDelivery(Entry delivery) {

@@ -1,5 +1,7 @@
 package dev.wayline.core.queue;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Runnables;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
@@ -17,7 +19,7 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ final class SpeculativeDequeues {
   private final Partition partition;
   private final Root root;
   private final KeyClient keys;
-  private final Consumer<Entry> requeueDelivery;
+  private final ObjIntConsumer<Entry> requeueDelivery;
   private final Map<Long, Speculation> speculationsByRequestHash = new HashMap<>(0);
 
   private static final class Speculation {
@@ -46,7 +48,7 @@ final class SpeculativeDequeues {
     Runnable onTimeout = Runnables.doNothing();
   }
 
-  SpeculativeDequeues(Partition partition, KeyClient keys, Consumer<Entry> requeueDelivery) {
+  SpeculativeDequeues(Partition partition, KeyClient keys, ObjIntConsumer<Entry> requeueDelivery) {
     this.partition = partition;
     this.root = partition.root;
     this.keys = keys;
@@ -150,7 +152,7 @@ final class SpeculativeDequeues {
       Entry delivery = partition.findInFlight(id.sequence(), id.attempt());
       if (delivery != null) {
         partition.unsent.recordClaim(delivery);
-        withdrawDelivery(delivery);
+        withdrawDelivery(delivery, /* delayMillis= */ 0);
       }
     }
     root.confirmReply(call, Reply.getDefaultInstance());
@@ -167,7 +169,7 @@ final class SpeculativeDequeues {
       Entry delivery = partition.findInFlight(id.sequence(), id.attempt());
       // A retry of the request may have replayed the claim meanwhile.
       if (delivery != null && partition.unsent.containsDelivery(delivery)) {
-        withdrawDelivery(delivery);
+        withdrawDelivery(delivery, /* delayMillis= */ 0);
       } else {
         mayBeSent = true;
       }
@@ -176,8 +178,10 @@ final class SpeculativeDequeues {
         mayBeSent ? () -> reply.failStep(createUnknownFailure()) : reply::finishStepAsEmpty);
   }
 
-  private void withdrawDelivery(Entry delivery) {
-    requeueDelivery.accept(delivery);
+  /** Ends a delivery that no reply has contained, and frees its key. */
+  void withdrawDelivery(Entry delivery, int delayMillis) {
+    requeueDelivery.accept(
+        requireNonNull(partition.findDelivery(delivery.getMessage().getSequence())), delayMillis);
     if (MessageRules.isTask(delivery)) {
       Command.Builder abandon = Command.newBuilder().setAbandonTask(partition.getHolder(delivery));
       // Until the commit, another owner of the partition could still replay the claim.

@@ -1,0 +1,75 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.ObjectSummary;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A retried message leaves its lane unread, so its damage shows only while a reply is built. */
+final class DamagedMessageTest {
+  private static final int MESSAGE_COUNT = 4;
+
+  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "key"})
+  void damagedRetryStopsNoOtherMessageAndUsesNoAttempt(String keyPrefix) {
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(2));
+    List<ByteString> bodies = new ArrayList<>();
+    for (int index = 0; index < MESSAGE_COUNT; index++) {
+      bodies.add(script.clients.createPayload(500));
+      var message =
+          NewMessage.newBuilder()
+              .setBody(bodies.getLast())
+              .setKey(keyPrefix.isEmpty() ? "" : keyPrefix + index);
+      script.createEnqueue(QUEUE, List.of(message.build())).awaitSuccess();
+    }
+    dequeueMessages().forEach(delivery -> script.createNack(delivery, 0).awaitSuccess());
+    script.scheduler.runForMillis(1_000);
+    script.cluster.killAllServers();
+    String damagedName = damageBody(bodies.getFirst());
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+
+    assertThat(dequeueMessages())
+        .extracting(Delivery::getBody)
+        .containsExactlyInAnyOrderElementsOf(bodies.subList(1, MESSAGE_COUNT));
+    assertThat(script.getStatistics().getInFlightCount()).isEqualTo(MESSAGE_COUNT - 1);
+
+    script.cluster.getStore().repairObject(damagedName);
+    assertThat(dequeueMessages())
+        .singleElement()
+        .returns(bodies.getFirst(), Delivery::getBody)
+        .returns(2, Delivery::getAttempt);
+  }
+
+  private List<Delivery> dequeueMessages() {
+    return script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(MESSAGE_COUNT));
+  }
+
+  /** Returns the name of the item object in which a bit of {@code body} was flipped. */
+  private String damageBody(ByteString body) {
+    FaultInjector.expectCorruptionReports(script.scheduler);
+    for (ObjectSummary object : script.cluster.getStore().listObjects("")) {
+      int offset =
+          new String(script.cluster.getStore().readObject(object.name()), ISO_8859_1)
+              .indexOf(body.toString(ISO_8859_1));
+      if (offset >= 0 && object.name().contains("/data/")) {
+        script.cluster.getStore().corruptObject(object.name(), offset);
+        return object.name();
+      }
+    }
+    throw new AssertionError("no item object contains the body");
+  }
+}
