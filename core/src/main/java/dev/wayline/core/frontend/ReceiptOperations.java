@@ -29,6 +29,7 @@ import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.queue.Receipts;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.task.TaskRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -257,12 +258,16 @@ final class ReceiptOperations {
       root = RootId.forKey(queue.format(), first.getKey());
       // Each of a request's tasks needs its own record, even in a shared root.
       long salt = Digests.hashText(first.getToken() + "/" + first.getKey()).high();
+      Command.Builder command =
+          operation.forTask.apply(getHolder(queue, sent.getFirst())).setKey(first.getKey());
       record =
           attempt.sendCommand(
               root,
-              operation.forTask.apply(getHolder(queue, sent.getFirst())).setKey(first.getKey()),
+              command,
               salt,
-              onReply);
+              command.hasRelease()
+                  ? addHandOver(attempt, queue, command.build(), onReply)
+                  : onReply);
     }
     if (next != null) {
       next.onCommandSent(root, record);
@@ -287,6 +292,36 @@ final class ReceiptOperations {
     return isBeforeRecovery(queue, receipt)
         ? receipt.toBuilder().clearAttempt().clearToken().build()
         : receipt;
+  }
+
+  /**
+   * Returns a callback that has the task's partition commit a nack before {@code onReply} runs. The
+   * key hands it over too, but a later purge, deletion or redrive could overtake that.
+   */
+  private static Consumer<Reply> addHandOver(
+      Attempt attempt, QueueRoutes queue, Command release, Consumer<Reply> onReply) {
+    Holder holder = release.getRelease().getHolder();
+    RootId partitionRoot = RootId.forPartition(queue.format(), holder.getTask().getPartition());
+    if (partitionRoot.equals(RootId.forKey(queue.format(), release.getKey()))) {
+      return onReply;
+    }
+    return reply -> {
+      if (reply.hasFailure()) {
+        onReply.accept(reply);
+        return;
+      }
+      attempt.sendCommand(
+          partitionRoot,
+          Command.newBuilder()
+              .setHandOver(TaskRules.createResult(release.getKey(), holder, release)),
+          handOver ->
+              onReply.accept(
+                  handOver.hasFailure()
+                      ? Reply.newBuilder()
+                          .setFailure(Outcomes.toUnknown(handOver.getFailure()))
+                          .build()
+                      : reply));
+    };
   }
 
   private static ReceiptResult explainFencing(

@@ -63,12 +63,19 @@ public final class TaskRules {
 
   /** Describes the end of {@code key}'s task lease by {@code command}, or by its expiry if null. */
   static Command.HandOver createResult(KeyState key, @Nullable Command command) {
-    Command cause = requireNonNullElse(command, Command.getDefaultInstance());
+    Holder holder =
+        Holder.newBuilder().setToken(key.getToken()).setTask(key.getLease().getTask()).build();
+    return createResult(
+        key.getName(), holder, requireNonNullElse(command, Command.getDefaultInstance()));
+  }
+
+  /** Describes the end of the lease of {@code holder} on {@code key} by {@code cause}. */
+  public static Command.HandOver createResult(String key, Holder holder, Command cause) {
     TaskResult.Builder result =
         TaskResult.newBuilder()
-            .setTask(key.getLease().getTask())
-            .setKey(key.getName())
-            .setToken(key.getToken())
+            .setTask(holder.getTask())
+            .setKey(key)
+            .setToken(holder.getToken())
             .setCompleted(cause.hasComplete())
             .setDelayMs(cause.getRelease().getDelayMs());
     if (cause.getRelease().hasReason()) {

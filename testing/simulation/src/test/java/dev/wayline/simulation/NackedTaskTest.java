@@ -1,0 +1,34 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A task's nack commits on its key, from where its result has to reach the partition. */
+final class NackedTaskTest {
+  @ParameterizedTest
+  @EnumSource
+  void purgeRemovesATaskWhoseKeyHasNotHandedItsNackOver(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.cluster.getNetwork().setHandOverDelayMillis(2_000);
+
+    // Only a key on another server than the partition's has a delayed hand-over.
+    for (int index = 0; index < 6; index++) {
+      script.enqueueMessage("key" + index);
+      Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+      script.createNack(task, 0).awaitSuccess();
+      Response purge =
+          script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
+
+      assertThat(purge.getPurgeQueue().getMessageCount()).isEqualTo(1);
+    }
+    assertThat(script.dequeueMessages(newDequeue(QUEUE))).isEmpty();
+  }
+}
