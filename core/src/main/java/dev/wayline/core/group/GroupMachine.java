@@ -80,6 +80,10 @@ final class GroupMachine {
     return GroupRules.describeGroup(getGroup(), summary);
   }
 
+  boolean hasMembers() {
+    return !talliesByKey.isEmpty();
+  }
+
   void loadTally(RowKey memberKey, GroupTally tally) {
     summary = summary.replaceTally(talliesByKey.put(memberKey, tally), tally);
   }

@@ -152,7 +152,7 @@ public final class Groups implements StateMachine {
     GroupMachine machine = machines.get(command.getGroup());
     if (Outcomes.isRefusal(outcome)) {
       root.confirmReply(call, Outcomes.createReply(outcome));
-    } else if (machine != null && !command.hasCreateGroup()) {
+    } else if (machine != null && (!command.hasCreateGroup() || machine.hasMembers())) {
       machine.replyAfterRound(call);
     } else {
       GroupStatus status =

@@ -27,6 +27,7 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Profile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -90,6 +91,16 @@ final class GroupsTest {
         .contains("other follow_ups");
     assertThat(cancelGroup().getFailure().getCode()).isEqualTo(FailureCode.GROUP_CLOSED);
     assertStatus("finished", 0, 3, 0, 0);
+  }
+
+  @Test
+  void repeatedCreationCountsEveryEarlierEnqueue() {
+    // On this store, several enqueues fit between two reports of a member.
+    script.cluster.getStore().setProfile(Profile.INSTANT);
+    for (int count = 1; count <= 10; count++) {
+      enqueueTasks(GROUP, 1);
+      assertThat(sendCall(creation).getCreateGroup().getPendingCount()).isEqualTo(count);
+    }
   }
 
   @Test
