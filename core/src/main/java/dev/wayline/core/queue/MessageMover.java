@@ -69,7 +69,9 @@ final class MessageMover {
 
   /** Stores the part of a new run that belongs here, and sends the rest away. */
   void splitNewRun(Entry run, ByteString data) {
-    if (!hasOutboxSpace()) {
+    // Stored tasks of an ordered queue would be delivered beside the ones that have moved. Their
+    // sources learn the partition count from the reply, so they cannot fill the outbox for long.
+    if (!hasOutboxSpace() && !partition.getQueue().getSettings().getOrderedByKey()) {
       spreadFrom(lanes.get().addEntry(run));
     } else if (splitRun(run, data, partition.getIndex()) instanceof MoveRules.Split split) {
       sendRuns(split.runsByPartition());
@@ -260,8 +262,12 @@ final class MessageMover {
         (index, run) -> {
           Move.Builder move = run.getMove().toBuilder();
           move.setGeneration(root.getFormat().getGeneration());
+          if (move.getDueWallMs() <= partition.getWallMillis()) {
+            move.setEnqueuedWallMs(Math.max(move.getEnqueuedWallMs(), move.getDueWallMs()))
+                .clearDueWallMs();
+          }
           outbox.addMove(partition.getRoutes(), index, run.toBuilder().setMove(move).build());
-          MoveTotals.Builder totals = getTotals(run.getMove());
+          MoveTotals.Builder totals = getTotals(move.build());
           List<Long> sent =
               MoveRules.addToTotal(
                   totals.getSentList(), index, run.getMessageCount(), root.getNumberFloor());

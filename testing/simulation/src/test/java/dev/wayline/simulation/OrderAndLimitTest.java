@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -14,10 +15,13 @@ import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.QueueEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,6 +40,38 @@ final class OrderAndLimitTest {
 
   OrderAndLimitTest(Layout layout) {
     script = new ScriptedCluster(layout);
+  }
+
+  @Test
+  void largeFollowUpsKeepTheirOrderThroughARetiredPartition() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(3));
+    script.createEnqueue("source", List.of(script.createMessage("source"))).awaitSuccess();
+    Delivery task = script.dequeueMessages(newDequeue("source")).getFirst();
+    var complete = CompleteRequest.newBuilder().setQueue("source").setReceipt(task.getReceipt());
+    for (int count = 0; count < 14; count++) {
+      complete
+          .addFollowUpsBuilder()
+          .setQueue(QUEUE)
+          .setKey("key")
+          .setBody(script.clients.createPayload(512 << 10));
+    }
+    // The source routes the follow-ups at once, but relays them only after its next commit.
+    String sourceRoot =
+        ObjectNames.getRootName(
+            QueueRoutes.of(
+                    script.cluster.getFormat(), QueueEntry.newBuilder().setName("source").build())
+                .getRoot(0));
+    script.cluster.setStoreRequestFilter((_, request) -> !request.names().contains(sourceRoot));
+    script.clients.createCall(complete).withDeliveries(List.of(task)).start(_ -> {});
+    script.scheduler.runForMillis(1_000);
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    script.measureMillisUntil(() -> script.cluster.sumCounter(Counter.MOVED_MESSAGES) > 0);
+    script.scheduler.runForMillis(50);
+
+    // A task that stayed in the retired partition could be delivered before the moved ones.
+    assertThat(script.cluster.sumCounter(Counter.MOVED_MESSAGES)).isEqualTo(14);
+    complete.getFollowUpsList().forEach(followUp -> consumeExpected(followUp.getBody()));
   }
 
   @Test

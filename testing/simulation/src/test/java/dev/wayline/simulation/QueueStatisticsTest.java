@@ -87,6 +87,23 @@ final class QueueStatisticsTest {
   }
 
   @Test
+  void dueMessagesCountAsReadyWhileTheyMove() {
+    for (int count = 0; count < 10; count++) {
+      List<NewMessage> messages =
+          IntStream.range(0, 100)
+              .mapToObj(_ -> script.createMessage("").toBuilder().setDelayMs(100).build())
+              .toList();
+      script.createEnqueue(QUEUE, messages).awaitSuccess();
+    }
+    script.scheduler.runForMillis(1_000);
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(16));
+
+    for (int count = 0; count < 5; count++) {
+      assertThat(describeCountsAfter(0)).isEqualTo("ready_count: 1000");
+    }
+  }
+
+  @Test
   void wrongDueCountOfAnEarlierReleaseIsRepaired() throws Exception {
     script
         .createEnqueue(
