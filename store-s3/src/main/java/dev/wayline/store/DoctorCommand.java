@@ -10,8 +10,13 @@ import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
 import dev.wayline.store.StoreMeasurement.Summary;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -33,6 +38,9 @@ import picocli.CommandLine.Spec;
       "2:Invalid options."
     })
 public final class DoctorCommand implements Callable<Integer> {
+  /** Twice the time for which a starting server takes a missing format object for read lag. */
+  private static final Duration NOT_FOUND_TIMEOUT = Duration.ofSeconds(60);
+
   /** What {@code --json} prints. */
   record Report(
       String store,
@@ -49,11 +57,21 @@ public final class DoctorCommand implements Callable<Integer> {
     }
   }
 
+  private final Duration notFoundTimeout;
+
   @Spec private @Nullable CommandSpec command;
   @Mixin private StoreOptions storeOptions = new StoreOptions();
 
   @Option(names = "--json", description = "Print the report as one JSON object.")
   private boolean printsJson;
+
+  public DoctorCommand() {
+    this(NOT_FOUND_TIMEOUT);
+  }
+
+  DoctorCommand(Duration notFoundTimeout) {
+    this.notFoundTimeout = notFoundTimeout;
+  }
 
   @Override
   public Integer call() throws InterruptedException {
@@ -81,16 +99,21 @@ public final class DoctorCommand implements Callable<Integer> {
   private Report measureStore(String url, boolean hasMd5Tags, StandaloneStore standalone)
       throws InterruptedException {
     ScratchObjects objects = new ScratchObjects(standalone.getStore());
-    List<Summary> summaries =
-        new StoreMeasurement(standalone.getStore(), objects).measureOperations();
-    List<String> warnings =
-        BucketSettings.listWarnings(standalone.fetchWriteHeaders(objects.createName(0)));
+    List<Summary> summaries = new ArrayList<>();
+    Set<String> warnings = new LinkedHashSet<>();
+    for (int index = 0; index < standalone.getStore().getEndpointCount(); index++) {
+      summaries.addAll(
+          new StoreMeasurement(standalone.getStore(), objects, index, notFoundTimeout)
+              .measureOperations());
+      String name = objects.createName(objects.selectShard(index, 0));
+      warnings.addAll(BucketSettings.listWarnings(standalone.fetchWriteHeaders(name)));
+    }
     if (objects.deleteObjects() instanceof Failed failed) {
       getCommandLine()
           .getErr()
           .println("Cannot delete the objects under */probe/: " + failed.reason());
     }
-    return new Report(url, "safe", null, hasMd5Tags, summaries, warnings);
+    return new Report(url, "safe", null, hasMd5Tags, summaries, List.copyOf(warnings));
   }
 
   private CommandLine getCommandLine() {
@@ -113,7 +136,12 @@ public final class DoctorCommand implements Callable<Integer> {
     text.append("its conditional writes passed every check.\nVersion tags are ")
         .append(requireNonNull(report.hasMd5Tags()) ? "the MD5 of the body.\n" : "opaque.\n")
         .append(formatRow("Operation", "Succeeded", "Failed", "Median ms", "Max ms"));
+    Integer endpointIndex = null;
     for (Summary row : report.operations()) {
+      if (!Objects.equals(row.endpointIndex(), endpointIndex)) {
+        endpointIndex = row.endpointIndex();
+        text.append("\n\nEndpoint at index ").append(endpointIndex);
+      }
       text.append(
           formatRow(
               row.operation(),

@@ -13,7 +13,7 @@ import dev.wayline.store.ProbeResult.Unsafe;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Accumulates the observations of concurrent trials until they determine a probe's result. */
+/** Accumulates the observations of concurrent trials until they determine an endpoint's result. */
 final class ProbeEvidence {
   enum Check {
     CREATE_RACE,

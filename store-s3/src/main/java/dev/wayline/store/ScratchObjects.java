@@ -1,6 +1,7 @@
 package dev.wayline.store;
 
 import com.google.common.collect.Iterables;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.DeleteResult;
 import dev.wayline.core.port.ObjectStore.Deleted;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Names and deletes the temporary objects of a probe or a measurement. Thread-safe. */
 final class ScratchObjects {
@@ -27,9 +29,21 @@ final class ScratchObjects {
     this.store = store;
   }
 
-  /** Sixteen consecutive values of {@code shardIndex} cover every endpoint. */
   static String getPrefix(int shardIndex) {
     return Character.forDigit(shardIndex % 16, 16) + "/probe/";
+  }
+
+  /** Returns the shard at {@code index} in a cycle over the shards of one endpoint. */
+  int selectShard(int endpointIndex, int index) {
+    int[] shardIndexes =
+        IntStream.range(0, ObjectNames.PREFIX_COUNT)
+            .filter(
+                shardIndex ->
+                    ObjectNames.getEndpointIndex(
+                            getPrefix(shardIndex).charAt(0), store.getEndpointCount())
+                        == endpointIndex)
+            .toArray();
+    return shardIndexes[index % shardIndexes.length];
   }
 
   String createName(int shardIndex) {

@@ -1,15 +1,19 @@
 package dev.wayline.store;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore.Deleted;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +24,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the latency of each kind of request that a server sends. */
+/** Measures the latency of each kind of request that a server sends, on one endpoint. */
 final class StoreMeasurement {
   /** Each worker runs every operation at least once. */
   static final int WORKER_COUNT = 4;
@@ -28,9 +32,15 @@ final class StoreMeasurement {
   private static final int OBJECTS_PER_WORKER = 16;
   private static final int SMALL_BODY_BYTES = 1 << 10;
   private static final int LARGE_BODY_BYTES = 4 << 20;
+  private static final Duration REREAD_DELAY = Duration.ofMillis(250);
 
-  /** The latencies of one operation's successful requests; null if there were none. */
+  /**
+   * The latencies of one operation's successful requests; null if there were none.
+   *
+   * @param endpointIndex null if the store has only one endpoint
+   */
   record Summary(
+      @Nullable Integer endpointIndex,
       String operation,
       int successCount,
       int failureCount,
@@ -40,6 +50,9 @@ final class StoreMeasurement {
 
   private final FutureStore store;
   private final ScratchObjects objects;
+  private final int endpointIndex;
+  private final Duration notFoundTimeout;
+  private final long startNanos = System.nanoTime();
   private final Recorder creates = new Recorder("create 1 KiB", Written.class);
   private final Recorder updates = new Recorder("compare-and-swap 1 KiB", Written.class);
   private final Recorder reads = new Recorder("read 1 KiB", Found.class);
@@ -49,7 +62,11 @@ final class StoreMeasurement {
   private final Recorder listings = new Recorder("list", Page.class);
   private final Recorder deletes = new Recorder("delete", Deleted.class);
 
-  StoreMeasurement(FutureStore store, ScratchObjects objects) {
+  /** A written object that is still missing after {@code notFoundTimeout} is a failed read. */
+  StoreMeasurement(
+      FutureStore store, ScratchObjects objects, int endpointIndex, Duration notFoundTimeout) {
+    this.endpointIndex = endpointIndex;
+    this.notFoundTimeout = notFoundTimeout;
     this.store = store;
     this.objects = objects;
   }
@@ -63,33 +80,57 @@ final class StoreMeasurement {
     }
     return Stream.of(
             creates, updates, reads, missingReads, largeCreates, largeReads, listings, deletes)
-        .map(Recorder::getSummary)
+        .map(recorder -> recorder.getSummary(store.getEndpointCount() == 1 ? null : endpointIndex))
         .toList();
   }
 
   private void runWorker(int workerIndex) {
-    String largeName = objects.createName(workerIndex);
+    int shardIndex = objects.selectShard(endpointIndex, workerIndex);
+    String largeName = objects.createName(shardIndex);
     ByteString largeBody = createRandomBody(LARGE_BODY_BYTES);
     // As a server writes chunks and items. A bucket policy may allow only conditional writes.
-    largeCreates.timeRequest(() -> store.put(largeName, largeBody, new Unconditional()));
+    PutResult largeWrite =
+        largeCreates.timeRequest(() -> store.put(largeName, largeBody, new Unconditional()));
     for (int i = 0; i < OBJECTS_PER_WORKER; i++) {
-      measureSmallObject(objects.createName(i));
+      measureSmallObject(objects.createName(objects.selectShard(endpointIndex, i)));
     }
-    largeReads.timeRequest(() -> store.get(largeName, null));
+    if (largeWrite instanceof Written) {
+      measureRead(largeReads, largeName, List.of(largeBody));
+    }
     missingReads.timeRequest(
-        () -> store.get(ScratchObjects.getPrefix(workerIndex) + "missing", null));
-    listings.timeRequest(() -> store.list(ScratchObjects.getPrefix(workerIndex), null));
+        () -> store.get(ScratchObjects.getPrefix(shardIndex) + "missing", null));
+    listings.timeRequest(() -> store.list(ScratchObjects.getPrefix(shardIndex), null));
     deletes.timeRequest(() -> store.delete(List.of(largeName)));
   }
 
   private void measureSmallObject(String name) {
-    if (creates.timeRequest(
-            () -> store.put(name, createRandomBody(SMALL_BODY_BYTES), new IfAbsent()))
+    ByteString firstBody = createRandomBody(SMALL_BODY_BYTES);
+    ByteString secondBody = createRandomBody(SMALL_BODY_BYTES);
+    if (creates.timeRequest(() -> store.put(name, firstBody, new IfAbsent()))
         instanceof Written(String tag)) {
-      updates.timeRequest(
-          () -> store.put(name, createRandomBody(SMALL_BODY_BYTES), new IfMatch(tag)));
-      reads.timeRequest(() -> store.get(name, null));
+      updates.timeRequest(() -> store.put(name, secondBody, new IfMatch(tag)));
+      measureRead(reads, name, List.of(firstBody, secondBody));
     }
+  }
+
+  /** A 404 may be stale, so the read is repeated unless another one has succeeded. */
+  private void measureRead(Recorder recorder, String name, List<ByteString> writtenBodies) {
+    Supplier<CompletableFuture<GetResult>> read =
+        () -> store.get(name, null).thenApply(result -> verifyBody(result, writtenBodies));
+    while (recorder.timeRequest(read) instanceof NotFound && !recorder.hasSuccess()) {
+      if (System.nanoTime() - startNanos > notFoundTimeout.toNanos()) {
+        recorder.recordFailure(
+            "HTTP 404 for a written object after " + notFoundTimeout.toSeconds() + " s");
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(REREAD_DELAY);
+    }
+  }
+
+  private static GetResult verifyBody(GetResult result, List<ByteString> writtenBodies) {
+    return result instanceof Found found && !writtenBodies.contains(found.body())
+        ? new Failed(false, "the body differs from every written version")
+        : result;
   }
 
   private static ByteString createRandomBody(int size) {
@@ -122,14 +163,23 @@ final class StoreMeasurement {
       if (expectedType.isInstance(result)) {
         latenciesMillis.add(latencyMillis);
       } else if (result instanceof Failed failed) {
-        failureCount++;
-        lastFailure = failed.reason();
+        recordFailure(failed.reason());
       }
     }
 
-    synchronized Summary getSummary() {
+    synchronized void recordFailure(String reason) {
+      failureCount++;
+      lastFailure = reason;
+    }
+
+    synchronized boolean hasSuccess() {
+      return !latenciesMillis.isEmpty();
+    }
+
+    synchronized Summary getSummary(@Nullable Integer endpointIndex) {
       List<Double> sorted = latenciesMillis.stream().sorted().toList();
       return new Summary(
+          endpointIndex,
           operation,
           sorted.size(),
           failureCount,

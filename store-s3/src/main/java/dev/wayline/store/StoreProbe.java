@@ -4,8 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class StoreProbe {
   private static final Logger logger = LoggerFactory.getLogger(StoreProbe.class);
 
-  /** One for each first character of a name, to spread the trials over the endpoints. */
+  /** For each endpoint, since the passes of one prove nothing about another. */
   private static final int WORKER_COUNT = 16;
 
   private static final long HEDGE_DELAY_MILLIS = 500;
@@ -36,7 +39,7 @@ public final class StoreProbe {
   private final FutureStore store;
   private final ScratchObjects objects;
   private final CompletableFuture<ProbeResult> result = new CompletableFuture<>();
-  private final ProbeEvidence evidence = new ProbeEvidence(result);
+  private final List<Safe> safeResults = new ArrayList<>();
   private final Thread thread = Thread.ofVirtual().name("store-probe").unstarted(this::runProbe);
 
   private StoreProbe(FutureStore store) {
@@ -77,9 +80,8 @@ public final class StoreProbe {
 
   private void runProbe() {
     try (ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int i = 0; i < WORKER_COUNT; i++) {
-        int shardIndex = i;
-        workers.execute(() -> repeatTrials(shardIndex));
+      for (int index = 0; index < store.getEndpointCount(); index++) {
+        probeEndpoint(index, workers);
       }
     }
     try {
@@ -97,10 +99,35 @@ public final class StoreProbe {
     }
   }
 
-  private void repeatTrials(int shardIndex) {
+  private void probeEndpoint(int endpointIndex, Executor workers) {
+    CompletableFuture<ProbeResult> endpointResult = new CompletableFuture<>();
+    var _ = endpointResult.thenAccept(outcome -> recordResult(endpointIndex, outcome));
+    // Another endpoint's failure also ends this one's trials.
+    var _ = result.whenComplete((_, _) -> endpointResult.cancel(false));
+    ProbeEvidence evidence = new ProbeEvidence(endpointResult);
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      int shardIndex = objects.selectShard(endpointIndex, index);
+      workers.execute(() -> repeatTrials(shardIndex, evidence));
+    }
+  }
+
+  private synchronized void recordResult(int endpointIndex, ProbeResult endpointResult) {
+    String suffix =
+        store.getEndpointCount() == 1 ? "" : ", on the endpoint at index " + endpointIndex;
+    switch (endpointResult) {
+      case Unsafe(String reason) -> result.complete(new Unsafe(reason + suffix));
+      case Unreachable(String reason) -> result.complete(new Unreachable(reason + suffix));
+      case Safe safe -> safeResults.add(safe);
+    }
+    if (safeResults.size() == store.getEndpointCount()) {
+      result.complete(new Safe(safeResults.stream().allMatch(Safe::hasMd5Tags)));
+    }
+  }
+
+  private void repeatTrials(int shardIndex, ProbeEvidence evidence) {
     try (ExecutorService trials = Executors.newVirtualThreadPerTaskExecutor()) {
       long backoffMillis = MIN_BACKOFF_MILLIS;
-      while (!result.isDone() && !runTrial(shardIndex, trials)) {
+      while (!evidence.isConclusive() && !runTrial(shardIndex, evidence, trials)) {
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis));
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
       }
@@ -110,7 +137,7 @@ public final class StoreProbe {
   }
 
   /** Returns whether a new trial passed within the hedge delay. A slower one keeps running. */
-  private boolean runTrial(int shardIndex, ExecutorService trials)
+  private boolean runTrial(int shardIndex, ProbeEvidence evidence, ExecutorService trials)
       throws InterruptedException, ExecutionException {
     ProbeTrial trial = new ProbeTrial(store, objects.createName(shardIndex), evidence);
     try {

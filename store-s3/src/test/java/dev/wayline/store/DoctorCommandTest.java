@@ -5,16 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import picocli.CommandLine;
 
-/** Bucket settings that only Amazon S3 has, on a mock with atomic conditional writes. */
+/** Bucket settings and broken endpoints, on a mock with atomic conditional writes. */
 @Timeout(300)
 final class DoctorCommandTest {
+  private static final String NOT_FOUND = MockServer.formatError(404, "NoSuchKey");
+  private static final Duration DENIAL_DELAY = Duration.ofMillis(300);
+
   private final Map<String, Integer> tagsByPath = new HashMap<>();
+  private final Map<String, String> bodiesByPath = new HashMap<>();
+  private UnaryOperator<String> readResponder = DoctorCommandTest::formatFound;
   private final StringWriter output = new StringWriter();
   private boolean requiresConditions;
   private String writeHeaders = "x-amz-version-id: null";
@@ -39,16 +47,71 @@ final class DoctorCommandTest {
     assertThat(output.toString()).contains("Versioning is enabled", "no Bucket Key");
   }
 
+  @Test
+  void readsThatAreAllDamagedFail() throws Exception {
+    readResponder = body -> formatFound(body.substring(1));
+    assertThat(runDoctor()).isOne();
+    assertThat(output.toString()).contains("the body differs from every written version");
+  }
+
+  @Test
+  void readsThatNeverFindAnObjectFail() throws Exception {
+    readResponder = _ -> NOT_FOUND;
+    assertThat(runDoctor()).isOne();
+    assertThat(output.toString()).contains("HTTP 404 for a written object");
+  }
+
+  @Test
+  void oneUnreachableEndpointOfFourFails() throws Exception {
+    assertThat(runDoctorWithLastEndpoint(_ -> true)).isOne();
+    assertThat(output.toString()).contains("is unreachable", "endpoint at index 3");
+  }
+
+  @Test
+  void operationThatFailsOnOneEndpointOfFourFails() throws Exception {
+    assertThat(runDoctorWithLastEndpoint(head -> head.contains("list-type=2"))).isOne();
+    assertThat(output.toString()).containsPattern("(?s)Endpoint at index 3.*list +0 +4 ");
+  }
+
   private int runDoctor() throws IOException {
-    try (MockServer server =
-        new MockServer(request -> request.sendResponse(answerRequest(request.head())))) {
-      return new CommandLine(new DoctorCommand())
-          .setOut(new PrintWriter(output))
-          .execute("--store=s3://bucket", "--store-endpoint=" + server.getUrl());
+    try (MockServer server = startServer(_ -> false)) {
+      return runDoctor(server.getUrl());
     }
   }
 
-  private synchronized String answerRequest(String head) {
+  private int runDoctor(String endpoints) {
+    return new CommandLine(new DoctorCommand(Duration.ZERO))
+        .setOut(new PrintWriter(output))
+        .execute("--store=s3://bucket", "--store-endpoint=" + endpoints);
+  }
+
+  /** The last of four endpoints denies the requests whose head matches {@code isDenied}. */
+  private int runDoctorWithLastEndpoint(Predicate<String> isDenied) throws IOException {
+    try (MockServer healthy = startServer(_ -> false);
+        MockServer last = startServer(isDenied)) {
+      return runDoctor((healthy.getUrl() + ",").repeat(3) + last.getUrl());
+    }
+  }
+
+  private MockServer startServer(Predicate<String> isDenied) throws IOException {
+    return new MockServer(
+        request -> {
+          String body = request.readBody();
+          if (isDenied.test(request.head())) {
+            // The other endpoints have their results first.
+            Thread.sleep(DENIAL_DELAY);
+            request.writeText(MockServer.formatError(403, "AccessDenied"));
+          } else {
+            request.writeText(answerRequest(request.head(), body));
+          }
+        });
+  }
+
+  private static String formatFound(String body) {
+    return MockServer.formatResponse(200, body, "ETag: 1");
+  }
+
+  private synchronized String answerRequest(String head, String body) {
     if (head.startsWith("POST")) {
       return MockServer.formatResponse(200, "<DeleteResult/>");
     }
@@ -56,10 +119,11 @@ final class DoctorCommandTest {
       return MockServer.formatResponse(
           200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>");
     }
+    String path = head.substring(head.indexOf(' '), head.indexOf('\r'));
     if (head.startsWith("GET")) {
-      return MockServer.formatError(404, "NoSuchKey");
+      String storedBody = bodiesByPath.get(path);
+      return storedBody == null ? NOT_FOUND : readResponder.apply(storedBody);
     }
-    String path = head.substring(0, head.indexOf('\r'));
     int tag = tagsByPath.getOrDefault(path, 0);
     boolean isConditional = head.contains("\nif-");
     if (!isConditional && requiresConditions) {
@@ -69,6 +133,7 @@ final class DoctorCommandTest {
       return MockServer.formatResponse(412, "");
     }
     tagsByPath.put(path, tag + 1);
+    bodiesByPath.put(path, body);
     return MockServer.formatResponse(200, "", "ETag: " + (tag + 1), writeHeaders);
   }
 }
