@@ -9,3 +9,5 @@ Renewal is a Python thread. Only another process can renew meanwhile, as the bac
 Starting that process for every lease was designed and not built, because it would break programs that work today. A parent that calls
 `os.wait` until it has no children would wait for ever, and in an embedded interpreter, such as uWSGI's, `sys.executable` need not be
 Python. An `SSLContext` cannot be passed to a process at all. Choose a TTL above the longest call that holds the GIL, or use `run_worker`.
+
+Expected failure: `test_plain_lease_is_renewed_while_its_holder_has_the_gil`.

@@ -209,3 +209,27 @@ def test_fork_waits_while_the_backup_process_starts(fake_client, monkeypatch):
     with fake_client._backup.reserve_slot():
         forker.join()
     assert events == ["started", "forked"]
+
+
+STALLING_HOLDER = """
+import ctypes, wayline
+
+with wayline.Client().lease("key", ttl=1):
+    ctypes.PyDLL(None).write(1, b"stalled\\n", 8)
+    ctypes.PyDLL(None).getchar()
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="only run_worker renews while the GIL is held"
+)
+def test_plain_lease_is_renewed_while_its_holder_has_the_gil(fake):
+    renewals = threading.Semaphore(0)
+    fake.set_replies("acquire", {"token": "7", "valid_for_ms": 1000})
+    fake.set_replies("renew", lambda: renewals.release() or {"valid_for_ms": 1000})
+    with start_program(fake, STALLING_HOLDER) as holder:
+        assert holder.stdout.readline() == b"stalled\n"
+        # On a busy machine, some renewals can precede the stall.
+        for _ in range(len(fake.requests["renew"]) + 3):
+            if not renewals.acquire(timeout=1.5):
+                raise TimeoutError("the lease was not renewed")

@@ -209,3 +209,17 @@ def test_task_of_a_closed_event_loop_is_refunded(fake):
         loop.run_forever()
         loop.close()
         wait_for_refund(fake, "r1")
+
+
+@pytest.mark.xfail(strict=True, reason="a blocked handler may rely on its lease until it expires")
+def test_handler_that_blocks_on_a_thread_is_refunded_after_its_grace_period(fake, queue):
+    stop, is_refunded, results = threading.Event(), threading.Event(), []
+    fake.set_replies("dequeue", {"messages": [{**DELIVERY, "valid_for_ms": 900_000}]}, {})
+    fake.set_replies("nack", lambda: is_refunded.set() or {})
+
+    def block_thread(task):
+        stop.set()
+        results.append(is_refunded.wait(1.5))
+
+    queue.run_worker(block_thread, stop=stop, concurrency=2, grace_period=0.1)
+    assert results == [True]

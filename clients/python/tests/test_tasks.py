@@ -57,8 +57,14 @@ def test_delivery_that_ended_in_transit_is_not_returned(fake, queue):
 
 
 def test_lost_task_is_neither_completed_nor_nacked(fake, queue):
-    fake.set_replies("extend", {"results": [{"error": create_failure("FENCED").body}]})
-    with pytest.raises(wayline.LeaseLostError), queue.receive_task(visibility=900) as task:
+    is_received, refusal = (
+        threading.Event(),
+        {"results": [{"error": create_failure("FENCED").body}]},
+    )
+    fake.set_replies("extend", lambda: is_received.wait(60) and refusal)
+    task = queue.receive_task(visibility=900)
+    is_received.set()
+    with pytest.raises(wayline.LeaseLostError), task:
         task.wait_for_loss(30)
     assert set(fake.requests) == {"time", "dequeue", "extend"}
 
@@ -283,6 +289,7 @@ def loop_forever():
 @pytest.mark.parametrize(("hang", "concurrency"), [(threading.Event().wait, 1), (loop_forever, 2)])
 def test_task_timeout_ends_the_handler_and_fails_the_attempt(fake, queue, hang, concurrency):
     stop = threading.Event()
+    fake.set_replies("dequeue", {"messages": [DELIVERY]}, {})  # A second task would be refunded.
     queue.run_worker(
         lambda task: stop.set() or hang(), stop=stop, task_timeout=0.2, concurrency=concurrency
     )

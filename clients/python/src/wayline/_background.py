@@ -13,9 +13,12 @@ REFUND_TIMEOUT = 3.0
 _T = TypeVar("_T")
 
 
-def start_thread(function: Callable[[], _T]) -> Future[_T]:
-    """Uses no pool, because long polls would fill one and delay the completions behind them."""
-    result: Future[_T] = Future()
+def start_thread(function: Callable[[], _T], result: Future[_T] | None = None) -> Future[_T]:
+    """Uses no pool, because long polls would fill one and delay the completions behind them.
+
+    A caller that can be interrupted during the thread's start passes its own `result`.
+    """
+    result = result or Future()
     result.set_running_or_notify_cancel()
 
     def run_function() -> None:

@@ -114,8 +114,9 @@ class Worker:
             if task := poll.result():
                 task._refund_attempt(None)
 
-        poll = start_thread(run_poll)
+        poll: Future[Task | None] = Future()
         try:
+            start_thread(run_poll, poll)
             while not has_ended and self.group.is_active():
                 notifier.wait_for(lambda: has_ended, _STOP_POLL_INTERVAL)
             if notifier.wait_for(lambda: has_ended, _POLL_DURATION - _STOP_POLL_INTERVAL):
