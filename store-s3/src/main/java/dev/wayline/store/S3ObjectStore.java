@@ -90,6 +90,9 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private static GetResult decodeGetResponse(S3Response response, @Nullable Range range) {
+    if (response.status() == 416 && range != null) {
+      return Found.EMPTY_RANGE;
+    }
     if (response.status() != 200 && response.status() != 206) {
       return response.isNoSuchKey() ? new NotFound() : response.toFailure();
     }

@@ -128,6 +128,13 @@ final class ResponseMappingTest {
   }
 
   @Test
+  void rangeAfterTheEndOfAnObjectHasNoBytes() throws Exception {
+    String refusal = formatResponse(416, "<Error><Code>InvalidRange</Code></Error>");
+    assertThat(getObject(new Range(2, 2), refusal)).isEqualTo(Found.EMPTY_RANGE);
+    assertThat(getObject(null, refusal)).isInstanceOf(Failed.class);
+  }
+
+  @Test
   void rejectsBytesOfAnotherRange() throws Exception {
     String partial = formatResponse(206, "cd", "ETag: tag", "Content-Range: bytes 2-3/9");
     assertThat(getObject(new Range(2, 2), partial)).isEqualTo(new Found(copyFromUtf8("cd"), "tag"));

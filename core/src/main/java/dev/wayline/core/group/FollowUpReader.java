@@ -1,6 +1,7 @@
 package dev.wayline.core.group;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.runtime.Root;
@@ -31,7 +32,7 @@ final class FollowUpReader {
 
   /** Returns false if the pool is full. One payload may exceed it, so a large one cannot starve. */
   boolean tryReadFollowUps(
-      Payload payload, long sourceHash, Consumer<ByteString> onData, Runnable onFailure) {
+      Payload payload, long sourceHash, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
     MemoryPool.Reservation reservation =
         root.getStorage().stateMemory().getFollowUpPool().openReservation();
     if (payload.getLength() > MAX_UNRESERVED_BYTES) {
@@ -48,9 +49,9 @@ final class FollowUpReader {
             releaseAfterRelay(reservation, sourceHash, RESERVATION_TIMEOUT_MILLIS);
           }
         },
-        _ -> {
+        failure -> {
           reservation.releaseAll();
-          root.getScope().runTask(onFailure);
+          root.getScope().runTask(() -> onFailure.accept(failure));
         });
     return true;
   }

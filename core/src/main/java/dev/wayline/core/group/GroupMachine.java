@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Pipeline;
@@ -230,7 +232,12 @@ final class GroupMachine {
               endGroup(followUps);
               finishRound(calls);
             },
-            () -> repeatRoundLater(calls));
+            failure -> {
+              if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
+                failReads(calls, failure);
+              }
+              repeatRoundLater(calls);
+            });
     if (isAdmitted) {
       return;
     }
@@ -247,6 +254,14 @@ final class GroupMachine {
                 finishRound(calls);
               }
             });
+  }
+
+  /** A close has been applied, so only a read can report why the group does not finish. */
+  private void failReads(Deque<Call> calls, Failure failure) {
+    Reply reply = Reply.newBuilder().setFailure(failure).build();
+    Predicate<Call> isRead = call -> call.getCommand().hasGetGroup();
+    calls.stream().filter(isRead).forEach(call -> root.confirmReply(call, reply));
+    calls.removeIf(isRead);
   }
 
   /** A cancel can arrive during the last round or the read, so the present row decides. */

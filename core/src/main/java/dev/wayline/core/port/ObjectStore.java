@@ -54,7 +54,10 @@ public interface ObjectStore {
   /** The result of {@link #get}. */
   sealed interface GetResult {}
 
-  record Found(ByteString body, String tag) implements GetResult {}
+  record Found(ByteString body, String tag) implements GetResult {
+    /** The result for a range that starts after the end of the object. */
+    public static final Found EMPTY_RANGE = new Found(ByteString.EMPTY, "");
+  }
 
   record NotFound() implements GetResult {}
 

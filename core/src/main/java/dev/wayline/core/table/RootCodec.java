@@ -9,8 +9,12 @@ import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Lease;
+import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.proto.StateValue;
 import dev.wayline.core.proto.StoredTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class RootCodec {
   private static final Payload DAMAGED = Payload.newBuilder().setIsDamaged(true).build();
 
+  private static final int[] VALUE_PATH = {Payload.DATA_FIELD_NUMBER};
+  private static final int[] STAGED_VALUE_PATH = {
+    KeyState.LEASE_FIELD_NUMBER, Lease.STAGED_VALUES_FIELD_NUMBER, NewState.DATA_FIELD_NUMBER
+  };
+
   private RootCodec() {}
 
   public static ByteString encodeRoot(RootVersion.Builder version) {
@@ -39,7 +48,7 @@ public final class RootCodec {
         Envelope.Kind.ROOT,
         List.of(),
         version.setMetadataCrc32C(0).build(),
-        RootCodec::storeChecksum);
+        body -> storeChecksum(body, version.getFeatureLevel()));
   }
 
   /**
@@ -55,7 +64,8 @@ public final class RootCodec {
           Envelope.parseKnownFields(body.substring(Envelope.HEADER_BYTES), RootVersion.parser())
               .toBuilder();
       if (!version.hasMetadataCrc32C()
-          || version.getMetadataCrc32C() != computeChecksum(body.toByteArray())) {
+          || version.getMetadataCrc32C()
+              != computeChecksum(body.toByteArray(), version.getFeatureLevel())) {
         return null;
       }
       markDamagedValues(version.getResidentBuilder());
@@ -66,22 +76,27 @@ public final class RootCodec {
     }
   }
 
-  private static void storeChecksum(byte[] body) {
+  private static void storeChecksum(byte[] body, int featureLevel) {
     try {
       ByteBuffer.wrap(body)
           .order(ByteOrder.LITTLE_ENDIAN)
-          .putInt(body.length - Integer.BYTES, computeChecksum(body));
+          .putInt(body.length - Integer.BYTES, computeChecksum(body, featureLevel));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   /** Runs for each commit, so it finds the values without decoding the rows. */
-  private static int computeChecksum(byte[] body) throws IOException {
+  private static int computeChecksum(byte[] body, int featureLevel) throws IOException {
     CRC32C checksum = new CRC32C();
-    int offset = Envelope.HEADER_BYTES;
+    ByteBuffer remainder = ByteBuffer.wrap(body).position(Envelope.HEADER_BYTES);
     CodedInputStream input = CodedInputStream.newInstance(body);
-    input.skipRawBytes(offset);
+    input.skipRawBytes(Envelope.HEADER_BYTES);
+    Runnable omitValue =
+        () -> {
+          checksum.update(remainder.limit(input.getTotalBytesRead()));
+          remainder.limit(body.length).position(getLimitOffset(input));
+        };
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       int fieldNumber = WireFormat.getTagFieldNumber(tag);
       if (fieldNumber != RootVersion.RESIDENT_FIELD_NUMBER
@@ -93,52 +108,92 @@ public final class RootCodec {
       int treeEnd = getLimitOffset(input);
       while (Row.tryEnterMessage(input, StoredTree.ROWS_FIELD_NUMBER)) {
         int rowEnd = getLimitOffset(input);
-        if (tryEnterValue(input)) {
-          checksum.update(body, offset, input.getTotalBytesRead() - offset);
-          offset = getLimitOffset(input);
+        if (tryEnterKeyEntry(input)) {
+          visitValues(input, featureLevel >= FeatureLevel.RELEASE_0_4, omitValue);
         }
         input.popLimit(treeEnd);
         input.skipRawBytes(rowEnd - input.getTotalBytesRead());
       }
       input.popLimit(rootLimit);
     }
-    checksum.update(body, offset, Math.max(0, body.length - Integer.BYTES - offset));
+    checksum.update(remainder.limit(Math.max(remainder.position(), body.length - Integer.BYTES)));
     return (int) checksum.getValue();
   }
 
-  /** Moves from the start of a row to its inline value, if it is a key's row and has one. */
-  private static boolean tryEnterValue(CodedInputStream input) throws IOException {
+  /** Moves from the start of a row to its entry, if it is a key's row. */
+  private static boolean tryEnterKeyEntry(CodedInputStream input) throws IOException {
     int keyBytes = Chars.fromBytes(input.readRawByte(), input.readRawByte());
     if (input.readRawByte() != RowKind.KEY.code) {
       return false;
     }
     input.skipRawBytes(keyBytes - 1);
-    return Row.tryEnterMessage(input, Entry.PAYLOAD_FIELD_NUMBER)
-        && Row.tryEnterMessage(input, Payload.DATA_FIELD_NUMBER);
+    return true;
+  }
+
+  /** Runs {@code onValue} with {@code input} limited to each inline value of a key's entry. */
+  private static void visitValues(CodedInputStream input, boolean includesStaged, Runnable onValue)
+      throws IOException {
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      int fieldNumber = WireFormat.getTagFieldNumber(tag);
+      if (fieldNumber == Entry.PAYLOAD_FIELD_NUMBER) {
+        visitFields(input, VALUE_PATH, 0, onValue);
+      } else if (fieldNumber == Entry.KEY_FIELD_NUMBER && includesStaged) {
+        visitFields(input, STAGED_VALUE_PATH, 0, onValue);
+      } else {
+        var _ = input.skipField(tag);
+      }
+    }
+  }
+
+  /** Enters the field whose tag was just read, and follows {@code path} from {@code depth} on. */
+  private static void visitFields(CodedInputStream input, int[] path, int depth, Runnable onValue)
+      throws IOException {
+    int outerLimit = input.pushLimit(input.readRawVarint32());
+    if (depth == path.length) {
+      onValue.run();
+      input.skipRawBytes(input.getBytesUntilLimit());
+    }
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      if (WireFormat.getTagFieldNumber(tag) == path[depth]) {
+        visitFields(input, path, depth + 1, onValue);
+      } else {
+        var _ = input.skipField(tag);
+      }
+    }
+    input.popLimit(outerLimit);
   }
 
   private static int getLimitOffset(CodedInputStream input) {
     return input.getTotalBytesRead() + input.getBytesUntilLimit();
   }
 
+  /** A damaged staged value is dropped, so a completion that names it is refused. */
   private static void markDamagedValues(StoredTree.Builder tree) {
     for (int index = 0; index < tree.getRowsCount(); index++) {
       ByteString encoded = tree.getRows(index);
       Entry entry = new Row(encoded).getEntry();
-      if (hasDamagedValue(entry)) {
+      Entry.Builder salvaged = entry.toBuilder();
+      if (entry.hasKey() && isDamaged(entry.getPayload().getData(), entry.getKey().getValue())) {
+        salvaged.setPayload(DAMAGED);
+      }
+      List<NewState> stagedValues = entry.getKey().getLease().getStagedValuesList();
+      for (int stagedIndex = stagedValues.size() - 1; stagedIndex >= 0; stagedIndex--) {
+        NewState staged = stagedValues.get(stagedIndex);
+        if (isDamaged(staged.getData(), staged.getValue())) {
+          salvaged.getKeyBuilder().getLeaseBuilder().removeStagedValues(stagedIndex);
+        }
+      }
+      if (!salvaged.build().equals(entry)) {
         ByteString key = encoded.substring(0, Row.getKeyEnd(encoded.toByteArray(), 0));
-        tree.setRows(
-            index, key.concat(entry.toBuilder().setPayload(DAMAGED).build().toByteString()));
+        tree.setRows(index, key.concat(salvaged.build().toByteString()));
       }
     }
   }
 
-  private static boolean hasDamagedValue(Entry entry) {
-    byte[] data = entry.getPayload().getData().toByteArray();
-    return entry.hasKey()
-        && data.length > 0
+  private static boolean isDamaged(ByteString data, StateValue value) {
+    return !data.isEmpty()
         && !Arrays.equals(
-            Hashing.sha256().hashBytes(data).asBytes(),
-            entry.getKey().getValue().getSha256().toByteArray());
+            Hashing.sha256().hashBytes(data.toByteArray()).asBytes(),
+            value.getSha256().toByteArray());
   }
 }

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies the indexes and blocks of one root. Readers of one range share a request. */
@@ -73,7 +74,13 @@ final class SegmentFetcher {
             ObjectNames.getDataName(root, miss.segment.getIndex().getObject()),
             range,
             range.length(),
-            data -> decodeParts(miss.segment, miss.index, range, data),
+            data ->
+                decodeParts(
+                    miss.segment,
+                    miss.index,
+                    range,
+                    data,
+                    block -> miss.index != null && block == miss.block),
             parts -> {
               readersByAddress.remove(address);
               parts.indexes.forEach(cache.indexes::put);
@@ -102,9 +109,16 @@ final class SegmentFetcher {
     return new Range(offset, index.getOffset(end) - offset);
   }
 
-  /** Decodes the blocks in {@code range}, and the index at its end unless that is known. */
+  /**
+   * Decodes the blocks in {@code range}, and the index at its end unless that is known. A damaged
+   * block is omitted unless it {@code isRequired}, so that reading ahead fails no other block.
+   */
   static Parts decodeParts(
-      SegmentRef segment, @Nullable BlockIndex knownIndex, Range range, ByteString data)
+      SegmentRef segment,
+      @Nullable BlockIndex knownIndex,
+      Range range,
+      ByteString data,
+      IntPredicate isRequired)
       throws CorruptObjectException {
     if (data.size() != range.length()) {
       throw new CorruptObjectException(
@@ -125,8 +139,14 @@ final class SegmentFetcher {
       int end = index.getOffset(block + 1);
       if (offset >= start && end <= start + data.size()) {
         ByteString encoded = data.substring(offset - start, end - start);
-        Payloads.verifyChecksum(encoded, index.getChecksum(block), offset);
-        parts.blocks.put(Address.of(segment, offset), new Block(encoded.toByteArray()));
+        try {
+          Payloads.verifyChecksum(encoded, index.getChecksum(block), offset);
+          parts.blocks.put(Address.of(segment, offset), new Block(encoded.toByteArray()));
+        } catch (CorruptObjectException e) {
+          if (isRequired.test(block)) {
+            throw e;
+          }
+        }
       }
     }
     return parts;

@@ -69,7 +69,10 @@ public final class StoredRows {
   /** Returns the sorted rows of a segment that lies within {@code range}. */
   static List<Row> decodeSegment(SegmentRef segment, Range range, ByteString data)
       throws CorruptObjectException {
-    return SegmentFetcher.decodeParts(segment, null, range, data).blocks().values().stream()
+    return SegmentFetcher.decodeParts(segment, null, range, data, _ -> true)
+        .blocks()
+        .values()
+        .stream()
         .flatMap(block -> IntStream.range(0, block.getRowCount()).mapToObj(block::getRow))
         .sorted(Comparator.comparing(Row::getKey))
         .toList();

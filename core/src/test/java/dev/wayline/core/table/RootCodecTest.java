@@ -12,6 +12,7 @@ import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class RootCodecTest {
@@ -36,6 +37,37 @@ class RootCodecTest {
           .as("bit %d", bitIndex)
           .isEqualTo(isInHeld || isInFree ? createRoot(isInHeld, isInFree).build() : null);
     }
+  }
+
+  /**
+   * Release 0.3.0 counts a staged value as metadata, and must find the checksum that it expects.
+   */
+  @Test
+  void keepsTheChecksumOfFeatureLevel2() throws CorruptObjectException {
+    RootVersion.Builder root = createRoot(false, false).setFeatureLevel(FeatureLevel.RELEASE_0_3);
+    Entry.Builder entry = Entry.newBuilder();
+    entry
+        .getKeyBuilder()
+        .getLeaseBuilder()
+        .addStagedValuesBuilder()
+        .setData(ByteString.copyFromUtf8("staged"));
+    root.getResidentBuilder()
+        .addRows(
+            ByteString.copyFrom(new byte[] {0, 1, RowKind.KEY.code})
+                .concat(entry.build().toByteString()));
+    byte[] body = RootCodec.encodeRoot(root).toByteArray();
+
+    CRC32C expected = new CRC32C();
+    for (int offset = Envelope.HEADER_BYTES; offset < body.length - Integer.BYTES; offset++) {
+      if (!isInValue(body, offset, HELD_VALUE) && !isInValue(body, offset, FREE_VALUE)) {
+        expected.update(body[offset]);
+      }
+    }
+    assertThat(
+            Envelope.decodeObject(
+                    ByteString.copyFrom(body), Envelope.Kind.ROOT, RootVersion.parser())
+                .getMetadataCrc32C())
+        .isEqualTo((int) expected.getValue());
   }
 
   @Test

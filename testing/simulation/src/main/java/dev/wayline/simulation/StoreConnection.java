@@ -59,6 +59,7 @@ final class StoreConnection implements ObjectStore {
               case StoreReply.Found found ->
                   new Found(UnsafeByteOperations.unsafeWrap(found.readBytes()), found.tag());
               case StoreReply.Failure.NOT_FOUND -> new NotFound();
+              case StoreReply.Failure.INVALID_RANGE -> Found.EMPTY_RANGE;
               default -> toFailed(reply);
             },
         callback);

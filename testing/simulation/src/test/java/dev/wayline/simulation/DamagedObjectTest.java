@@ -1,0 +1,157 @@
+package dev.wayline.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Strings;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.CancelGroupRequest;
+import dev.wayline.api.v1.CloseGroupRequest;
+import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.FollowUp;
+import dev.wayline.api.v1.GetGroupRequest;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.ListMessagesRequest;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Damage in the store is reported, and affects only the data that it has hit. */
+final class DamagedObjectTest {
+  private static final String MARKER = "MARKER";
+
+  @Test
+  void damagedBlockLeavesTheSegmentsOtherKeysUsable() {
+    ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+    RootId shard = RootId.forShard(0);
+    List<String> keys =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "key" + index)
+            .filter(key -> RootId.forKey(script.cluster.getFormat(), key).equals(shard))
+            .limit(1_500)
+            .toList();
+    script.acquireKeys(keys);
+    for (String key : keys) {
+      ByteString value = createValue(key.equals(keys.getFirst()) ? MARKER : "", 100);
+      var write = PutStateRequest.newBuilder().setKey(key).setToken(1).setRelease(true);
+      var _ = script.sendUnrecorded(Request.newBuilder().setPutState(write.setData(value)));
+    }
+    script.scheduler.runForMillis(10_000);
+
+    damageObjects(script, (object, offset) -> flipBit(script, object, offset));
+
+    List<FailureCode> failures =
+        keys.stream()
+            .map(key -> GetStateRequest.newBuilder().setKey(key))
+            .map(read -> script.sendUnrecorded(Request.newBuilder().setGetState(read)))
+            .filter(Response::hasFailure)
+            .map(response -> response.getFailure().getCode())
+            .toList();
+    // A block of 32 KiB has fewer than 250 of these keys.
+    assertThat(failures).hasSizeBetween(1, 250).containsOnly(FailureCode.DATA_CORRUPTED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedStagedValueLeavesItsKeyUsable(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.acquireKeys(List.of("key"));
+    var write = PutStateRequest.newBuilder().setKey("key").setToken(1);
+    ByteString published = createValue("published", 2_000);
+    var _ = script.sendUnrecorded(Request.newBuilder().setPutState(write.setData(published)));
+    write.setStage(true).setData(createValue(MARKER, 2_000));
+    var _ = script.sendUnrecorded(Request.newBuilder().setPutState(write));
+
+    damageObjects(script, (object, offset) -> flipBit(script, object, offset));
+
+    var read = Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey("key"));
+    assertThat(script.sendUnrecorded(read).getGetState().getData()).isEqualTo(published);
+    var acquire = Request.newBuilder().setAcquire(AcquireRequest.newBuilder().setKey("key"));
+    assertThat(script.sendUnrecorded(acquire).getFailure().getCode())
+        .isEqualTo(FailureCode.LEASE_HELD);
+  }
+
+  @Test
+  void truncatedItemIsListedWithItsError() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    NewMessage message = NewMessage.newBuilder().setBody(createValue(MARKER, 100_000)).build();
+    script.createEnqueue(ScriptedCluster.QUEUE, List.of(message)).awaitSuccess();
+    script.enqueueMessage("");
+
+    damageObjects(script, (object, _) -> replaceObject(script, object, new byte[0]));
+
+    var listing =
+        ListMessagesRequest.newBuilder().setQueue(ScriptedCluster.QUEUE).setState("ready");
+    Response response = script.sendUnrecorded(Request.newBuilder().setListMessages(listing));
+    assertThat(response.getListMessages().getMessagesCount()).as("%s", response).isEqualTo(2);
+    assertThat(response.toString()).contains("cannot be used");
+  }
+
+  @Test
+  void groupWithDamagedFollowUpsReportsThemAndCanBeCancelled() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    var followUp = FollowUp.newBuilder().setQueue("next").setBody(createValue(MARKER, 600_000));
+    var create = CreateGroupRequest.newBuilder().setGroup("group").addFollowUps(followUp);
+    var read = Request.newBuilder().setGetGroup(GetGroupRequest.newBuilder().setGroup("group"));
+    var _ = script.sendUnrecorded(Request.newBuilder().setCreateGroup(create));
+    script.scheduler.runForMillis(2_000);
+    var _ = script.sendUnrecorded(read);
+
+    damageObjects(script, (object, offset) -> flipBit(script, object, offset));
+
+    var close = CloseGroupRequest.newBuilder().setGroup("group");
+    assertThat(script.sendUnrecorded(Request.newBuilder().setCloseGroup(close)).hasFailure())
+        .isFalse();
+    assertThat(script.sendUnrecorded(read).getFailure().getCode())
+        .isEqualTo(FailureCode.DATA_CORRUPTED);
+    var cancel = CancelGroupRequest.newBuilder().setGroup("group");
+    var _ = script.sendUnrecorded(Request.newBuilder().setCancelGroup(cancel));
+    assertThat(script.sendUnrecorded(read).getGetGroup().getState()).isEqualTo("cancelled");
+  }
+
+  /** Restarts the servers, and passes each object that has the marker, and the marker's offset. */
+  private static void damageObjects(ScriptedCluster script, ObjIntConsumer<ObjectSummary> damage) {
+    FaultInjector.expectCorruptionReports(script.scheduler);
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(5_000);
+    int damagedCount = 0;
+    for (ObjectSummary object : script.cluster.getStore().listObjects("")) {
+      byte[] body = script.cluster.getStore().readObject(object.name());
+      int offset = Bytes.indexOf(body, MARKER.getBytes(UTF_8));
+      if (offset >= 0) {
+        damage.accept(object, offset);
+        damagedCount++;
+      }
+    }
+    assertThat(damagedCount).isPositive();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+  }
+
+  private static void flipBit(ScriptedCluster script, ObjectSummary object, int offset) {
+    script.cluster.getStore().corruptObject(object.name(), offset);
+  }
+
+  private static void replaceObject(ScriptedCluster script, ObjectSummary object, byte[] body) {
+    var summary = new ObjectSummary(object.name(), body.length, object.tag(), 0);
+    script.cluster.getStore().restoreObject(summary, Body.of(body), 0);
+  }
+
+  private static ByteString createValue(String prefix, int size) {
+    return ByteString.copyFromUtf8(Strings.padEnd(prefix, size, ' '));
+  }
+}
