@@ -44,6 +44,8 @@ final class BlockedTasks {
   private static final int MAX_COUNTED_KEY_COUNT = 16;
   private static final int LANE_MEMORY_BYTES = 1500;
   private static final long RETRY_MILLIS = 1000;
+  private static final long MAX_CHECK_WAIT_MILLIS = 2000;
+  private static final long CHECK_POLL_MILLIS = 20;
 
   private final Partition partition;
   private final KeyClient keys;
@@ -55,6 +57,9 @@ final class BlockedTasks {
 
   /** The watched keys whose owners have not yet said whether they are held. */
   private final Set<String> uncheckedKeys = new HashSet<>();
+
+  /** The watched keys whose last query has failed. */
+  private final Set<String> unreachableKeys = new HashSet<>();
 
   private final SequencedSet<String> wokenKeys = new LinkedHashSet<>();
   private final Set<String> changedKeys = new LinkedHashSet<>();
@@ -200,8 +205,29 @@ final class BlockedTasks {
     return cursors.containsKey(key) && row.getKey().startsWith(getLanePrefix(key)) ? key : null;
   }
 
-  boolean isWoken(String key) {
-    return wokenKeys.contains(key);
+  /** Returns whether the tasks of {@code key} may be ready, or else whether they may be blocked. */
+  boolean mayBeInState(String key, boolean isReady) {
+    return wokenKeys.contains(key) == isReady
+        || uncheckedKeys.contains(key)
+        || unreachableKeys.contains(key);
+  }
+
+  boolean mayHaveReadyTasks() {
+    return wokenKeys.size() + uncheckedKeys.size() + unreachableKeys.size() > 0;
+  }
+
+  /** Runs {@code action} once every key's owner has been asked, or that has taken too long. */
+  void awaitChecks(Runnable action) {
+    awaitChecks(MAX_CHECK_WAIT_MILLIS, action);
+  }
+
+  private void awaitChecks(long remainingMillis, Runnable action) {
+    if (uncheckedKeys.isEmpty() || remainingMillis <= 0) {
+      action.run();
+    } else {
+      partition.scope.scheduleTask(
+          CHECK_POLL_MILLIS, () -> awaitChecks(remainingMillis - CHECK_POLL_MILLIS, action));
+    }
   }
 
   /** Replaces {@code row}, at any position of the lane of {@code key}, with what remains of it. */
@@ -274,6 +300,7 @@ final class BlockedTasks {
     requireNonNull(cursors.remove(key)).close();
     cancelWatch(key);
     uncheckedKeys.remove(key);
+    unreachableKeys.remove(key);
     partition.root.getMemory().addBytes(-LANE_MEMORY_BYTES);
     wokenKeys.remove(key);
     changedKeys.add(key);
@@ -298,7 +325,11 @@ final class BlockedTasks {
   private void onWatchEnded(String key, Reply reply) {
     watches.remove(key);
     uncheckedKeys.remove(key);
-    if (reply.getLease().getHeld() || Failures.isRetryable(reply.getFailure().getCode())) {
+    unreachableKeys.remove(key);
+    if (Failures.isRetryable(reply.getFailure().getCode())) {
+      unreachableKeys.add(key);
+      watchKey(key, 0);
+    } else if (reply.getLease().getHeld()) {
       watchKey(key, Limits.MAX_WAIT_MILLIS);
     } else {
       wakeKey(key);

@@ -132,7 +132,7 @@ final class PartitionListing {
                     .listRanges(filter.getState(), startWallMillis, 0, lastSequence));
     if (filter.getState() == MessageFilter.State.BLOCKED
         || (filter.getState() == MessageFilter.State.READY
-            && backlog.blocked.getWokenKeyCount() > 0)) {
+            && backlog.blocked.mayHaveReadyTasks())) {
       ranges.addAll(backlog.blocked.listRanges());
     }
     return ranges;
@@ -162,7 +162,7 @@ final class PartitionListing {
     for (Row row : rows) {
       String key = backlog.blocked.findKey(row);
       if (key != null
-          && backlog.blocked.isWoken(key) != (filter.getState() == MessageFilter.State.READY)) {
+          && !backlog.blocked.mayBeInState(key, filter.getState() == MessageFilter.State.READY)) {
         next = Comparators.max(next, backlog.blocked.getLanePrefix(key).getPrefixEnd());
       } else if (!tryAddRow(row.getKey(), row.getEntry())) {
         finishStep();

@@ -321,25 +321,30 @@ final class PartitionMachine {
     if (call.getCommand().getGetCounts().getIsEstimate()) {
       consumers.reportAvailableCount(call);
     } else {
-      GetQueueResponse counts = countMessages();
-      root.confirmReply(
-          call,
-          Reply.newBuilder()
-              .setCounts(counts)
-              .setReadyMoves(partition.state.getReadyMoves())
-              .setDelayedMoves(partition.state.getDelayedMoves())
-              .setOutcome(
-                  Outcome.newBuilder()
-                      .setSpan(
-                          Math.max(getQueue().getSpan(), isMovingMessages() ? getMoveSpan() : 0)))
-              .build());
+      backlog.blocked.awaitChecks(() -> confirmCounts(call));
     }
+  }
+
+  private void confirmCounts(Call call) {
+    GetQueueResponse counts = countMessages();
+    root.confirmReply(
+        call,
+        Reply.newBuilder()
+            .setCounts(counts)
+            .setReadyMoves(partition.state.getReadyMoves())
+            .setDelayedMoves(partition.state.getDelayedMoves())
+            .setOutcome(
+                Outcome.newBuilder()
+                    .setSpan(
+                        Math.max(getQueue().getSpan(), isMovingMessages() ? getMoveSpan() : 0)))
+            .build());
   }
 
   private void listMessages(Call call) {
     enqueuer.appender.closeRun();
     listingCalls.add(call);
-    new PartitionListing(partition, backlog, call, page -> sendPage(call, page)).start();
+    backlog.blocked.awaitChecks(
+        () -> new PartitionListing(partition, backlog, call, page -> sendPage(call, page)).start());
   }
 
   /** A listing may pass this partition only once the messages that have left it have arrived. */

@@ -21,10 +21,17 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.QueueEntry;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +65,35 @@ final class MessageListingTest {
         .extracting(ListedMessage::getKey, ListedMessage::getAttempt, ListedMessage::getLastError)
         .containsExactly("failing", 1, "division by zero");
     assertThat(listMessages("delayed").getFirst().getDelayMs()).isPositive();
+  }
+
+  @Test
+  void tasksOfReleasedKeysAreReadyInTheFirstListingAfterARestart() {
+    List<String> keys = IntStream.range(0, 20).mapToObj(index -> "key" + index).toList();
+    script.acquireKeys(keys);
+    List<String> ids = enqueueMessages(createMessages(keys.size(), "key"));
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(100).setWaitMs(0)))
+        .isEmpty();
+    keys.forEach(key -> script.createRelease(key, 1).awaitSuccess());
+    script.scheduler.runForMillis(1_000);
+    script.cluster.killAllServers();
+    Format format = script.cluster.getFormat();
+    // Neither a pending nor a failed query of a key may hide its task.
+    Set<String> stalledRoots = new HashSet<>();
+    keys.forEach(key -> stalledRoots.add(ObjectNames.getRootName(RootId.forKey(format, key))));
+    stalledRoots.remove(
+        ObjectNames.getRootName(
+            QueueRoutes.of(format, QueueEntry.newBuilder().setName(QUEUE).build()).getRoot(0)));
+    script.cluster.startAllServers();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> !stalledRoots.contains(request.names().getFirst()));
+
+    assertThat(listIds("ready")).hasSameElementsAs(ids);
+    script.scheduler.runForMillis(20_000);
+    assertThat(listIds("ready")).hasSameElementsAs(ids);
+    stalledRoots.clear();
+    script.scheduler.runForMillis(20_000);
+    assertThat(listIds("blocked")).isEmpty();
   }
 
   /** A page can take 9 MB once decoded, and each of the three servers has a heap of 1 GiB. */
