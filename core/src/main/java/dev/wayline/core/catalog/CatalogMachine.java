@@ -3,6 +3,7 @@ package dev.wayline.core.catalog;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.core.proto.Command;
@@ -119,14 +120,17 @@ public final class CatalogMachine implements StateMachine {
     if (outcome == null) {
       return;
     }
-    Reply.Builder reply =
-        Outcomes.isRefusal(outcome) || (command.hasFindQueue() && next.getDeleted())
-            ? Outcomes.createFailureReply(
-                FailureCode.NOT_FOUND, "The " + call.describeSubject() + " does not exist")
-                .toBuilder()
-            : Reply.newBuilder().setOutcome(outcome);
+    Reply.Builder reply = Reply.newBuilder();
     // The partitions of a deleted queue can still have messages, so its entry is returned too.
-    root.confirmReply(call, (Outcomes.isRefusal(outcome) ? reply : reply.addQueues(next)).build());
+    if (!Outcomes.isRefusal(outcome)) {
+      reply.setOutcome(outcome).addQueues(next);
+    }
+    if (Outcomes.isRefusal(outcome) || (command.hasFindQueue() && next.getDeleted())) {
+      reply.setFailure(
+          Failures.create(
+              FailureCode.NOT_FOUND, "The " + call.describeSubject() + " does not exist"));
+    }
+    root.confirmReply(call, reply.build());
   }
 
   private void listQueues(Call call, RowKind kind, ListQueuesRequest request) {

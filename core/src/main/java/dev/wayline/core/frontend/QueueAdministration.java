@@ -197,8 +197,11 @@ final class QueueAdministration {
       Command.Builder command,
       BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
     QueueEntry entry = catalogReply.getQueues(0);
+    // A record of format 1 has no span. That queue's partitions are its initial ones.
     int span =
-        catalogReply.getOutcome().hasSpan() ? catalogReply.getOutcome().getSpan() : entry.getSpan();
+        catalogReply.getOutcome().hasSpan()
+            ? catalogReply.getOutcome().getSpan()
+            : entry.getInitialPartitionCount();
     QueueRoutes queue = directory.updateQueue(entry);
     Consumer<List<Reply>> respond =
         all -> attempt.sendResponse(createResponse.apply(queue.withEntry(entry), all));

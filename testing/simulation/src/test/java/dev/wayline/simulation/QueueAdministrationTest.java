@@ -5,6 +5,7 @@ import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
@@ -23,7 +24,9 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.RecordLog;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,33 @@ final class QueueAdministrationTest {
           .isEqualTo(PARTITION_COUNT);
       assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void retryOfAPurgeThatFormat1HasRecordedSparesLaterPartitions() throws Exception {
+    script.enqueueMessage("");
+    ClientCall purge = script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
+    purge.awaitSuccess();
+    // A record ends with its outcome's length and the outcome, which in format 1 has no span.
+    ByteString withSpan =
+        ByteString.copyFrom(new byte[] {2})
+            .concat(Outcome.newBuilder().setSpan(1).build().toByteString());
+    List<RecordLog.Builder> changedLogs = new ArrayList<>();
+    script.rewriteRoots(
+        version -> {
+          for (RecordLog.Builder log : version.getRecordLogsBuilderList()) {
+            if (log.getTail().endsWith(withSpan)) {
+              ByteString start = log.getTail().substring(0, log.getTail().size() - withSpan.size());
+              changedLogs.add(log.setTail(start.concat(ByteString.copyFrom(new byte[] {0}))));
+            }
+          }
+        });
+    assertThat(changedLogs).hasSize(1);
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(2));
+    script.clients.createCall(newEnqueue().setPartition(1)).awaitSuccess();
+
+    assertThat(purge.awaitSuccess().getPurgeQueue().getMessageCount()).isEqualTo(1);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
   }
 
   @Test
