@@ -7,6 +7,4 @@ The checksum is unchanged and 0.3.0 ignores the new field, so receipts of both r
 
 A receipt is 18 characters longer. During the upgrade, the retry of a dequeue can return another string for the same delivery; both are valid.
 
-Reading the other fields showed that a receipt from a `packed` bucket, sent after a restore into `objects`, made the frontend divide by the shard count of 0. It now gets `FENCED`.
-
-`ReceiptTest.receiptIsRefusedByAQueueWithTheSameHashCode` and `receiptFromThePackedLayoutIsFenced` fail without the fixes.
+`ReceiptTest.receiptIsRefusedByAQueueWithTheSameHashCode` fails without the fix.

@@ -17,6 +17,7 @@ import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.Outcomes;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,15 @@ final class CompleteOperation {
   void completeTask(Attempt attempt, CompleteRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    QueueRoutes queue = directory.getRoutes(request.getQueue());
+    ReceiptOperations.loadRoutes(
+        attempt,
+        directory,
+        request.getQueue(),
+        List.of(request.getReceipt()),
+        queue -> startCompletion(attempt, request, queue));
+  }
+
+  private void startCompletion(Attempt attempt, CompleteRequest request, QueueRoutes queue) {
     Receipt receipt = ReceiptOperations.parseReceipt(queue, request.getReceipt());
     if (receipt.getKey().isEmpty()) {
       throw Validation.createInvalid(

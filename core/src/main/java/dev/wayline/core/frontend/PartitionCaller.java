@@ -1,6 +1,7 @@
 package dev.wayline.core.frontend;
 
 import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.RootId;
@@ -32,6 +33,32 @@ final class PartitionCaller {
   /** Finds or creates the queue {@code name}. A failure ends {@code attempt}. */
   void openQueue(Attempt attempt, String name, Consumer<QueueRoutes> onOpen) {
     directory.openQueue(name, attempt::getRemainingMillis, onOpen, attempt::sendFailure);
+  }
+
+  /**
+   * Reads the present entry of the queue {@code name}, without creating it. Its version and span
+   * are 0 if it never existed. A failure ends {@code attempt}.
+   */
+  static void findQueue(
+      Attempt attempt, QueueDirectory directory, String name, Consumer<QueueRoutes> onFound) {
+    // Without a request key, the catalog records nothing.
+    Command.Builder lookup =
+        QueueDirectory.newCommand(name)
+            .setRecordSpan(Command.Empty.getDefaultInstance())
+            .setTimeoutMs(attempt.getRemainingMillis());
+    attempt
+        .getSender()
+        .sendCommand(
+            RootId.CATALOG,
+            lookup,
+            reply -> {
+              if (reply.hasFailure() && reply.getFailure().getCode() != FailureCode.NOT_FOUND) {
+                attempt.sendFailure(reply.getFailure());
+              } else {
+                reply.getQueuesList().forEach(directory::updateQueue);
+                onFound.accept(directory.getRoutes(name));
+              }
+            });
   }
 
   /** Sends a command to one partition, and returns the key of its record. */

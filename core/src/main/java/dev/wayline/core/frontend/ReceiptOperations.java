@@ -137,6 +137,40 @@ final class ReceiptOperations {
         Response.Builder::setExtend);
   }
 
+  /**
+   * Reports routes that locate the partitions of the receipts in {@code texts}. In {@code packed},
+   * only the catalog knows whether a partition is a root of its own. {@code next} may throw an
+   * {@link InvalidRequestException}.
+   */
+  static void loadRoutes(
+      Attempt attempt,
+      QueueDirectory directory,
+      String queue,
+      List<String> texts,
+      Consumer<QueueRoutes> next) {
+    QueueRoutes cached = directory.getRoutes(queue);
+    if (!cached.isPacked()
+        || cached.entry().getVersion() > 0
+        || texts.stream()
+            .map(text -> Receipts.decodeReceipt(queue, text))
+            .allMatch(receipt -> receipt == null || receipt.getInShard())) {
+      next.accept(cached);
+      return;
+    }
+    PartitionCaller.findQueue(
+        attempt,
+        directory,
+        queue,
+        routes -> {
+          try {
+            next.accept(routes);
+          } catch (InvalidRequestException e) {
+            attempt.sendFailure(e.toFailure());
+          }
+        });
+  }
+
+  /** {@code routes} must come from {@link #loadRoutes}. */
   static Receipt parseReceipt(QueueRoutes routes, String text) {
     String queue = routes.entry().getName();
     Receipt receipt = Receipts.decodeReceipt(queue, text);
@@ -150,8 +184,8 @@ final class ReceiptOperations {
               + queue
               + '"');
     }
-    // A receipt from before a restore in the other layout can name a shard that does not exist.
-    return routes.isPacked() ? receipt : receipt.toBuilder().clearInShard().build();
+    // A receipt from before a change of the layout names a root that must not be created.
+    return receipt.toBuilder().setInShard(routes.isInShard(receipt.getPartition())).build();
   }
 
   static Holder getHolder(QueueRoutes queue, Receipt receipt) {
@@ -170,7 +204,21 @@ final class ReceiptOperations {
       @Nullable NextMessages nextMessages,
       BiFunction<Response.Builder, ReceiptsResponse, Response.Builder> setter) {
     Validation.checkBatchCount("receipts", texts.size());
-    QueueRoutes routes = directory.getRoutes(queue);
+    loadRoutes(
+        attempt,
+        directory,
+        queue,
+        texts,
+        routes -> settleReceipts(attempt, routes, texts, operation, nextMessages, setter));
+  }
+
+  private static void settleReceipts(
+      Attempt attempt,
+      QueueRoutes routes,
+      List<String> texts,
+      Operation operation,
+      @Nullable NextMessages nextMessages,
+      BiFunction<Response.Builder, ReceiptsResponse, Response.Builder> setter) {
     ReceiptResult[] results = new ReceiptResult[texts.size()];
     Receipt[] receipts = new Receipt[texts.size()];
     Map<Target, List<Integer>> indexesByTarget = new LinkedHashMap<>();

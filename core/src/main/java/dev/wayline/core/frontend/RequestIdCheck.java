@@ -1,11 +1,9 @@
 package dev.wayline.core.frontend;
 
 import com.google.common.collect.Iterables;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.Reply;
@@ -22,26 +20,8 @@ final class RequestIdCheck {
   /** Runs {@code onPassed}, or ends {@code attempt} with a failure that has had no effect. */
   static void checkPartitions(
       Attempt attempt, QueueDirectory directory, String queueName, Runnable onPassed) {
-    // Without a request key, the catalog only reads the entry.
-    Command.Builder lookup =
-        QueueDirectory.newCommand(queueName)
-            .setRecordSpan(Empty.getDefaultInstance())
-            .setTimeoutMs(attempt.getRemainingMillis());
-    attempt
-        .getSender()
-        .sendCommand(
-            RootId.CATALOG,
-            lookup,
-            reply -> {
-              if (reply.getFailure().getCode() == FailureCode.NOT_FOUND) {
-                // The request's own catalog step records this refusal.
-                onPassed.run();
-              } else if (reply.hasFailure()) {
-                attempt.sendFailure(reply.getFailure());
-              } else {
-                findRecords(attempt, directory.updateQueue(reply.getQueues(0)), onPassed);
-              }
-            });
+    PartitionCaller.findQueue(
+        attempt, directory, queueName, queue -> findRecords(attempt, queue, onPassed));
   }
 
   private static void findRecords(Attempt attempt, QueueRoutes queue, Runnable onPassed) {

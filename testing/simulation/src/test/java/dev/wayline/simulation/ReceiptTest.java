@@ -21,10 +21,18 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Receipts that are sent to the wrong queue, were edited, or come from an earlier release. */
+@ParameterizedClass
+@EnumSource(Layout.class)
 final class ReceiptTest {
-  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  private final ScriptedCluster script;
+
+  ReceiptTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+  }
 
   @Test
   void receiptIsRefusedByAQueueWithTheSameHashCode() {
@@ -77,11 +85,19 @@ final class ReceiptTest {
   }
 
   @Test
-  void receiptFromThePackedLayoutIsFenced() {
+  void receiptFromTheOtherLayoutIsFencedAndCreatesNoRoot() {
     String receipt =
-        editReceipt(receiveMessage(QUEUE, ""), edited -> edited.setInShard(true).setGeneration(1));
+        editReceipt(
+            receiveMessage(QUEUE, ""),
+            edited -> edited.setInShard(!edited.getInShard()).setGeneration(1));
+    // The new servers have not cached the queue's entry.
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+    List<String> rootNames = List.copyOf(script.cluster.getBucket().listRootNames());
 
     assertThat(ackMessage(QUEUE, receipt).getError().getCode()).isEqualTo(FailureCode.FENCED);
+    assertThat(script.cluster.getBucket().listRootNames()).hasSameElementsAs(rootNames);
   }
 
   /** Changes a receipt of {@code QUEUE}, and encodes it as release 0.3.0 does. */
