@@ -1,0 +1,139 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.KnownIssue.expectFailure;
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in which a limit refuses or delays more than it must, or is missing. */
+final class KnownCapacityIssuesTest {
+  private final ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+
+  KnownCapacityIssuesTest() {
+    script.cluster.getBucket().disableChecks();
+  }
+
+  @Test
+  void tasksWithUnavailableKeysLeaveTheLimitToOthers() {
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
+    List<String> keys = List.of("unavailable0", "unavailable1", "unavailable2");
+    script.enqueueMessages(keys);
+    ByteString availableBody = script.enqueueMessage("available");
+    List<String> rootNames =
+        Lists.transform(
+            keys, key -> ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), key)));
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> Collections.disjoint(request.names(), rootNames));
+
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(120_000);
+
+    expectFailure(() -> assertThat(bodies).containsExactly(availableBody));
+  }
+
+  @Test
+  void fullServerAcceptsCompletionsWithFollowUpsToManyQueues() {
+    script.enqueueMessages(IntStream.range(0, 20).mapToObj(index -> "task" + index).toList());
+    List<Delivery> tasks = script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(20));
+    assertThat(tasks).hasSize(20);
+    script.acquireKeys(IntStream.range(0, 100).mapToObj(index -> "held" + index).toList());
+    leaveOneServer(64 << 10);
+
+    List<FailureCode> codes = new ArrayList<>();
+    for (Delivery task : tasks) {
+      var complete = CompleteRequest.newBuilder().setQueue(QUEUE).setReceipt(task.getReceipt());
+      IntStream.rangeClosed(0, 100)
+          .forEach(index -> complete.addFollowUpsBuilder().setQueue("sink" + index));
+      codes.add(
+          script.sendUnrecorded(Request.newBuilder().setComplete(complete)).getFailure().getCode());
+    }
+
+    expectFailure(() -> assertThat(codes).doesNotContain(FailureCode.OVERLOADED));
+  }
+
+  @Test
+  void overfullSurvivorAcceptsEveryRenewal() {
+    List<String> keys = IntStream.range(0, 8000).mapToObj(index -> "key" + index).toList();
+    script.acquireKeys(keys);
+    leaveOneServer(256 << 10);
+
+    keys.forEach(this::startRenewal);
+    script.measureMillisUntil(script.clients::isIdle);
+
+    expectFailure(() -> assertThat(script.listFailures()).doesNotContain("RENEW OVERLOADED"));
+  }
+
+  @Test
+  void serverWithOnlyRequestRecordsAcceptsAcquisitions() {
+    leaveOneServer(256 << 10);
+    script.acquireKeys(List.of("key"));
+    for (int index = 0; index < 8000; index++) {
+      startRenewal("key");
+    }
+    script.createRelease("key", 1).awaitSuccess();
+
+    for (int index = 0; index < 800; index++) {
+      script
+          .clients
+          .createCall(AcquireRequest.newBuilder().setKey("new" + index % 10).setTtlMs(400))
+          .withRetries(false)
+          .start(_ -> {});
+      script.scheduler.runForMillis(100);
+    }
+    script.measureMillisUntil(script.clients::isIdle);
+
+    expectFailure(() -> assertThat(script.listFailures()).doesNotContain("ACQUIRE OVERLOADED"));
+  }
+
+  @Test
+  void witnessesOfTerminatedServersAreDeleted() {
+    for (int index = 0; index < 3; index++) {
+      script.cluster.killAllServers();
+      script.cluster.startAllServers();
+      script.acquireKeys(List.of("key" + index));
+      script.scheduler.runForMillis(10_000);
+    }
+    script.scheduler.runForMillis(3L * script.cluster.getScenario().cleanupIntervalMillis());
+
+    long witnessCount =
+        script.cluster.getStore().listObjects("").stream()
+            .filter(object -> object.name().contains("/witness/"))
+            .count();
+    expectFailure(() -> assertThat(witnessCount).isLessThanOrEqualTo(3));
+  }
+
+  private void startRenewal(String key) {
+    script
+        .clients
+        .createCall(RenewRequest.newBuilder().setKey(key).setToken(1))
+        .withRetries(false)
+        .start(_ -> {});
+    script.scheduler.runForMillis(2);
+  }
+
+  private void leaveOneServer(int budgetBytes) {
+    script.cluster.setScenario(script.cluster.getScenario().withStateBytes(budgetBytes));
+    script.cluster.killAllServers();
+    script.cluster.startServer("s0:1");
+    script.cluster.restrictClientsTo("s0:1");
+    script.scheduler.runForMillis(15_000);
+  }
+}

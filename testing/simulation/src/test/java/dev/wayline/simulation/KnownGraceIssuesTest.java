@@ -1,0 +1,115 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.KnownIssue.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulation.OutageRun.Outage;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in which a live holder gets too little time to renew after a fault. */
+final class KnownGraceIssuesTest {
+  private static final String KEY = "key";
+
+  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  private final String rootName =
+      ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), KEY));
+  private ServerProcess owner = script.cluster.drawProcess();
+  private boolean areRootWritesLost;
+
+  KnownGraceIssuesTest() {
+    script.cluster.setStoreRequestFilter(
+        (caller, request) -> {
+          if (!request.isWrite() || !request.names().contains(rootName)) {
+            return true;
+          }
+          owner = caller;
+          return !areRootWritesLost;
+        });
+  }
+
+  @Test
+  void holderCanRenewAfterAnOutageInWhichTheNewOwnerSentNoWrite() {
+    acquireKey(30_000);
+    owner.kill();
+    script.scheduler.runForMillis(29_500);
+
+    new OutageRun(script.simulation).injectOutage(Outage.STORE, 1_400);
+    script.scheduler.runForMillis(1_000);
+
+    expectFencedRenewal();
+  }
+
+  @Test
+  void holderHasThreeSecondsAfterAnOutageThatLosesTheNewOwnersFirstWrite() {
+    acquireKey(4_000);
+    areRootWritesLost = true;
+    owner.kill();
+    script.scheduler.runForMillis(7_800);
+    createLeaseRead().start(_ -> {});
+    script.scheduler.runForMillis(200);
+
+    areRootWritesLost = false;
+    script.scheduler.runForMillis(2_800);
+
+    expectFencedRenewal();
+  }
+
+  @Test
+  void renewalThatIsLostBetweenServersKeepsTheLease() {
+    acquireKey(700);
+    String entryAddress =
+        script.cluster.getProcesses().stream()
+            .filter(process -> !process.equals(owner))
+            .findFirst()
+            .orElseThrow()
+            .getAddress();
+    script.cluster.restrictClientsTo(entryAddress);
+    script.scheduler.runForMillis(500);
+
+    script.cluster.getNetwork().blockLink(new Network.Link(entryAddress, owner.getAddress()), 370);
+
+    expectFencedRenewal();
+  }
+
+  @Test
+  void holderCanRenewIfItsRootMovesJustAfterALongStall() {
+    acquireKey(2_000);
+    areRootWritesLost = true;
+    script.scheduler.runForMillis(15_000);
+    areRootWritesLost = false;
+    assertThat(createLeaseRead().awaitSuccess().getGetLease().getHeld()).isTrue();
+
+    owner.kill();
+
+    expectFencedRenewal();
+  }
+
+  private void acquireKey(int ttlMillis) {
+    script
+        .clients
+        .createCall(AcquireRequest.newBuilder().setKey(KEY).setTtlMs(ttlMillis))
+        .awaitSuccess();
+  }
+
+  private ClientCall createLeaseRead() {
+    return script.clients.createCall(GetLeaseRequest.newBuilder().setKey(KEY));
+  }
+
+  private void expectFencedRenewal() {
+    FailureCode code =
+        script
+            .clients
+            .createCall(RenewRequest.newBuilder().setKey(KEY).setToken(1))
+            .awaitResponse()
+            .getFailure()
+            .getCode();
+    expectFailure(() -> assertThat(code).isNotEqualTo(FailureCode.FENCED));
+  }
+}

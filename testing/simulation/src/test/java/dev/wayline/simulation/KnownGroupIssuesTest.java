@@ -1,0 +1,97 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.KnownIssue.expectFailure;
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.CancelGroupRequest;
+import dev.wayline.api.v1.CloseGroupRequest;
+import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.GetGroupRequest;
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.StoreRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs of groups. */
+final class KnownGroupIssuesTest {
+  private static final String GROUP = "night";
+
+  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+
+  @Test
+  void cancelledGroupGetsNoDeliveryFromAGroupThatFinishesAfterTheRetention()
+      throws CorruptObjectException {
+    sendCall(CreateGroupRequest.newBuilder().setGroup(GROUP));
+    var stage = CreateGroupRequest.newBuilder().setGroup("stage");
+    stage
+        .addFollowUpsBuilder()
+        .setQueue("reports")
+        .setGroup(GROUP)
+        .setBody(script.clients.createPayload(100));
+    sendCall(stage);
+    enqueueMessage("stage");
+    sendCall(CloseGroupRequest.newBuilder().setGroup("stage"));
+    sendCall(CancelGroupRequest.newBuilder().setGroup(GROUP));
+    script.scheduler.runForMillis(2_000);
+    script.rewriteRoots(
+        root -> root.setClockMs(root.getClockMs() + Limits.GROUP_RETENTION_MILLIS + 7_200_000));
+    sendCall(GetGroupRequest.newBuilder().setGroup(GROUP));
+    script.scheduler.runForMillis(10_000);
+
+    script.createAck(QUEUE, script.dequeueMessages(newDequeue(QUEUE))).awaitSuccess();
+    List<Delivery> reports = script.dequeueMessages(newDequeue("reports"));
+
+    assertThat(sendCall(GetGroupRequest.newBuilder().setGroup("stage")).getGetGroup().getState())
+        .isEqualTo("finished");
+    expectFailure(() -> assertThat(reports).isEmpty());
+  }
+
+  @Test
+  void groupThatIsCreatedAgainAfterARecoveryWaitsForItsMessages() {
+    sendCall(CreateGroupRequest.newBuilder().setGroup(GROUP));
+    enqueueMessage(GROUP);
+    script.createAck(QUEUE, script.dequeueMessages(newDequeue(QUEUE))).awaitSuccess();
+    script.scheduler.runForMillis(2_000);
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(5_000);
+    String homeName = ObjectNames.getRootName(GroupIds.getHome(script.cluster.getFormat(), GROUP));
+    script.cluster.getBucket().disableChecks();
+    script
+        .cluster
+        .getStore()
+        .submitRequest(
+            "operator", new StoreRequest.Delete(List.of(homeName)), script.scheduler, _ -> {});
+    RecoveryRun recovery = new RecoveryRun(script.simulation);
+    recovery.recoverBucket(RollbackRun.HEALTHY);
+    recovery.restartServers();
+
+    sendCall(CreateGroupRequest.newBuilder().setGroup(GROUP));
+    enqueueMessage(GROUP);
+    sendCall(CloseGroupRequest.newBuilder().setGroup(GROUP));
+    script.scheduler.runForMillis(5_000);
+
+    GroupStatus status = sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup();
+    assertThat(script.getStatistics().getReadyCount()).isOne();
+    expectFailure(() -> assertThat(status.getState()).isEqualTo("closed"));
+  }
+
+  private void enqueueMessage(String group) {
+    NewMessage message = script.createMessage("").toBuilder().setGroup(group).build();
+    script.createEnqueue(QUEUE, List.of(message)).awaitSuccess();
+  }
+
+  private Response sendCall(Message.Builder request) {
+    return script.clients.createCall(request).awaitSuccess();
+  }
+}
