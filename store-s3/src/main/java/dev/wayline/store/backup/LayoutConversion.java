@@ -319,6 +319,11 @@ final class LayoutConversion {
     QueueMapping.Routes routes = queues.getRoutes(row.getKey().getDigest());
     QueueEntry queue = routes.target().entry();
     int index = routes.source().getIndexIn(root.id());
+    if (!routes.source().getRoot(index).equals(root.id())) {
+      // A receipt from before an earlier change of layout has created this copy of the partition.
+      checkState(row.getEntry().hasPartition(), "%s has messages, but is no partition", root.id());
+      return;
+    }
     if (index >= queue.getSpan()) {
       checkState(
           RowKind.fromKey(row.getKey()) != RowKind.DELIVERY,

@@ -4,8 +4,10 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
@@ -24,14 +26,18 @@ import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores that move rows to other roots. */
 final class LayoutConversionTest {
@@ -126,6 +132,56 @@ final class LayoutConversionTest {
         .isEqualTo(FailureCode.OUTCOME_UNKNOWN);
   }
 
+  /** Release 0.3.0 created such a root for a receipt from before a change of layout. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 16})
+  void rootOutsideTheQueuesRoutesIsIgnored(int shardCount) {
+    ScriptedCluster objects = new ScriptedCluster(Layout.OBJECTS);
+    objects.dequeueMessages(newDequeue(QUEUE).setWaitMs(0));
+    objects.getStatistics();
+    Map<String, ByteString> strayRoots =
+        Maps.filterKeys(
+            StoppedBucket.stopServers(objects).bucket.objects, name -> name.contains("/queue/"));
+    assertThat(strayRoots).hasSize(1);
+    ScriptedCluster scripted = new ScriptedCluster(Layout.PACKED);
+    List<ByteString> bodies = scripted.enqueueMessages(nCopies(5, ""));
+    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    stopped.bucket.objects.putAll(strayRoots);
+
+    stopped.backUp();
+    stopped.startServers(scripted, stopped.restore(shardCount));
+
+    // Which of two rows with one key a server reads depends on the order of threads.
+    AtomicInteger partitionCount = new AtomicInteger();
+    stopped.restored.objects.forEach(
+        (name, body) -> {
+          if (ObjectNames.parseRootName(name) != null) {
+            partitionCount.addAndGet(countPartitionRows(body));
+          }
+        });
+    assertThat(partitionCount).hasValue(1);
+    assertThat(consumeMessages(scripted, 5)).isEqualTo(bodies);
+  }
+
+  private static int countPartitionRows(ByteString root) {
+    RootVersion version =
+        assertDoesNotThrow(
+            () -> Envelope.decodeObject(root, Envelope.Kind.ROOT, RootVersion.parser()));
+    return (int)
+        Stream.of(version.getResident(), version.getPaged())
+            .flatMap(tree -> tree.getRowsList().stream())
+            .filter(row -> decodeEntry(row).hasPartition())
+            .count();
+  }
+
+  private static int getKeyEnd(ByteString row) {
+    return Character.BYTES + row.asReadOnlyByteBuffer().getChar();
+  }
+
+  private static Entry decodeEntry(ByteString row) {
+    return Envelope.parseVerified(row.substring(getKeyEnd(row)), Entry.parser());
+  }
+
   private static Response sendUnrecorded(ScriptedCluster scripted, Request request) {
     List<Response> responses = new ArrayList<>();
     new ClientConnection(
@@ -149,12 +205,12 @@ final class LayoutConversionTest {
           StoredTree.Builder tree = version.getPagedBuilder();
           for (int index = 0; index < tree.getRowsCount(); index++) {
             ByteString row = tree.getRows(index);
-            int keyEnd = Character.BYTES + row.asReadOnlyByteBuffer().getChar();
-            Entry entry = Envelope.parseVerified(row.substring(keyEnd), Entry.parser());
+            Entry entry = decodeEntry(row);
             if (entry.hasRun()) {
               runCount.incrementAndGet();
               tree.setRows(
-                  index, row.substring(0, keyEnd).concat(change.apply(entry).toByteString()));
+                  index,
+                  row.substring(0, getKeyEnd(row)).concat(change.apply(entry).toByteString()));
             }
           }
         });
