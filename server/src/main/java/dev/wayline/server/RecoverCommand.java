@@ -55,7 +55,8 @@ public final class RecoverCommand extends BucketCommand {
             loop,
             (onFormat, onRefused) ->
                 new BucketRecovery(loop, store, onRefused)
-                    .recoverBucket(generation.minGeneration, waitDuration.toMillis(), onFormat));
+                    .recoverBucket(
+                        generation.getMinGeneration(), waitDuration.toMillis(), onFormat));
     return "is recovered: generation " + format.getGeneration();
   }
 }

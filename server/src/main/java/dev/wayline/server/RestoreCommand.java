@@ -64,7 +64,7 @@ public final class RestoreCommand extends TransferCommand {
     BucketRestore restore =
         new BucketRestore(backup, new FutureStore(bucket, loop::execute), progress);
     int shardCount = formatOptions.selectShardCount(restore.getOriginalFormat());
-    Format format = restore.runRestore(shardCount, generation.minGeneration);
+    Format format = restore.runRestore(shardCount, generation.getMinGeneration());
     return "is restored: layout %s, generation %d, %s"
         .formatted(format.getLayout(), format.getGeneration(), progress);
   }

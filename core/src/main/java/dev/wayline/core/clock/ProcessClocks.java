@@ -77,7 +77,10 @@ public final class ProcessClocks {
   }
 
   public void importReadings(Loop loop, ClockReadings imported) {
-    long nowMillis = loop.getMonotonicMillis();
+    importReadings(loop.getMonotonicMillis(), imported);
+  }
+
+  public void importReadings(long nowMillis, ClockReadings imported) {
     for (ClockReadings.Reading reading : imported.getReadingsList()) {
       recordReading(
           reading.getProcessId(), reading.getMonotonicMs(), nowMillis - reading.getMinAgeMs());
@@ -86,8 +89,12 @@ public final class ProcessClocks {
 
   /** Returns a lower bound of the time since a process's clock showed {@code remoteMillis}. */
   public long getMinElapsedMillis(Loop loop, long processId, long remoteMillis) {
+    return getMinElapsedMillis(loop.getMonotonicMillis(), processId, remoteMillis);
+  }
+
+  public long getMinElapsedMillis(long nowMillis, long processId, long remoteMillis) {
     if (processId == localProcessId) {
-      return loop.getMonotonicMillis() - remoteMillis;
+      return nowMillis - remoteMillis;
     }
     Reading reading = readings.get(processId);
     if (reading == null) {
@@ -96,8 +103,7 @@ public final class ProcessClocks {
     long gapMillis = remoteMillis - reading.remoteMillis;
     // A gap after the reading is subtracted, so it needs an upper bound.
     long maxGapMillis = gapMillis > 0 ? (long) Math.ceil(gapMillis * MAX_RATE_RATIO) : gapMillis;
-    return Math.max(
-        0, loop.getMonotonicMillis() - reading.localMillis - maxGapMillis - TRUNCATION_MILLIS);
+    return Math.max(0, nowMillis - reading.localMillis - maxGapMillis - TRUNCATION_MILLIS);
   }
 
   /**

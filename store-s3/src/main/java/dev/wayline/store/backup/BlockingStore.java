@@ -3,12 +3,15 @@ package dev.wayline.store.backup;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.StoreClient.Decoder;
 import dev.wayline.core.port.ObjectStore;
@@ -24,6 +27,7 @@ import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.core.table.RootCodec;
 import dev.wayline.store.FutureStore;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +46,10 @@ final class BlockingStore {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_REQUEST_COUNT = 1024;
   private static final int MAX_DAMAGED_READ_COUNT = 5;
+
+  /** The damaged bytes are written back, so damage in transit must be ruled out first. */
+  private static final int MIN_SALVAGED_READ_COUNT = 10;
+
   private static final int MAX_BACKOFF_MILLIS = 2000;
 
   private final FutureStore store;
@@ -71,8 +79,16 @@ final class BlockingStore {
     }
   }
 
-  /** Returns some intact version of an object, or null for a 404, which may be stale. */
+  /**
+   * Returns some version of an object, or null for a 404, which may be stale. It is intact, unless
+   * it is a root whose inline values are damaged in the store.
+   */
   @Nullable Found findObject(String name) {
+    return findObject(name, HashMultiset.create());
+  }
+
+  /** {@code damagedChecksums} counts the damaged bodies across the attempts of one update. */
+  private @Nullable Found findObject(String name, Multiset<Integer> damagedChecksums) {
     Retries retries = new Retries(name);
     while (true) {
       GetResult result = sendRequest(() -> store.get(name, null));
@@ -82,7 +98,13 @@ final class BlockingStore {
           return found;
         }
       } catch (CorruptObjectException e) {
-        retries.recordDamage(e);
+        Found damaged = (Found) result;
+        if (RootCodec.salvageRoot(damaged.body()) == null) {
+          retries.recordDamage(e);
+        } else if (damagedChecksums.add(Digests.computeCrc32c(damaged.body()), 1) + 1
+            >= MIN_SALVAGED_READ_COUNT) {
+          return damaged;
+        }
       }
       if (result instanceof NotFound) {
         return null;
@@ -99,8 +121,9 @@ final class BlockingStore {
    */
   ByteString updateObject(String name, Function<@Nullable ByteString, ByteString> update) {
     Retries retries = new Retries(name);
+    Multiset<Integer> damagedChecksums = HashMultiset.create();
     while (true) {
-      Found found = findObject(name);
+      Found found = findObject(name, damagedChecksums);
       ByteString body = update.apply(found == null ? null : found.body());
       if (tryWrite(name, body, found == null ? new IfAbsent() : new IfMatch(found.tag()))) {
         return body;
@@ -235,7 +258,8 @@ final class BlockingStore {
               case Page _ -> "the store's listings still omit it; repeat the command later";
               default -> "it keeps changing, or its reads are stale";
             };
-        throw new BackupException("The requests for " + name + " fail: " + reason);
+        throw new BackupException(
+            "The requests for " + name + " fail: " + reason, result instanceof Failed);
       }
       backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
       LockSupport.parkNanos(

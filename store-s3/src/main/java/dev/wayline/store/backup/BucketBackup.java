@@ -20,7 +20,6 @@ import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
-import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.rollback.ServerFence;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKind;
@@ -52,12 +51,9 @@ public final class BucketBackup {
   private static final int QUEUE_CONCURRENCY = 256;
   private static final int CONCURRENCY = ObjectNames.PREFIX_COUNT;
 
-  /** A server treats it like an absent root. Creating it proves the absence. */
-  private static final ByteString EMPTY_ROOT =
-      Envelope.encodeObject(Envelope.Kind.ROOT, RootVersion.getDefaultInstance());
-
   private final Transfer transfer;
   private final BlockingStore source;
+  private final SourceRoots roots;
   private final IndexedKeys keys = new IndexedKeys();
 
   /** Lets a repeated command find only parts that are in this destination, and still current. */
@@ -69,6 +65,7 @@ public final class BucketBackup {
   public BucketBackup(FutureStore source, FutureStore target, Progress progress) {
     this.transfer = new Transfer(source, target, progress);
     this.source = transfer.source;
+    this.roots = new SourceRoots(transfer.source);
   }
 
   /**
@@ -89,6 +86,7 @@ public final class BucketBackup {
     servers.checkNoServer();
 
     Format newestFormat = confirmFormat(format);
+    roots.loadClocks();
     List<SavedPart> parts = new ArrayList<>(saveSharedRoots(newestFormat));
     if (newestFormat.getShardCount() == 0) {
       parts.addAll(saveKeyRoots(newestFormat));
@@ -97,10 +95,12 @@ public final class BucketBackup {
     Thread.sleep(Math.min(detectionTime.toMillis(), ServerFence.EFFECT_MILLIS));
     servers.checkNoServer();
     Parallel.runAll(parts, CONCURRENCY, this::checkUnchanged);
+    // A store that has gone back may have lost a recovery, of which its servers' alarm still tells.
+    int generation = Math.max(newestFormat.getGeneration(), Generations.confirmAlarm(source) - 1);
     transfer.replaceClaim(
         claim,
         claim.toBuilder()
-            .setFormat(newestFormat)
+            .setFormat(newestFormat.toBuilder().setGeneration(generation))
             .addAllPartNames(Lists.transform(parts, SavedPart::name))
             .build());
   }
@@ -141,7 +141,7 @@ public final class BucketBackup {
     if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_3) {
       NameRows.listRoots(format).forEach(root -> names.add(ObjectNames.getRootName(root)));
     }
-    StoredRoot catalog = StoredRoot.decodeRoot(confirmRoot(catalogName), source);
+    StoredRoot catalog = StoredRoot.decodeRoot(roots.confirmRoot(catalogName), source);
     Iterable<Row> rows = () -> catalog.scanRows(catalog.version().getPaged());
     Parallel.mapAll(
             Iterables.filter(
@@ -170,7 +170,8 @@ public final class BucketBackup {
     for (int index = 0; index < queue.getMaxCount() && !queue.isInShard(index); index++) {
       String name = ObjectNames.getRootName(queue.getRoot(index));
       names.add(name);
-      if (index >= queue.entry().getSpan() && confirmRoot(name).getBody().equals(EMPTY_ROOT)) {
+      if (index >= queue.entry().getSpan()
+          && roots.confirmRoot(name).getBody().equals(SourceRoots.EMPTY_ROOT)) {
         break;
       }
     }
@@ -203,7 +204,7 @@ public final class BucketBackup {
   /** Nothing but a listing may know a key that was last used before feature level 2. */
   private void awaitCurrentListing(String prefix) {
     String name = prefix + "marker-" + Digests.hashText(partNameSeed).toHex();
-    var _ = source.createObject(name, EMPTY_ROOT);
+    var _ = source.createObject(name, SourceRoots.EMPTY_ROOT);
     source.awaitListing(name);
     source.deleteObjects(List.of(name));
   }
@@ -272,14 +273,9 @@ public final class BucketBackup {
   }
 
   private BackupPart.Root copyRoot(String name) {
-    BackupPart.Root root = confirmRoot(name);
+    BackupPart.Root root = roots.confirmRoot(name);
     transfer.visitRoot(root, transfer::copyReferences);
     return root;
-  }
-
-  private BackupPart.Root confirmRoot(String name) {
-    ByteString body = source.confirmObject(name, EMPTY_ROOT);
-    return BackupPart.Root.newBuilder().setName(name).setBody(body).build();
   }
 
   private void checkUnchanged(SavedPart part) {
@@ -287,7 +283,7 @@ public final class BucketBackup {
         part.hashesBySharedRoot.entrySet(),
         SHARED_ROOTS_PER_PART,
         saved -> {
-          if (!hashRoot(confirmRoot(saved.getKey())).equals(saved.getValue())) {
+          if (!hashRoot(roots.confirmRoot(saved.getKey())).equals(saved.getValue())) {
             throw new BackupException(
                 "A server has written "
                     + saved.getKey()

@@ -3,8 +3,9 @@ package dev.wayline.store.backup;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import dev.wayline.core.node.BucketFormat;
-import dev.wayline.core.node.BucketRecovery;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
@@ -51,6 +52,8 @@ public final class BucketRestore {
   /**
    * Runs or resumes the restore, and returns the new format. A {@code shardCount} of 0 selects
    * {@code objects}.
+   *
+   * @param minGeneration 0 if the operator has given none
    */
   public Format runRestore(int shardCount, int minGeneration) {
     Format original = backup.getFormat();
@@ -62,11 +65,14 @@ public final class BucketRestore {
             .toBuilder()
             .setFeatureLevel(original.getFeatureLevel())
             .setHasCompleteKeyIndex(original.getHasCompleteKeyIndex() || rebuildsIndex)
-            .setGeneration(Math.max(minGeneration, original.getGeneration() + 1))
             .build();
-    if (format.getGeneration() > BucketRecovery.MAX_GENERATION) {
-      throw new BackupException("The bucket has used all of its generations");
-    }
+    boolean isBackupWritable = tryConfirmBackup(minGeneration > 0);
+    int lowestGeneration =
+        Generations.checkRange(
+            Ints.max(
+                minGeneration,
+                original.getGeneration() + 1,
+                Generations.readCounter(transfer.source)));
     BackupManifest claim = claimTarget(format);
     long bucketId = claim.getFormat().getBucketId();
     if (format.getShardCount() == original.getShardCount()) {
@@ -76,7 +82,38 @@ public final class BucketRestore {
     } else {
       convertLayout(claim.getFormat());
     }
-    return publishFormat(claim);
+    // Last, so that a restore that has finished meanwhile has a lower one.
+    int generation =
+        Generations.checkRange(
+            Math.max(lowestGeneration, Generations.confirmAlarm(transfer.target)));
+    return publishFormat(
+        claim,
+        isBackupWritable
+            ? Generations.allocateGeneration(transfer.source, generation)
+            : generation);
+  }
+
+  /** Proves that the manifest is not a deleted backup's. Returns false if no write succeeds. */
+  private boolean tryConfirmBackup(boolean mayBeReadOnly) {
+    String changed = "The source was replaced, and its reads are stale; repeat the command";
+    try {
+      var _ = Generations.confirmCounter(transfer.source);
+      ByteString manifest = transfer.source.replaceObject(ObjectNames.FORMAT, stored -> stored);
+      if (!Transfer.decodeManifest(manifest, changed).equals(backup)) {
+        throw new BackupException(changed);
+      }
+      return true;
+    } catch (BackupException e) {
+      if (!e.isStoreFailure) {
+        throw e;
+      }
+      if (!mayBeReadOnly) {
+        throw new BackupException(
+            "The backup cannot record this restore, so fencing tokens could repeat. Allow writes to it, or pass --min-generation with more than any earlier restore has printed. "
+                + e.getMessage());
+      }
+      return false;
+    }
   }
 
   /**
@@ -163,8 +200,8 @@ public final class BucketRestore {
   }
 
   /** Keeps a format that an earlier attempt has published, since servers may have changed it. */
-  private Format publishFormat(BackupManifest claim) {
-    Format format = claim.getFormat();
+  private Format publishFormat(BackupManifest claim, int generation) {
+    Format format = claim.getFormat().toBuilder().setGeneration(generation).build();
     transfer.replaceClaim(
         claim,
         Envelope.encodeObject(Envelope.Kind.FORMAT, format),

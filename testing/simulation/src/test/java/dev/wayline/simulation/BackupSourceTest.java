@@ -2,16 +2,24 @@ package dev.wayline.simulation;
 
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static dev.wayline.simulation.UnrecordedCalls.sendUnrecorded;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.rollback.ServerFence;
 import java.util.Map;
@@ -19,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of a bucket whose listings and reads are not current. */
@@ -110,6 +119,44 @@ final class BackupSourceTest {
     Response lease =
         scripted.clients.createCall(GetLeaseRequest.newBuilder().setKey("key")).awaitSuccess();
     assertThat(lease.getGetLease().getHeld()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OBJECTS, 0", "PACKED, 0"})
+  void damagedInlineValueIsRestoredAsDamaged(Layout layout, int shardCount) {
+    ScriptedCluster scripted = new ScriptedCluster(layout);
+    new ScriptedKeys(scripted).writeState("key", 100);
+    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    String name = ObjectNames.getRootName(RootId.forKey(stopped.getFormat(), "key"));
+    byte[] body = requireNonNull(stopped.bucket.objects.get(name)).toByteArray();
+    body[Bytes.indexOf(body, ".".repeat(50).getBytes(UTF_8))] ^= 1;
+    stopped.bucket.objects.put(name, ByteString.copyFrom(body));
+    FaultInjector.expectCorruptionReports(scripted.scheduler);
+
+    stopped.backUp();
+    stopped.startServers(scripted, stopped.restore(shardCount));
+
+    assertThat(stopped.bucket.objects).containsEntry(name, ByteString.copyFrom(body));
+    var acquire = AcquireRequest.newBuilder().setKey("key");
+    State state = sendUnrecorded(scripted, acquire).getAcquire().getState();
+    assertThat(state.getVersion()).isOne();
+    assertThat(state.getError().getCode()).isEqualTo(FailureCode.DATA_CORRUPTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void restoredLeaseKeepsItsRemainingTime(int shardCount) {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+    var acquire = AcquireRequest.newBuilder().setKey("key").setTtlMs(100_000);
+    scripted.clients.createCall(acquire).awaitSuccess();
+    scripted.scheduler.runForMillis(50_000);
+
+    StoppedBucket.convertBucket(scripted, shardCount);
+
+    // The restored servers have run for 10 s, in which the root may have been loaded.
+    Response lease =
+        scripted.clients.createCall(GetLeaseRequest.newBuilder().setKey("key")).awaitSuccess();
+    assertThat(lease.getGetLease().getRemainingMs()).isBetween(38_000, 53_000);
   }
 
   /** Kills the servers afterwards, and returns the key's root and the witnesses. */

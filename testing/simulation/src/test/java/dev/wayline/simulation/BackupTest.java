@@ -64,6 +64,7 @@ final class BackupTest {
     run.backup.staleObjects.putAll(run.backup.objects);
     run.backup.writeFilter = ObjectNames.FORMAT::equals;
     run.backUp();
+    run.backup.writeFilter = _ -> true;
 
     run.restored.writeFilter = name -> !name.contains("/catalog/");
     assertThatThrownBy(() -> run.restore(shardCount)).hasMessageContaining("interrupted");

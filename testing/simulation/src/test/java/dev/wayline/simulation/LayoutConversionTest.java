@@ -2,6 +2,7 @@ package dev.wayline.simulation;
 
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static dev.wayline.simulation.UnrecordedCalls.sendUnrecorded;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -17,7 +18,6 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettings;
-import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -117,18 +117,16 @@ final class LayoutConversionTest {
     List<String> requestIds = new ArrayList<>();
     scripted.clients.getIdGenerator().generateId(requestIds::add, _ -> {});
     scripted.measureMillisUntil(() -> !requestIds.isEmpty());
-    Request request =
-        Request.newBuilder().setEnqueue(enqueue.setRequestId(requestIds.getFirst())).build();
-    assertThat(sendUnrecorded(scripted, request).hasEnqueue()).isTrue();
+    enqueue.setRequestId(requestIds.getFirst());
+    assertThat(sendUnrecorded(scripted, enqueue).hasEnqueue()).isTrue();
     var delete = DeleteQueueRequest.newBuilder().setQueue(QUEUE);
-    Response deletion =
-        sendUnrecorded(scripted, Request.newBuilder().setDeleteQueue(delete).build());
+    Response deletion = sendUnrecorded(scripted, delete);
     assertThat(deletion.getDeleteQueue().getMessageCount()).isOne();
     scripted.scheduler.runForMillis(30_000);
 
     StoppedBucket.convertBucket(scripted, shardCount);
 
-    assertThat(sendUnrecorded(scripted, request).getFailure().getCode())
+    assertThat(sendUnrecorded(scripted, enqueue).getFailure().getCode())
         .isEqualTo(FailureCode.OUTCOME_UNKNOWN);
   }
 
@@ -180,20 +178,6 @@ final class LayoutConversionTest {
 
   private static Entry decodeEntry(ByteString row) {
     return Envelope.parseVerified(row.substring(getKeyEnd(row)), Entry.parser());
-  }
-
-  private static Response sendUnrecorded(ScriptedCluster scripted, Request request) {
-    List<Response> responses = new ArrayList<>();
-    new ClientConnection(
-            scripted.scheduler,
-            scripted.cluster,
-            request,
-            false,
-            false,
-            (response, _) -> responses.add(response))
-        .sendRequest("unrecorded", Network.Traffic.OTHER);
-    scripted.measureMillisUntil(() -> !responses.isEmpty());
-    return responses.getFirst();
   }
 
   /** Changes the bucket's only run, which must be inline. */

@@ -59,8 +59,12 @@ class StoppedBucket {
   }
 
   Format restore(int shardCount) {
+    return restore(shardCount, 0);
+  }
+
+  Format restore(int shardCount, int minGeneration) {
     return new BucketRestore(backup.toFutureStore(), restored.toFutureStore(), new Progress())
-        .runRestore(shardCount, 1);
+        .runRestore(shardCount, minGeneration);
   }
 
   void startServers(ScriptedCluster scripted, Format restoredFormat) {

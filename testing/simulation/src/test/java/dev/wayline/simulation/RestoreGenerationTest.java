@@ -1,0 +1,63 @@
+package dev.wayline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Alarm;
+import org.junit.jupiter.api.Test;
+
+/** A restore's generation is above every one of which the stores have a record. */
+final class RestoreGenerationTest {
+  private static final ByteString ALARM =
+      Envelope.encodeObject(Envelope.Kind.ALARM, Alarm.newBuilder().setMinGeneration(7).build());
+
+  private final StoppedBucket stopped =
+      StoppedBucket.stopServers(new ScriptedCluster(Layout.OBJECTS));
+
+  @Test
+  void eachRestoreOfOneBackupHasAHigherGeneration() {
+    stopped.backUp();
+    int first = restoreAgain(0);
+    stopped.backup.resetReadCounts();
+
+    assertThat(first).isPositive();
+    assertThat(restoreAgain(0)).isGreaterThan(first);
+    assertThat(restoreAgain(100)).isGreaterThanOrEqualTo(100);
+    assertThat(restoreAgain(0)).isGreaterThan(100);
+  }
+
+  @Test
+  void readOnlyBackupNeedsAMinimumGeneration() {
+    stopped.backUp();
+    stopped.backup.writeFilter = _ -> false;
+
+    assertThatThrownBy(() -> stopped.restore(0)).hasMessageContaining("--min-generation");
+    assertThat(stopped.restored.objects).isEmpty();
+    assertThat(restoreAgain(3)).isEqualTo(3);
+  }
+
+  @Test
+  void alarmOfTheOriginalRaisesTheGeneration() {
+    stopped.bucket.objects.put(ObjectNames.ALARM, ALARM);
+    stopped.backUp();
+
+    assertThat(stopped.restore(0).getGeneration()).isGreaterThanOrEqualTo(7);
+  }
+
+  @Test
+  void alarmInTheDestinationRaisesTheGeneration() {
+    stopped.backUp();
+    stopped.restored.objects.put(ObjectNames.ALARM, ALARM);
+
+    assertThat(stopped.restore(0).getGeneration()).isGreaterThanOrEqualTo(7);
+  }
+
+  private int restoreAgain(int minGeneration) {
+    stopped.restored.objects.clear();
+    return stopped.restore(0, minGeneration).getGeneration();
+  }
+}
