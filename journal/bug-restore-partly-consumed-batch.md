@@ -11,3 +11,5 @@ an older server may open its result. The upgrade from format 1 passes runs throu
 already cleared the offset. The fix costs nothing.
 
 `LayoutConversionTest` shows both halves: `smallInlineRunWithAnOffsetIsDeliveredWhole` and `conversionDropsTheConsumedPartOfARun`.
+
+`ConversionPropertyTest` looks for the kind. It fills a bucket by random calls, converts it twice, and compares every listing, state version and delivery with the original's.
