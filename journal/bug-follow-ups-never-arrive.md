@@ -17,4 +17,4 @@ Halving a relay after a timeout was considered and not built: one row can be too
 The cost is for queues with small items, and for large backlogs: 10,000 items take 40 rounds of writes, and one source relays about 10,000 messages to one destination in each round trip.
 An enqueue whose items cannot be written within its timeout still fails, and must be sent in smaller batches.
 
-`SlowRelayTest.followUpsArriveAndEachItemIsWrittenOnce` counts 0 of 10,000 follow-ups without the fix.
+`SlowRelayTest.followUpsArriveAndNoRepeatWritesTheirItemsAgain` counts 0 of 10,000 follow-ups without the fix.

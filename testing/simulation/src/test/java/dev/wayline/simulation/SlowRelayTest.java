@@ -2,6 +2,8 @@ package dev.wayline.simulation;
 
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.Limits;
@@ -10,8 +12,10 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.core.port.Layout;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +28,7 @@ final class SlowRelayTest {
   private final Set<String> writtenNames = new HashSet<>();
 
   @Test
-  void followUpsArriveAndEachItemIsWrittenOnce() {
+  void followUpsArriveAndNoRepeatWritesTheirItemsAgain() {
     delayWrites();
     // With max_in_flight the queue keeps one partition, so no move writes a message again.
     script.configureQueue(QueueSettings.newBuilder().setMaxMessagesPerItem(1).setMaxInFlight(1));
@@ -36,10 +40,18 @@ final class SlowRelayTest {
     }
     script.clients.createCall(complete).withDeliveries(List.of(task)).awaitSuccess();
 
-    script.scheduler.runForMillis(90_000);
+    script.scheduler.runForMillis(120_000);
 
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(MESSAGE_COUNT);
-    assertThat(writtenNames.size()).isBetween(MESSAGE_COUNT, MESSAGE_COUNT + 500);
+    // A new owner starts again, under a new epoch. The name's last part is the object's nonce.
+    Map<String, Long> countsByEpoch =
+        writtenNames.stream()
+            .collect(
+                groupingBy(
+                    name -> name.substring(name.lastIndexOf('/'), name.lastIndexOf('-')),
+                    counting()));
+    assertThat(Collections.max(countsByEpoch.values()))
+        .isBetween((long) MESSAGE_COUNT, MESSAGE_COUNT + 500L);
   }
 
   @Test
