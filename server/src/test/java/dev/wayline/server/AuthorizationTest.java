@@ -402,7 +402,7 @@ class AuthorizationTest {
   private static Request createRequest(FieldDescriptor operation, String key, String queue) {
     Message.Builder message = Request.newBuilder().newBuilderForField(operation);
     Map<String, Object> values =
-        Map.of("key", key, "prefix", key, "queue", queue, "group", queue, "token", 1L);
+        Map.of("key", key, "prefix", key, "queue", queue, "group", queue, "token", 1L, "all", true);
     for (FieldDescriptor field : operation.getMessageType().getFields()) {
       if (values.containsKey(field.getName())) {
         message.setField(field, values.get(field.getName()));

@@ -16,8 +16,10 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.MessageCountResponse;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.PutStateResponse;
+import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestBatch;
@@ -73,6 +75,26 @@ class GrpcTest {
       batch.addRequestsBuilder().setCallId(callId).setGetState(GET_STATE);
     }
     return batch.build();
+  }
+
+  @Test
+  void redriveWithoutMessageIdsNeedsAll() throws Exception {
+    node.responder =
+        _ ->
+            Response.newBuilder()
+                .setRedriveQueue(MessageCountResponse.getDefaultInstance())
+                .build();
+    var request = RedriveQueueRequest.newBuilder().setQueue("q");
+
+    assertThat(redriveQueue(request)).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    assertThat(redriveQueue(request.clone().setAll(true))).isEqualTo(Status.Code.OK);
+    assertThat(redriveQueue(request.addMessageIds("0-1"))).isEqualTo(Status.Code.OK);
+  }
+
+  private Status.Code redriveQueue(RedriveQueueRequest.Builder request) throws Exception {
+    return new GrpcCall<>(channel, WaylineGrpc.getRedriveQueueMethod())
+        .sendLast(request.build())
+        .awaitStatus();
   }
 
   @Test

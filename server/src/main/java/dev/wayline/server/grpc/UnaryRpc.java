@@ -1,6 +1,9 @@
 package dev.wayline.server.grpc;
 
 import com.google.protobuf.Message;
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Cancellable;
@@ -30,6 +33,20 @@ final class UnaryRpc extends SingleRequestHandler<Message> {
   @Override
   Cancellable startCall(Message message, RequestMemory memory) {
     Request.Builder request = Request.newBuilder().setField(operation.requestField(), message);
+    // An empty selection must not redrive everything. The client libraries use `Exchange`.
+    if (message instanceof RedriveQueueRequest redrive
+        && redrive.getMessageIdsCount() == 0
+        && !redrive.getAll()) {
+      memory.release();
+      sendResponse(
+          Response.newBuilder()
+              .setFailure(
+                  Failures.create(
+                      FailureCode.INVALID_ARGUMENT,
+                      "message_ids is empty; to redrive every dead letter, set all"))
+              .build());
+      return Cancellable.NONE;
+    }
     if (timeoutMillis != GrpcHeaders.NO_TIMEOUT) {
       long remainingMillis =
           startMillis + timeoutMillis - stream.gateway.getLoop().getMonotonicMillis();
