@@ -46,6 +46,16 @@ final class CatalogRules {
     };
   }
 
+  /** Adds to a {@code configure_queue} the optional settings of {@code queue} that it omits. */
+  static Command keepOmittedSettings(QueueEntry queue, Command command) {
+    return command.hasConfigureQueue()
+        ? command.toBuilder()
+            .setConfigureQueue(
+                QueueSettingsRules.addOmitted(command.getConfigureQueue(), queue.getSettings()))
+            .build()
+        : command;
+  }
+
   private static QueueEntry configureQueue(
       QueueEntry queue, QueueSettings settings, int maxPartitionCount) {
     int previousMinimum = queue.getSettings().getPartitions();
@@ -58,7 +68,8 @@ final class CatalogRules {
     return buildNext(
         withCount(queue.toBuilder(), count)
             .setDeleted(false)
-            .setSettings(settings.toBuilder().setPartitions(minimum))
+            .setSettings(
+                QueueSettingsRules.omitDisabled(settings).toBuilder().setPartitions(minimum))
             .setInitialPartitionCount(
                 queue.getVersion() == 0 ? count : queue.getInitialPartitionCount()));
   }

@@ -19,6 +19,8 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.catalog.QueueSettingsRules;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
@@ -46,7 +48,10 @@ final class QueueAdministration {
   void configureQueue(Attempt attempt, ConfigureQueueRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    QueueSettings settings = omitDisabledSettings(request.getSettings());
+    QueueSettings settings =
+        attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)
+            ? request.getSettings()
+            : QueueSettingsRules.omitDisabled(request.getSettings());
     Validation.checkRange("partitions", settings.getPartitions(), 0, Limits.MAX_PARTITION_COUNT);
     Validation.checkRange("max_in_flight", settings.getMaxInFlight(), 0, Integer.MAX_VALUE);
     if (QueueRoutes.hasOnePartition(settings)) {
@@ -61,7 +66,10 @@ final class QueueAdministration {
         Command.newBuilder().setUpdateQueue(EMPTY),
         (queue, _) -> {
           // After a retry, the entry can have a later request's settings.
-          QueueSettings.Builder applied = settings.toBuilder();
+          QueueSettings.Builder applied =
+              QueueSettingsRules.omitDisabled(
+                  QueueSettingsRules.addOmitted(settings, queue.entry().getSettings()))
+                  .toBuilder();
           if (settings.getPartitions() == 0) {
             applied.setPartitions(queue.entry().getSettings().getPartitions());
           }
@@ -141,6 +149,9 @@ final class QueueAdministration {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     if (request.getMessageIdsCount() > 0) {
+      if (request.getAll()) {
+        throw Validation.createInvalid("The request has both message_ids and all; set only one");
+      }
       new MessageEdit(
               directory,
               attempt,
@@ -275,18 +286,6 @@ final class QueueAdministration {
         .setMessageCount(
             replies.stream().mapToLong(reply -> reply.getOutcome().getMessageCount()).sum())
         .build();
-  }
-
-  /** Release 0.2.0 refuses these fields, in the store and in settings that a client sends back. */
-  private static QueueSettings omitDisabledSettings(QueueSettings settings) {
-    QueueSettings.Builder enabled = settings.toBuilder();
-    if (!settings.getOrderedByKey()) {
-      enabled.clearOrderedByKey();
-    }
-    if (settings.getMaxInFlight() == 0) {
-      enabled.clearMaxInFlight();
-    }
-    return enabled.build();
   }
 
   private static QueueDescription describeQueue(QueueEntry queue) {

@@ -18,6 +18,7 @@ import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.ReleaseRequest;
 import dev.wayline.api.v1.Response;
@@ -73,7 +74,10 @@ final class Audit {
   void drainQueues(List<String> queues) {
     // Creates deleted queues again, so that the tasks that their purges left can be counted.
     for (String queue : queues) {
-      clients.createCall(ConfigureQueueRequest.newBuilder().setQueue(queue)).awaitSuccess();
+      var settings = QueueSettings.newBuilder().setOrderedByKey(false).setMaxInFlight(0);
+      clients
+          .createCall(ConfigureQueueRequest.newBuilder().setQueue(queue).setSettings(settings))
+          .awaitSuccess();
     }
     long progressMillis = scheduler.getMillis();
     for (int emptyPassCount = 0; emptyPassCount < 2; emptyPassCount++) {

@@ -129,7 +129,7 @@ final class OrderAndLimitTest {
     if (hasStoredLock) {
       assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).isEmpty();
     }
-    script.configureQueue(QueueSettings.newBuilder());
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(false));
 
     consumeExpected(task.getBody());
   }
