@@ -7,4 +7,5 @@ The receipt named a partition with a root of its own, so its dequeue created tha
 kept both. Which of them a server read depended on the order of the conversion's threads.
 
 The conversion now ignores a partition row in any root but the one that the queue's routes name, and fails if such a root has messages. That also covers the buckets that already have a stray root, and costs nothing.
+`TableBuilder` also refuses two rows with one key in a segment or among a root's inline rows (`TableBuilderTest`).
 `LayoutConversionTest.rootOutsideTheQueuesRoutesIsIgnored` shows it.

@@ -1,5 +1,7 @@
 package dev.wayline.core.table;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.DataObject;
@@ -12,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Builds the table of a new root outside a server, from rows with distinct keys in any order. Only
@@ -51,10 +52,19 @@ public final class TableBuilder {
       return stored.addLayersBuilder();
     }
 
+    /** A reader would find only one of two rows with one key. */
+    void sortRows() {
+      rows.sort(Comparator.comparing(Row::getKey));
+      for (int index = 1; index < rows.size(); index++) {
+        RowKey key = rows.get(index).getKey();
+        checkState(rows.get(index - 1).getKey().isBefore(key), "two rows have the key %s", key);
+      }
+    }
+
     StoredTree buildTree() {
-      Stream.concat(rows.stream(), rowsWithPayloads.stream())
-          .sorted(Comparator.comparing(Row::getKey))
-          .forEach(row -> stored.addRows(row.getEncoded()));
+      rows.addAll(rowsWithPayloads);
+      sortRows();
+      rows.forEach(row -> stored.addRows(row.getEncoded()));
       return stored.build();
     }
   }
@@ -129,7 +139,7 @@ public final class TableBuilder {
 
   private void writeSegment(TreeBuilder tree) {
     if (!tree.rows.isEmpty()) {
-      tree.rows.sort(Comparator.comparing(Row::getKey));
+      tree.sortRows();
       ObjectBuilder builder = createBuilder(tree.rows.stream().mapToInt(Row::getSize).sum());
       builder.appendSegment(tree.selectLayer(), tree.rows);
       tree.rows.clear();
