@@ -73,6 +73,20 @@ final class BackupSourceTest {
     assertRestoresAll(stopped, "/key/", 1);
   }
 
+  @Test
+  void backupOfABucketWithoutAnIndexHasAKeyThatCurrentListingsOmit() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS, Cluster::usePreviousRelease);
+    new ScriptedKeys(scripted).writeState("key", 100);
+    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    String name = ObjectNames.getRootName(RootId.forKey(stopped.getFormat(), "key"));
+    stopped.bucket.listingFilter = listed -> !listed.equals(name);
+
+    stopped.backUp();
+    stopped.restore(0);
+
+    KnownIssue.expectFailure(() -> assertThat(stopped.restored.objects).containsKey(name));
+  }
+
   /** The server's reads of the member list are stale, so it leaves the backup's marker there. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

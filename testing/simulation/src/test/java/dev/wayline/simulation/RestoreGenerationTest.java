@@ -56,6 +56,18 @@ final class RestoreGenerationTest {
     assertThat(stopped.restore(0).getGeneration()).isGreaterThanOrEqualTo(7);
   }
 
+  @Test
+  void restoreOfAnotherBackupOfTheBucketHasAHigherGeneration() {
+    StoppedBucket other = new StoppedBucket();
+    other.bucket.objects.putAll(stopped.bucket.objects);
+    other.backUp();
+    stopped.backUp();
+    int first = stopped.restore(0).getGeneration();
+    int second = other.restore(0).getGeneration();
+
+    KnownIssue.expectFailure(() -> assertThat(second).isGreaterThan(first));
+  }
+
   private int restoreAgain(int minGeneration) {
     stopped.restored.objects.clear();
     return stopped.restore(0, minGeneration).getGeneration();
