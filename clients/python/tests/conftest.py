@@ -5,8 +5,19 @@ import time
 import pytest
 from dev_cluster import start_dev_cluster
 from fake_cluster import FakeCluster
+from support import wait_for_call_threads
 
 import wayline
+
+
+@pytest.fixture(autouse=True)
+def end_background_calls():
+    """A refund outlasts its client and servers, and would advance a later test's virtual clock."""
+    yield
+    for caller in list(wayline._caller._all_callers):
+        caller.close()
+        caller._endpoints = []  # The next attempt raises ValueError.
+    wait_for_call_threads()
 
 
 @pytest.fixture(autouse=True)

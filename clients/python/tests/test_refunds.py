@@ -223,3 +223,14 @@ def test_handler_that_blocks_on_a_thread_is_refunded_after_its_grace_period(fake
 
     queue.run_worker(block_thread, stop=stop, concurrency=2, grace_period=0.1)
     assert results == [True]
+
+
+def test_refund_is_retried_after_the_client_is_closed(fake, fake_client, queue, suspend_machine):
+    task = queue.receive_task()
+    fake.set_replies("extend", create_failure("UNAVAILABLE"))
+    fake.set_replies("nack", create_failure("UNAVAILABLE"))
+    suspend_machine(60)
+    task.nack(0, refund_attempt=True)
+    fake_client.close()
+    nack_count = len(fake.requests["nack"])
+    wait_until(lambda: len(fake.requests["nack"]) > nack_count + 1, timeout=20)
