@@ -49,6 +49,8 @@ public final class KeyIndex implements StateMachine {
       case START_KEY_EXPIRY -> {
         // An older server cannot say which keys its tasks have.
         if (root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+          // A stale version lacks names, and a pass without a due key commits nothing.
+          root.checkFreshness(call);
           expirer.startPass(command.getStartKeyExpiryBytes());
         }
         call.sendReply(Reply.getDefaultInstance());

@@ -43,6 +43,9 @@ public final class Root {
 
   private static final int GENERATION_SHIFT = 40;
 
+  /** Limits the writes that the failed reads of a damaged object cause. */
+  private static final long MIN_VERSION_CHECK_INTERVAL_MILLIS = 1000;
+
   private final LoopContext context;
   private final Writer writer;
   private final TaskScope scope;
@@ -56,6 +59,7 @@ public final class Root {
   private CommitWaiters waiters = new CommitWaiters();
   private long committedChangeCount;
   private long confirmedChangeCount;
+  private long nextVersionCheckMillis = Long.MIN_VALUE;
   private boolean isStarted;
   private boolean isConfirmed;
 
@@ -228,7 +232,21 @@ public final class Root {
   /** Reads a payload. The callbacks run even if the root has been closed. */
   public void readPayload(
       Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
-    content.readPayload(payload, Extent.ADAPTIVE, onData, onFailure);
+    Consumer<Failure> onReadFailure =
+        failure -> {
+          checkVersion();
+          onFailure.accept(failure);
+        };
+    content.readPayload(payload, Extent.ADAPTIVE, onData, onReadFailure);
+  }
+
+  /** A stale version can reference deleted objects, and only a commit reveals that it is stale. */
+  private void checkVersion() {
+    long nowMillis = getLoop().getMonotonicMillis();
+    if (isStarted && nowMillis >= nextVersionCheckMillis) {
+      nextVersionCheckMillis = nowMillis + MIN_VERSION_CHECK_INTERVAL_MILLIS;
+      requestCommit();
+    }
   }
 
   /** Reads the resident rows and the request records of {@code version}. */
@@ -250,6 +268,7 @@ public final class Root {
 
   void start(@Nullable Root previous, Function<Root, StateMachine> createMachine) {
     isStarted = true;
+    getTable().setReadFailureListener(this::checkVersion);
     if (previous != null) {
       getTable().inheritExpiries(previous.getTable(), clock.getLeadMillis(previous.clock));
     }

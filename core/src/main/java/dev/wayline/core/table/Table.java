@@ -47,6 +47,7 @@ public final class Table {
   private final ExpiryIndex expiries = new ExpiryIndex();
   private final WorkRows work;
   private final List<RowObserver> rowObservers = new ArrayList<>(0);
+  private Runnable readFailureListener = () -> {};
   private long changeCount;
 
   /** Is told of each entry that a state machine stores, unless by {@link #overwritePaged}. */
@@ -131,7 +132,17 @@ public final class Table {
   /** Runs {@code query} on the paged rows; at once if their blocks are cached. */
   public <T> void readPaged(
       Function<TreeReader, T> query, Consumer<T> onResult, Consumer<Failure> onFailure) {
-    new TreeReader(fetcher, paged).runQuery(query, onResult, onFailure);
+    Consumer<Failure> onReadFailure =
+        failure -> {
+          readFailureListener.run();
+          onFailure.accept(failure);
+        };
+    new TreeReader(fetcher, paged).runQuery(query, onResult, onReadFailure);
+  }
+
+  /** {@code listener} runs whenever {@link #readPaged} fails. */
+  public void setReadFailureListener(Runnable listener) {
+    readFailureListener = listener;
   }
 
   /** Replaces {@code previous}, which must be the key's present entry. Null means no entry. */
