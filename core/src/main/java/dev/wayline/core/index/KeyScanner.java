@@ -22,6 +22,9 @@ import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.TreeReader;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * The one-time scan for the keys that were created before feature level 2. A shard reads its own
  * rows. An index root lists its share of the store's prefixes, and asks each key's root for its
  * name.
+ *
+ * <p>A listing can lag by any time. So the scan first writes an empty key root under each prefix,
+ * its <em>sentinel</em>, and repeats a listing that lacks it.
  */
 final class KeyScanner {
   private static final Logger logger = LoggerFactory.getLogger(KeyScanner.class);
@@ -39,13 +45,21 @@ final class KeyScanner {
   private static final int CONCURRENCY = 32;
   private static final int MAX_LIST_ATTEMPT_COUNT = 10;
 
-  /** Outlasts the 35 s in which an isolated server learns of the level, and a listing's lag. */
-  private static final long LISTING_DELAY_MILLIS = 60_000;
+  /** Outlasts the 35 s in which an isolated server learns of the level. */
+  private static final long SENTINEL_DELAY_MILLIS = 40_000;
+
+  /** Outlasts the usual lag of a listing. It doubles with each repetition. */
+  private static final long LISTING_DELAY_MILLIS = 20_000;
+
+  private static final int MAX_DOUBLING_COUNT = 8;
 
   private final Root root;
   private final CommandSender sender;
   private final Consumer<ByteString> addName;
   private boolean isRunning;
+
+  /** By their prefixes: the sentinels that no listing with only readable roots has had yet. */
+  private final NavigableMap<Integer, RootId> sentinels = new TreeMap<>();
 
   KeyScanner(Root root, CommandSender sender, Consumer<ByteString> addName) {
     this.root = root;
@@ -65,7 +79,7 @@ final class KeyScanner {
     if (!isRunning && root.getId().kind() == RootRef.Kind.SHARD) {
       root.getScope().executeTask(this::scanShard);
     } else if (!isRunning) {
-      root.getScope().scheduleTask(LISTING_DELAY_MILLIS, () -> listKeyRoots(null));
+      root.getScope().scheduleTask(SENTINEL_DELAY_MILLIS, this::writeSentinels);
     }
     isRunning = true;
     return true;
@@ -96,66 +110,67 @@ final class KeyScanner {
             _ -> isRunning = false);
   }
 
-  private void listKeyRoots(@Nullable String pageToken) {
-    String prefix =
-        ObjectNames.getKeyRootPrefix(getPrefixIndex(getProgress().getListedPrefixCount()));
-    root.getStorage()
-        .store()
-        .listObjects(
-            prefix,
-            pageToken,
-            (result, request) -> {
-              if (result instanceof ObjectStore.Page page) {
-                root.getScope().runTask(() -> readNames(page));
-              } else if (request.getResultCount() < MAX_LIST_ATTEMPT_COUNT) {
-                return false;
-              } else {
-                logger.warn("The scan for older keys cannot list {}: {}", prefix, result);
-                isRunning = false;
-              }
-              return true;
-            });
-  }
-
-  private void readNames(ObjectStore.Page page) {
-    Pipeline.runSteps(
-        page.objects(),
-        CONCURRENCY,
-        (object, onDone) -> readName(ObjectNames.parseRootName(object.name()), 0, onDone),
-        () -> {
-          if (page.nextPageToken() != null) {
-            root.afterCommit(() -> listKeyRoots(page.nextPageToken()));
-            return;
-          }
-          int listedCount = getProgress().getListedPrefixCount() + 1;
-          saveProgress(
-              KeyScan.newBuilder()
-                  .setListedPrefixCount(listedCount)
-                  .setIsComplete(getPrefixIndex(listedCount) >= ObjectNames.PREFIX_COUNT),
-              () -> listKeyRoots(null));
-        });
-  }
-
-  /** Skips a damaged root, whose name cannot be known. */
-  private void readName(@Nullable RootId keyRoot, int failureCount, Runnable onDone) {
-    if (keyRoot == null) {
-      onDone.run();
-      return;
+  private void writeSentinels() {
+    for (int count = getProgress().getListedPrefixCount();
+        getPrefixIndex(count) < ObjectNames.PREFIX_COUNT;
+        count++) {
+      sentinels.put(count, drawKeyRoot(getPrefix(count)));
     }
+    Pipeline.runSteps(
+        List.copyOf(sentinels.values()),
+        CONCURRENCY,
+        (sentinel, onDone) ->
+            sendUntilAnswered(
+                sentinel,
+                Command.newBuilder().setConfirm(Command.Empty.getDefaultInstance()),
+                0,
+                _ -> onDone.run()),
+        () -> scheduleListings(0));
+  }
+
+  private RootId drawKeyRoot(String prefix) {
+    RootId keyRoot;
+    do {
+      keyRoot = new RootId(RootRef.Kind.KEY, root.getLoop().getRandom().nextLong(), 0, 0);
+    } while (!ObjectNames.getRootName(keyRoot).startsWith(prefix));
+    return keyRoot;
+  }
+
+  private void scheduleListings(int repetitionCount) {
+    Runnable listPrefixes =
+        () ->
+            Pipeline.runSteps(
+                List.copyOf(sentinels.keySet()),
+                1,
+                (number, onDone) -> new PrefixListing(number, onDone).listPage(null),
+                () -> {
+                  if (!sentinels.isEmpty()) {
+                    scheduleListings(repetitionCount + 1);
+                  }
+                });
+    root.getScope()
+        .scheduleTask(
+            LISTING_DELAY_MILLIS << Math.min(repetitionCount, MAX_DOUBLING_COUNT), listPrefixes);
+  }
+
+  private void sendUntilAnswered(
+      RootId keyRoot, Command.Builder command, int failureCount, Consumer<Reply> callback) {
     Consumer<Reply> onReply =
         reply -> {
           if (Failures.isRetryable(reply.getFailure().getCode())) {
             Backoff.scheduleRetry(
-                root.getLoop(), failureCount, () -> readName(keyRoot, failureCount + 1, onDone));
+                root.getLoop(),
+                failureCount,
+                () -> sendUntilAnswered(keyRoot, command, failureCount + 1, callback));
           } else {
-            reply.getNamePage().getNamesList().forEach(addName);
-            onDone.run();
+            callback.accept(reply);
           }
         };
-    sender.sendCommand(
-        keyRoot,
-        Command.newBuilder().setGetKeyName(Command.Empty.getDefaultInstance()),
-        root.getScope().guardCallback(onReply));
+    sender.sendCommand(keyRoot, command, root.getScope().guardCallback(onReply));
+  }
+
+  private String getPrefix(int listedCount) {
+    return ObjectNames.getKeyRootPrefix(getPrefixIndex(listedCount));
   }
 
   private int getPrefixIndex(int listedCount) {
@@ -171,5 +186,85 @@ final class KeyScanner {
   private void saveProgress(KeyScan.Builder progress, Runnable nextStep) {
     root.getTable().putResident(ROW_KEY, Entry.newBuilder().setKeyScan(progress).build());
     root.afterCommit(progress.getIsComplete() ? () -> isRunning = false : nextStep);
+  }
+
+  /** One attempt to add the names of all key roots under one prefix. */
+  private final class PrefixListing {
+    private final int number;
+    private final Runnable onDone;
+    private boolean hasSentinel;
+    private @Nullable String problem;
+
+    PrefixListing(int number, Runnable onDone) {
+      this.number = number;
+      this.onDone = onDone;
+    }
+
+    void listPage(@Nullable String pageToken) {
+      root.getStorage()
+          .store()
+          .listObjects(
+              getPrefix(number),
+              pageToken,
+              (result, request) -> {
+                if (result instanceof ObjectStore.Page page) {
+                  root.getScope().runTask(() -> readNames(page));
+                } else if (request.getResultCount() < MAX_LIST_ATTEMPT_COUNT) {
+                  return false;
+                } else {
+                  problem = result.toString();
+                  root.getScope().runTask(this::finishListing);
+                }
+                return true;
+              });
+    }
+
+    private void readNames(ObjectStore.Page page) {
+      Pipeline.runSteps(
+          page.objects(),
+          CONCURRENCY,
+          (object, onRead) -> readName(ObjectNames.parseRootName(object.name()), onRead),
+          () -> {
+            if (page.nextPageToken() == null) {
+              finishListing();
+            } else {
+              root.afterCommit(() -> listPage(page.nextPageToken()));
+            }
+          });
+    }
+
+    private void readName(@Nullable RootId keyRoot, Runnable onRead) {
+      boolean isSentinel = keyRoot != null && keyRoot.equals(sentinels.get(number));
+      hasSentinel |= isSentinel;
+      if (keyRoot == null || isSentinel) {
+        onRead.run();
+        return;
+      }
+      sendUntilAnswered(
+          keyRoot,
+          Command.newBuilder().setGetKeyName(Command.Empty.getDefaultInstance()),
+          0,
+          reply -> {
+            problem = reply.hasFailure() ? reply.getFailure().getMessage() : problem;
+            reply.getNamePage().getNamesList().forEach(addName);
+            onRead.run();
+          });
+    }
+
+    private void finishListing() {
+      if (problem != null || !hasSentinel) {
+        logger.warn(
+            "The scan for older keys will repeat {}: {}",
+            getPrefix(number),
+            requireNonNullElse(problem, "the store's listing lacks a recent object"));
+        root.afterCommit(onDone);
+        return;
+      }
+      sentinels.remove(number);
+      int listedCount = sentinels.isEmpty() ? number + 1 : sentinels.firstKey();
+      saveProgress(
+          KeyScan.newBuilder().setListedPrefixCount(listedCount).setIsComplete(sentinels.isEmpty()),
+          onDone);
+    }
   }
 }

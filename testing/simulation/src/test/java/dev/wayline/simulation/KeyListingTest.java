@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.ListKeysRequest;
 import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Faults;
 import java.util.ArrayList;
@@ -88,6 +90,52 @@ final class KeyListingTest {
     }
     scripted.scheduler.runForMillis(150_000);
 
+    assertThat(keys.awaitSuccess(ListKeysRequest.newBuilder()).getListKeys().getIncomplete())
+        .isFalse();
+    assertThat(keys.listKeys()).isEqualTo(expected);
+  }
+
+  @Test
+  void scanIsIncompleteWhileTheStoresListingLags() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS, Cluster::usePreviousRelease);
+    scripted.cluster.getStore().setFaults(Faults.NONE.withListLag(400_000));
+    List<String> expected = createNames("held/", 20);
+    scripted.acquireKeys(expected);
+    upgradeServers(scripted);
+    scripted.cluster.getStore().setFaults(Faults.NONE);
+
+    assertCompletesLater(scripted, expected);
+  }
+
+  @Test
+  void scanIsIncompleteWhileAKeysRootIsDamaged() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS, Cluster::usePreviousRelease);
+    List<String> expected = createNames("held/", 20);
+    scripted.acquireKeys(expected);
+    String rootName =
+        ObjectNames.getRootName(RootId.forKey(scripted.cluster.getFormat(), expected.getFirst()));
+    FaultInjector.expectCorruptionReports(scripted.scheduler);
+    scripted.cluster.getStore().corruptObject(rootName, 20);
+    upgradeServers(scripted);
+    assertThat(new ScriptedKeys(scripted).listKeys()).isEqualTo(expected.subList(1, 20));
+    scripted.cluster.getStore().repairObject(rootName);
+
+    assertCompletesLater(scripted, expected);
+  }
+
+  private static void upgradeServers(ScriptedCluster scripted) {
+    for (String address : scripted.cluster.getScenario().getAddresses()) {
+      scripted.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
+    }
+    new ScriptedKeys(scripted).restartServers();
+    scripted.scheduler.runForMillis(200_000);
+  }
+
+  private static void assertCompletesLater(ScriptedCluster scripted, List<String> expected) {
+    ScriptedKeys keys = new ScriptedKeys(scripted);
+    assertThat(keys.awaitSuccess(ListKeysRequest.newBuilder()).getListKeys().getIncomplete())
+        .isTrue();
+    scripted.scheduler.runForMillis(700_000);
     assertThat(keys.awaitSuccess(ListKeysRequest.newBuilder()).getListKeys().getIncomplete())
         .isFalse();
     assertThat(keys.listKeys()).isEqualTo(expected);
