@@ -58,7 +58,11 @@ public final class PolicyRules {
     KeyPolicy covering = findPolicy(next.build(), prefix);
     long retentionMillis = covering.getRetentionMs();
     long previousMillis = isPut && previous != null ? previous.getRetentionMs() : 0;
-    if (retentionMillis > 0 && (previousMillis == 0 || retentionMillis < previousMillis)) {
+    // A correction must not inherit the short delay of the retention that it corrects.
+    boolean isCorrection =
+        retentionMillis != previousMillis && !mayRemoveKeys(policies, covering, clockMillis);
+    if (retentionMillis > 0
+        && (previousMillis == 0 || retentionMillis < previousMillis || isCorrection)) {
       long delayMillis = Math.min(retentionMillis, MAX_REMOVAL_DELAY_MILLIS);
       next.putRemovalStartMs(covering.getPrefix(), clockMillis + delayMillis);
     }

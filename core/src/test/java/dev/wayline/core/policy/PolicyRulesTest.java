@@ -61,6 +61,13 @@ class PolicyRulesTest {
   }
 
   @Test
+  void retentionThatIsRaisedDuringItsDelayGetsItsOwnDelay() {
+    KeyPolicies mistaken = putRetention(putPolicies("a"), 30_000, 0);
+    assertRemovalsStartAt(putRetention(mistaken, 30_000, 1_000), 30_000);
+    assertRemovalsStartAt(putRetention(mistaken, 30 * DAY_MILLIS, 1_000), 601_000);
+  }
+
+  @Test
   void deletedExemptionDelaysTheWiderPolicy() {
     KeyPolicies policies = deletePolicy(putRetention(putPolicies("ab"), 5_000, 0), "ab").policies();
     assertRemovalsStartAt(policies, DAY_MILLIS + 5_000);
