@@ -1,7 +1,6 @@
 package dev.wayline.core.membership;
 
 import dev.wayline.core.async.Priority;
-import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
@@ -10,7 +9,6 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.proto.ClockReadings;
-import java.util.Collection;
 
 /**
  * Keeps the clock readings in the bucket, for the servers that start after every server has
@@ -20,15 +18,11 @@ final class ClockRecorder {
   /** After a total crash, this, a start and the commits of an expiry make it under 3 s late. */
   private static final long INTERVAL_MILLIS = 1500;
 
-  private static final long ACTIVE_MILLIS = 60_000;
-
   /** A read may be stale, and the next one may reach another replica. */
   private static final int READ_COUNT = 3;
 
   private final Storage storage;
   private int readCount;
-  private long grantCount;
-  private long activeUntilMillis;
   private long nextWriteMillis;
 
   ClockRecorder(Storage storage) {
@@ -54,23 +48,9 @@ final class ClockRecorder {
             });
   }
 
-  boolean hasRecentGrant() {
-    return storage.loop().getMonotonicMillis() < activeUntilMillis;
-  }
-
-  /** One server writes for all, and only soon after a grant, so an idle cluster writes nothing. */
-  void countTick(boolean isWriter, Collection<Peer> peers) {
-    long nowMillis = storage.loop().getMonotonicMillis();
-    long newGrantCount = storage.counters().getTotal(Counter.LEASE_CALLS);
-    if (newGrantCount != grantCount) {
-      grantCount = newGrantCount;
-      activeUntilMillis = nowMillis + ACTIVE_MILLIS;
-    }
-    if (isWriter
-        && nowMillis >= nextWriteMillis
-        && (hasRecentGrant()
-            || peers.stream()
-                .anyMatch(peer -> peer.isReachable() && peer.heartbeat.getHasRecentGrant()))) {
+  /** One server writes for all, also while idle: a root that is not loaded can have a deadline. */
+  void countTick(boolean isWriter) {
+    if (isWriter && storage.loop().getMonotonicMillis() >= nextWriteMillis) {
       saveReadings();
     }
   }

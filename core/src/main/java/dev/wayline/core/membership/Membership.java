@@ -188,7 +188,7 @@ public final class Membership {
     if (phase != Phase.REGISTERING) {
       heartbeats.sendHeartbeats(/* hasChanged= */ shares.getShare() != previousShare);
     }
-    clockRecorder.countTick(view.isOwner(address, RootId.CATALOG), peers);
+    clockRecorder.countTick(view.isOwner(address, RootId.CATALOG));
   }
 
   private void updateTable() {
@@ -319,7 +319,7 @@ public final class Membership {
               .setOwnersDigest(ownersDigest)
               .setTableVersion(planner.getTable().getVersion())
               .setUptimeMs(tickCount * TICK_MILLIS)
-              .setHasRecentGrant(clockRecorder.hasRecentGrant())
+              .setHasRecentGrant(true)
               .setHasRecentCommit(storeMonitor.hasRecentCommit())
               .setHealth(latencyMonitor.getHealth())
               .setSlotLoads(slotLoads.getReport())

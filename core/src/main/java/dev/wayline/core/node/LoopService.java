@@ -45,18 +45,11 @@ final class LoopService implements Service {
   /** What serves the calls. */
   record Handlers(Storage storage, Frontend frontend, Router router, StatusReporter status) {
     Cancellable startRequest(Request request, long arrivalMillis, Consumer<Response> callback) {
-      // This starts the recording of the clocks, which a crash just after the grant needs.
-      if (request.hasAcquire()) {
-        storage.counters().incrementCounter(Counter.LEASE_CALLS);
-      }
       int followUpCount = request.getComplete().getFollowUpsCount();
       return frontend.handleRequest(
           request,
           arrivalMillis,
           response -> {
-            if (mayStartExpiry(response)) {
-              storage.counters().incrementCounter(Counter.LEASE_CALLS);
-            }
             countMessages(storage.counters(), followUpCount, response);
             callback.accept(response);
           });
@@ -149,13 +142,6 @@ final class LoopService implements Service {
       counters.addToCounter(Counter.ENQUEUED_MESSAGES, enqueuedCount);
       counters.addToCounter(Counter.DELIVERED_MESSAGES, deliveredCount);
     }
-  }
-
-  private static boolean mayStartExpiry(Response response) {
-    return switch (response.getResultCase()) {
-      case RENEW, EXTEND, COMPLETE, ACK -> true;
-      default -> response.getDequeue().getMessagesCount() > 0;
-    };
   }
 
   @Override

@@ -45,6 +45,21 @@ final class ExpiryAcrossOwnersTest {
   }
 
   @Test
+  void afterEveryServerCrashedLongAfterTheLastGrant() {
+    var acquire = AcquireRequest.newBuilder().setKey("long").setTtlMs(5 * TTL_MILLIS);
+    simulation.clients.createCall(acquire).awaitSuccess();
+    scheduler.runForMillis(4 * TTL_MILLIS + 30_000);
+    simulation.cluster.killAllServers();
+    simulation.cluster.startAllServers();
+    scheduler.runForMillis(10_000);
+
+    var getLease = GetLeaseRequest.newBuilder().setKey("long");
+    assertThat(
+            simulation.clients.createCall(getLease).awaitSuccess().getGetLease().getRemainingMs())
+        .isBetween(15_000, 20_000 + 2 * MAX_LATENESS_MILLIS);
+  }
+
+  @Test
   void whileEachOwnerLastsLessThanAGracePeriod() {
     var getLease = GetLeaseRequest.newBuilder().setKey("key");
     scheduler.runForMillis(TTL_MILLIS - 5_000);

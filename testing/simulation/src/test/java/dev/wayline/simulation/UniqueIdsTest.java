@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
@@ -52,6 +53,17 @@ final class UniqueIdsTest {
     assertThat(script.getStatistics().getReadyCount()).isOne();
 
     script.scheduler.runForMillis(DURATION_MILLIS + 5_000);
+    assertThat(enqueueIds(List.of("a"))).doesNotContainAnyElementsOf(ids);
+  }
+
+  @Test
+  void crashOfAnIdleClusterDoesNotProlongAnId() {
+    List<String> ids = enqueueIds(List.of("a"));
+    script.clients.createCall(DeleteQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
+    script.scheduler.runForMillis(DURATION_MILLIS + 10_000);
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+
     assertThat(enqueueIds(List.of("a"))).doesNotContainAnyElementsOf(ids);
   }
 
