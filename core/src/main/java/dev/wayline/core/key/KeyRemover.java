@@ -41,7 +41,7 @@ record KeyRemover(
       case KEEP -> keepKey(key, call);
       case START_IDLE_TIME -> {
         writer.putEntry(key, key.getEntry(), false);
-        root.confirmReply(call, createHint(key.getState()));
+        root.confirmReply(call, createHint(key));
       }
       case AWAIT_SETTLEMENT ->
           root.getScope().scheduleTask(SETTLEMENT_CHECK_MILLIS, () -> expireKey(rowKey, call));
@@ -57,7 +57,7 @@ record KeyRemover(
 
   /** A sender of release 0.3.0 does not search for tasks, and never gets beyond this reply. */
   private void reportDueKey(KeyRow key, Call call) {
-    Reply.Builder reply = createHint(key.getState()).toBuilder();
+    Reply.Builder reply = createHint(key).toBuilder();
     if (call.getCommand().getExpireKey().getSetsMark()) {
       reply.setExpiryMarkId(marks.markKey(key));
     }
@@ -67,10 +67,10 @@ record KeyRemover(
   private void keepKey(KeyRow key, Call call) {
     if (key.getState().hasLease()) {
       // Without a commit, a lease from a lost process would start again at each load of its root.
-      root.confirmReply(call, createHint(key.getState()));
+      root.confirmReply(call, createHint(key));
     } else {
       // A wrong hint only moves the next visit, so it needs no commit.
-      call.sendReply(createHint(key.getState()));
+      call.sendReply(createHint(key));
     }
   }
 
@@ -90,11 +90,13 @@ record KeyRemover(
     root.confirmReply(call, reply.build());
   }
 
-  /** The sender replaces the 0 of a held key with the present time. */
-  private static Reply createHint(KeyState key) {
+  /** The sender replaces a 0 with the present time. */
+  private Reply createHint(KeyRow key) {
+    KeyState state = key.getState();
+    long idleSinceMillis =
+        state.hasLease() ? writer.computeIdleSinceMillis(key) : state.getIdleSinceMs();
     return Reply.newBuilder()
-        .setExpiryHint(
-            ExpiryHint.newBuilder().setIdleSinceMs(key.hasLease() ? 0 : key.getIdleSinceMs()))
+        .setExpiryHint(ExpiryHint.newBuilder().setIdleSinceMs(idleSinceMillis))
         .build();
   }
 }

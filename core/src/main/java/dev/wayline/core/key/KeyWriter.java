@@ -1,6 +1,7 @@
 package dev.wayline.core.key;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.index.IndexWriter;
 import dev.wayline.core.objectstore.Deleter;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -61,7 +62,7 @@ public final class KeyWriter {
     }
     KeyState.Builder state = next.getKey().toBuilder();
     if (!state.hasLease()) {
-      state.setIdleSinceMs(policies.getMaxClockMillis(key.getRoot().getLoop()));
+      state.setIdleSinceMs(computeIdleSinceMillis(key));
     }
     // A completion has a receipt, which is issued only once the name is durable.
     if (isCompletion && isUnindexed(key)) {
@@ -77,6 +78,19 @@ public final class KeyWriter {
       }
     }
     key.putEntry(next.toBuilder().setKey(state).build());
+  }
+
+  /**
+   * Returns the idle time's start if the key's lease ends now, or 0 if that is unknown. A lease in
+   * a root that was not loaded is ended long after its deadline.
+   */
+  long computeIdleSinceMillis(KeyRow key) {
+    long clockMillis = policies.getMaxClockMillis(key.getRoot().getLoop());
+    if (clockMillis == 0 || !key.getState().hasLease()) {
+      return clockMillis;
+    }
+    long overdueMillis = key.getRoot().getClockMillis() - key.getEntry().getDeadlineMs();
+    return Math.clamp(clockMillis - overdueMillis + GracePeriods.MAX_GRACE_MILLIS, 1, clockMillis);
   }
 
   /** Removes a free key, whose history is loaded. */

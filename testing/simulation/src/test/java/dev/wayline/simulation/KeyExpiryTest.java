@@ -96,6 +96,20 @@ final class KeyExpiryTest {
   }
 
   @Test
+  void idleTimeStartsAtTheDeadlineOfALeaseThatNoServerHasLoaded() {
+    keys.putPolicy("k", 0, 200_000);
+    scripted.scheduler.runForMillis(200_000);
+    keys.awaitSuccess(AcquireRequest.newBuilder().setKey("k").setTtlMs(40_000));
+    // One pass visits the key while it is held.
+    scripted.scheduler.runForMillis(25_000);
+    keys.restartServers();
+
+    // The rest of the lease, the retention, two passes, and what the retention clock loses.
+    scripted.scheduler.runForMillis(15_000 + 200_000 + 40_000 + 30_000);
+    assertThat(keys.listKeys()).isEmpty();
+  }
+
+  @Test
   void keyStaysUntilItsTaskIsSettled() {
     keys.putPolicy("k", 0, 5_000);
     keys.writeState(KEY, 100);
