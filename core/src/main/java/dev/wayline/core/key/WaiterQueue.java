@@ -38,9 +38,6 @@ final class WaiterQueue {
   /** How long after a confirmed refusal the waiter's next call is expected. */
   private static final long NEXT_CALL_TIMEOUT_MILLIS = 250;
 
-  /** Follows an expired reservation, so that those idle a key for under 10% of the time. */
-  private static final long RESERVATION_BACKOFF_MILLIS = 10 * NEXT_CALL_TIMEOUT_MILLIS;
-
   /** How long a woken partition may take to acquire the key. */
   private static final long TASK_TIMEOUT_MILLIS = 500;
 
@@ -70,7 +67,6 @@ final class WaiterQueue {
   private Cancellable taskTimer = Cancellable.NONE;
   private Cancellable silenceTimer = Cancellable.NONE;
   private boolean isTasksTurn;
-  private long backoffEndMillis = Long.MIN_VALUE;
 
   /** When a waiter's first call reached its first server. Rerouting the call does not change it. */
   private record Arrival(long monotonicMillis, long sequence) {}
@@ -204,7 +200,6 @@ final class WaiterQueue {
   }
 
   private @Nullable Call pollWaiter() {
-    boolean mayReserve = root.getClockMillis() >= backoffEndMillis;
     for (Position position : positionsByArrival.values()) {
       Call call = position.call;
       if (call != null) {
@@ -212,7 +207,7 @@ final class WaiterQueue {
         removePosition(getWaiterId(call), position);
         return call;
       }
-      if (mayReserve && !position.isOverdue) {
+      if (!position.isOverdue) {
         reservedPosition = position;
         break;
       }
@@ -260,7 +255,6 @@ final class WaiterQueue {
     root.getScope()
         .scheduleTask(POSITION_RETENTION_MILLIS, () -> removePosition(waiterId, position));
     if (position.equals(reservedPosition)) {
-      backoffEndMillis = root.getClockMillis() + RESERVATION_BACKOFF_MILLIS;
       onReservationEnded.run();
     }
   }

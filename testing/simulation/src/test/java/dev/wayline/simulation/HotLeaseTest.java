@@ -62,7 +62,7 @@ final class HotLeaseTest {
   }
 
   @Test
-  void unusedReservationExpiresAndIsNotFollowedByAnother() {
+  void unusedReservationExpiresAndTheNextWaiterKeepsItsTurn() {
     startAcquire("first", SHORT_WAIT_MILLIS);
     awaitRefusal("first");
     createRelease(firstToken).awaitSuccess();
@@ -78,10 +78,12 @@ final class HotLeaseTest {
     startAcquire("third", LONG_WAIT_MILLIS);
     awaitRefusal("second");
 
-    startMillis = scheduler.getMillis();
     createRelease(firstToken + 1).start(_ -> {});
-    assertThat(awaitGrant("third")).isEqualTo(firstToken + 2);
-    assertThat(scheduler.getMillis() - startMillis).isLessThan(100);
+    scheduler.runForMillis(150);
+    startAcquire("second", SHORT_WAIT_MILLIS);
+    assertThat(awaitGrant("second")).isEqualTo(firstToken + 2);
+    createRelease(firstToken + 2).awaitSuccess();
+    assertThat(awaitGrant("third")).isEqualTo(firstToken + 3);
   }
 
   @Test
