@@ -27,7 +27,7 @@ public final class HistoryRules {
 
   /**
    * Returns the newer of the key's limit and that in {@code policies}. A dropped version is lost,
-   * so a server that has not read the policies yet, and passes null, drops as few as it can.
+   * so a server that has no recently confirmed policies, and passes null, drops as few as it can.
    */
   static HistoryLimit selectLimit(KeyState key, @Nullable KeyPolicies policies) {
     if (policies == null) {

@@ -6,10 +6,13 @@ import dev.wayline.core.index.IndexWriter;
 import dev.wayline.core.objectstore.Deleter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.policy.PolicyCache;
+import dev.wayline.core.policy.PolicyRefresher;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.HistoryLimit;
+import dev.wayline.core.proto.KeyPolicies;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.RowKey;
 import java.util.List;
@@ -20,11 +23,18 @@ import org.jspecify.annotations.Nullable;
  * its idle time, its name in the index, and the deletion of its blobs.
  */
 public final class KeyWriter {
-  private final PolicyCache policies;
-  private final IndexWriter index;
+  private static final long TRIM_POLL_MILLIS = 250;
+  private static final int MAX_TRIM_POLL_COUNT = 40;
+  private static final int MAX_PENDING_TRIM_COUNT = 10_000;
 
-  public KeyWriter(PolicyCache policies, IndexWriter index) {
+  private final PolicyCache policies;
+  private final PolicyRefresher refresher;
+  private final IndexWriter index;
+  private int pendingTrimCount;
+
+  public KeyWriter(PolicyCache policies, CommandSender sender, IndexWriter index) {
     this.policies = policies;
+    this.refresher = new PolicyRefresher(policies, sender);
     this.index = index;
   }
 
@@ -69,12 +79,14 @@ public final class KeyWriter {
       state.setIsIndexed(true);
     }
     if (isNewVersion) {
-      HistoryLimit limit = selectLimit(key);
+      // A first value replaces nothing, so it needs no confirmed policies.
+      boolean mayDropVersion = key.getState().hasValue() || key.getState().hasHistoryLimit();
+      KeyPolicies valid = mayDropVersion ? getValidPolicies(key) : KeyPolicies.getDefaultInstance();
+      HistoryLimit limit = HistoryRules.selectLimit(key.getState(), valid);
       replaceValue(key, limit);
-      if (limit.getCount() > 0) {
-        state.setHistoryLimit(limit);
-      } else {
-        state.clearHistoryLimit();
+      setLimit(state, limit);
+      if (valid == null && pendingTrimCount < MAX_PENDING_TRIM_COUNT) {
+        scheduleTrim(key.getRoot(), key.getRowKey(), state.getName(), MAX_TRIM_POLL_COUNT);
       }
     }
     key.putEntry(next.toBuilder().setKey(state).build());
@@ -99,21 +111,65 @@ public final class KeyWriter {
     key.removeEntry();
   }
 
-  /** Returns false while the policy that may hide some of the key's versions is unknown. */
-  boolean canListVersions(KeyRow key) {
-    return !key.getState().hasHistoryLimit() || policies.getPolicies() != null;
-  }
-
-  /** Returns the versions that clients can read, oldest first. The history must be loaded. */
-  List<Entry> listVersions(KeyRow key) {
-    List<Entry> history = HistoryRules.selectNewest(key.getHistory(), selectLimit(key));
+  /**
+   * Returns the versions that clients can read, oldest first, or null while the policy that may
+   * hide some is being confirmed. The history must be loaded.
+   */
+  @Nullable List<Entry> listVersions(KeyRow key) {
+    List<Entry> history = key.getHistory();
+    if (!history.isEmpty()) {
+      KeyPolicies valid = getValidPolicies(key);
+      if (valid == null) {
+        return null;
+      }
+      history = HistoryRules.selectNewest(history, HistoryRules.selectLimit(key.getState(), valid));
+    }
     return HistoryRules.appendPresentValue(history, key.getEntry());
   }
 
-  private HistoryLimit selectLimit(KeyRow key) {
+  private @Nullable KeyPolicies getValidPolicies(KeyRow key) {
     return hasLatestLevel(key)
-        ? HistoryRules.selectLimit(key.getState(), policies.getPolicies())
-        : HistoryLimit.getDefaultInstance();
+        ? refresher.getValidPolicies(key.getRoot().getLoop())
+        : KeyPolicies.getDefaultInstance();
+  }
+
+  /** Drops what a write kept for lack of valid policies. Failing that, the next write does. */
+  private void scheduleTrim(Root root, RowKey rowKey, String name, int remainingCount) {
+    pendingTrimCount++;
+    Runnable poll =
+        () -> {
+          if (refresher.getValidPolicies(root.getLoop()) != null) {
+            KeyRow.loadWithHistory(root, rowKey, name, this::trimHistory, _ -> {});
+          } else if (remainingCount > 1) {
+            scheduleTrim(root, rowKey, name, remainingCount - 1);
+          }
+        };
+    root.getLoop()
+        .schedule(
+            TRIM_POLL_MILLIS,
+            () -> {
+              pendingTrimCount--;
+              root.getScope().runTask(poll);
+            });
+  }
+
+  private void trimHistory(KeyRow key) {
+    HistoryLimit limit = HistoryRules.selectLimit(key.getState(), getValidPolicies(key));
+    if (key.getHistory().size() > limit.getCount()) {
+      putHistory(key, key.getHistory(), limit);
+      KeyState.Builder state = key.getState().toBuilder();
+      setLimit(state, limit);
+      key.putEntry(key.getEntry().toBuilder().setKey(state).build());
+      key.getRoot().requestCommit();
+    }
+  }
+
+  private static void setLimit(KeyState.Builder state, HistoryLimit limit) {
+    if (limit.getCount() > 0) {
+      state.setHistoryLimit(limit);
+    } else {
+      state.clearHistoryLimit();
+    }
   }
 
   /** Moves the present value to the history, and drops the versions beyond {@code limit}. */
@@ -122,7 +178,10 @@ public final class KeyWriter {
       deleteBlob(key.getRoot(), key.getState());
       return;
     }
-    List<Entry> versions = HistoryRules.appendPresentValue(key.getHistory(), key.getEntry());
+    putHistory(key, HistoryRules.appendPresentValue(key.getHistory(), key.getEntry()), limit);
+  }
+
+  private static void putHistory(KeyRow key, List<Entry> versions, HistoryLimit limit) {
     List<Entry> kept = HistoryRules.selectNewest(versions, limit);
     for (Entry dropped : versions.subList(0, versions.size() - kept.size())) {
       deleteBlob(key.getRoot(), dropped.getKey());

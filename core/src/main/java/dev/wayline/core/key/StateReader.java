@@ -15,9 +15,13 @@ import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.RowKey;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Answers the reads of one root's states, and holds those that wait for a newer version. */
 final class StateReader {
+  private static final long POLICY_POLL_MILLIS = 20;
+  private static final long MAX_POLICY_WAIT_MILLIS = 2000;
+
   private final Root root;
   private final KeyWriter writer;
   private final SetMultimap<RowKey, Call> waitersByKey = LinkedHashMultimap.create();
@@ -43,11 +47,13 @@ final class StateReader {
   }
 
   void listVersions(KeyRow key, Call call) {
-    if (tryRefuseUnknownPolicy(key, call)) {
+    List<Entry> entries = writer.listVersions(key);
+    if (entries == null) {
+      awaitPolicies(key.getRowKey(), call, this::listVersions);
       return;
     }
     ListStateVersionsResponse.Builder versions = ListStateVersionsResponse.newBuilder();
-    for (Entry entry : writer.listVersions(key).reversed()) {
+    for (Entry entry : entries.reversed()) {
       StateValue value = entry.getKey().getValue();
       versions
           .addVersionsBuilder()
@@ -69,10 +75,12 @@ final class StateReader {
   }
 
   private void readVersion(KeyRow key, Call call, long version) {
-    if (tryRefuseUnknownPolicy(key, call)) {
+    List<Entry> entries = writer.listVersions(key);
+    if (entries == null) {
+      awaitPolicies(key.getRowKey(), call, this::readState);
       return;
     }
-    for (Entry entry : writer.listVersions(key)) {
+    for (Entry entry : entries) {
       if (entry.getKey().getVersion() == version) {
         KeyReplies.confirmWithValue(root, entry, call, Reply.newBuilder());
         return;
@@ -81,13 +89,20 @@ final class StateReader {
     confirmFailure(call, FailureCode.NOT_FOUND, "has no stored version", version);
   }
 
-  private boolean tryRefuseUnknownPolicy(KeyRow key, Call call) {
-    if (writer.canListVersions(key)) {
-      return false;
+  private void awaitPolicies(RowKey rowKey, Call call, BiConsumer<KeyRow, Call> retry) {
+    if (!call.isLive()
+        || call.getMillisUntil(root.getLoop().getMonotonicMillis()) >= MAX_POLICY_WAIT_MILLIS) {
+      call.sendFailure(
+          FailureCode.UNAVAILABLE, "needs the key policies, which its owner has not confirmed yet");
+      return;
     }
-    call.sendFailure(
-        FailureCode.UNAVAILABLE, "needs the key policies, which its owner has not read yet");
-    return true;
+    String name = call.getCommand().getKey();
+    root.getScope()
+        .scheduleTask(
+            POLICY_POLL_MILLIS,
+            () ->
+                KeyRow.loadWithHistory(
+                    root, rowKey, name, key -> retry.accept(key, call), call::sendFailure));
   }
 
   private void awaitChange(RowKey rowKey, Call call) {

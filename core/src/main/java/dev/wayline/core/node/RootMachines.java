@@ -44,7 +44,7 @@ final class RootMachines implements MachineFactory {
     this.sender = sender;
     this.directory = directory;
     this.policies = policies;
-    this.keyWriter = new KeyWriter(policies, index);
+    this.keyWriter = new KeyWriter(policies, sender, index);
   }
 
   @Override

@@ -42,7 +42,9 @@ public final class PolicyCache {
         reply -> {
           if (!reply.hasFailure()) {
             updatePolicies(reply.getKeyPolicies());
-            reading = new ClockReading(reply.getRetentionClockMs(), startMillis);
+            if (!hasReadingAfter(startMillis)) {
+              reading = new ClockReading(reply.getRetentionClockMs(), startMillis);
+            }
           }
           callback.accept(reply);
         });

@@ -34,6 +34,9 @@ public final class PolicyMachine implements StateMachine {
   /** Lets the other servers get a changed policy before its author writes under it. */
   private static final long PROPAGATION_MILLIS = 250;
 
+  /** Outlasts, also on a slow clock, every server's use of the policies from before a change. */
+  private static final long INVALIDATION_MILLIS = PolicyRefresher.VALIDITY_MILLIS * 21 / 20;
+
   private final Root root;
   private final Set<Call> polls = new LinkedHashSet<>();
   private long retentionClockMillis;
@@ -84,7 +87,11 @@ public final class PolicyMachine implements StateMachine {
       root.confirmReply(call, Outcomes.createFailureReply(outcome.getRefusal(), message));
     } else {
       Runnable sendReply = () -> call.sendReply(Reply.getDefaultInstance());
-      root.confirmReply(call, () -> root.getLoop().schedule(PROPAGATION_MILLIS, sendReply));
+      long delayMillis =
+          PolicyRules.mayRaiseHistoryCount(getPolicies(), call.getCommand())
+              ? INVALIDATION_MILLIS
+              : PROPAGATION_MILLIS;
+      root.confirmReply(call, () -> root.getLoop().schedule(delayMillis, sendReply));
     }
   }
 

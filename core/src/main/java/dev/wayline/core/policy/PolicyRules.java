@@ -35,6 +35,15 @@ public final class PolicyRules {
     return clockMillis >= policies.getRemovalStartMsOrDefault(policy.getPrefix(), 0);
   }
 
+  /** {@code policies} have the change, so the result is the same for a retry of {@code command}. */
+  static boolean mayRaiseHistoryCount(KeyPolicies policies, Command command) {
+    KeyPolicy policy =
+        command.hasPutKeyPolicy()
+            ? command.getPutKeyPolicy()
+            : findPolicy(policies, command.getDeleteKeyPolicy());
+    return policy.getHistoryCount() > 0;
+  }
+
   /** Applies a {@code put_key_policy} or a {@code delete_key_policy}. */
   static Change applyCommand(KeyPolicies policies, Command command, long clockMillis) {
     Map<String, KeyPolicy> byPrefix = new TreeMap<>();

@@ -27,6 +27,7 @@ final class Network {
   private double holdFraction;
   private long releaseMicros;
   private long handOverDelayMillis;
+  private long policyPollDelayMillis;
 
   /** The kinds of messages whose faults differ. */
   enum Traffic {
@@ -34,6 +35,7 @@ final class Network {
     /** A caller that chooses its request IDs must repeat them inside the deduplication window. */
     CHOSEN_ID_REQUEST,
     HAND_OVER,
+    POLICY_POLL,
     OTHER
   }
 
@@ -58,6 +60,10 @@ final class Network {
 
   void setHandOverDelayMillis(long delayMillis) {
     handOverDelayMillis = delayMillis;
+  }
+
+  void setPolicyPollDelayMillis(long delayMillis) {
+    policyPollDelayMillis = delayMillis;
   }
 
   void blockLink(Link link, long durationMillis) {
@@ -92,6 +98,7 @@ final class Network {
     boolean hasFaults = !(traffic == Traffic.HEARTBEAT && sparesHeartbeats);
     long delayMicros =
         random.nextInt(100, 1000) + (traffic == Traffic.HAND_OVER ? 1000 * handOverDelayMillis : 0);
+    delayMicros += traffic == Traffic.POLICY_POLL ? 1000 * policyPollDelayMillis : 0;
     if (hasFaults && random.drawBoolean(delayFraction)) {
       delayMicros += 1000L * random.drawLogUniform(10, MAX_DELAY_MILLIS);
     }

@@ -49,7 +49,9 @@ final class PeerConnection implements PeerTransport {
               ? Network.Traffic.HEARTBEAT
               : request.getForward().getCommand().hasHandOver()
                   ? Network.Traffic.HAND_OVER
-                  : Network.Traffic.OTHER;
+                  : request.getForward().getCommand().hasAwaitKeyPolicies()
+                      ? Network.Traffic.POLICY_POLL
+                      : Network.Traffic.OTHER;
       this.request = request;
       this.callback = callback;
     }

@@ -11,6 +11,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -61,9 +62,36 @@ final class StateVersionsTest {
   }
 
   @Test
+  void serverThatMissesARaisedCountDropsNoVersion() {
+    List<String> names = IntStream.range(0, 12).mapToObj(index -> KEY + index).toList();
+    names.forEach(name -> keys.writeState(name, 100));
+    scripted.cluster.getNetwork().setPolicyPollDelayMillis(15_000);
+    scripted.scheduler.runForMillis(21_000);
+
+    keys.putPolicy("k", 2, 0);
+    names.forEach(name -> keys.writeState(name, 100));
+
+    scripted.scheduler.runForMillis(60_000);
+    assertThat(names).allSatisfy(name -> assertThat(keys.listVersions(name)).hasSize(2));
+  }
+
+  @Test
+  void versionThatWasKeptForLackOfValidPoliciesIsDeleted() {
+    keys.writeState(KEY, 100_000);
+    scripted.scheduler.runForMillis(10_000);
+    keys.writeState(KEY, 100);
+
+    scripted.scheduler.runForMillis(60_000);
+    assertThat(scripted.cluster.getStore().listObjects(""))
+        .noneMatch(object -> object.size() >= 100_000);
+  }
+
+  @Test
   void serverThatCannotReadThePoliciesShowsNoHiddenVersion() {
     keys.putPolicy("k", 2, 0);
     List.of(100, 200).forEach(size -> keys.writeState(KEY, size));
+    // Otherwise the trim that follows the last write would free the version, not hide it.
+    scripted.scheduler.runForMillis(1_000);
     keys.putPolicy("k", 0, 0);
     restartWithoutCatalog();
 
