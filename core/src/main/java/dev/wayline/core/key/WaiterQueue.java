@@ -3,6 +3,7 @@ package dev.wayline.core.key;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.FailureCode;
@@ -17,9 +18,11 @@ import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -47,7 +50,10 @@ final class WaiterQueue {
 
   private final Map<String, Position> positions = new HashMap<>();
 
-  /** First in, first out. A position whose next call is overdue is skipped, but not lost. */
+  /** The waiters whose next calls are overdue, oldest first. They are skipped, but not lost. */
+  private final SequencedMap<String, OverdueWaiter> overdueWaiters = new LinkedHashMap<>();
+
+  /** First in, first out. */
   private final Map<Arrival, Position> positionsByArrival =
       new TreeMap<>(comparingLong(Arrival::monotonicMillis).thenComparingLong(Arrival::sequence));
 
@@ -71,10 +77,11 @@ final class WaiterQueue {
   /** When a waiter's first call reached its first server. Rerouting the call does not change it. */
   private record Arrival(long monotonicMillis, long sequence) {}
 
+  private record OverdueWaiter(Arrival arrival, Cancellable timer) {}
+
   private static final class Position {
     final Arrival arrival;
     @Nullable Call call;
-    boolean isOverdue;
 
     Position(Arrival arrival, Call call) {
       this.arrival = arrival;
@@ -116,8 +123,12 @@ final class WaiterQueue {
     if (replaced == null && positions.size() >= Limits.MAX_WAITER_COUNT) {
       return false;
     }
-    Position position =
-        new Position(replaced == null ? createArrival(call) : replaced.arrival, call);
+    OverdueWaiter overdue = removeOverdueWaiter(waiterId);
+    Arrival arrival =
+        replaced != null
+            ? replaced.arrival
+            : overdue != null ? overdue.arrival : createArrival(call);
+    Position position = new Position(arrival, call);
     positions.put(waiterId, position);
     positionsByArrival.put(position.arrival, position);
     if (replaced == null || replaced.call == null) {
@@ -200,19 +211,14 @@ final class WaiterQueue {
   }
 
   private @Nullable Call pollWaiter() {
-    for (Position position : positionsByArrival.values()) {
-      Call call = position.call;
-      if (call != null) {
-        waiterCount--;
-        removePosition(getWaiterId(call), position);
-        return call;
-      }
-      if (!position.isOverdue) {
-        reservedPosition = position;
-        break;
-      }
+    Position first = Iterables.getFirst(positionsByArrival.values(), null);
+    if (first == null || first.call == null) {
+      reservedPosition = first;
+      return null;
     }
-    return null;
+    waiterCount--;
+    removePosition(getWaiterId(first.call), first);
+    return first.call;
   }
 
   boolean isWaiting(Call call) {
@@ -251,12 +257,28 @@ final class WaiterQueue {
     if (!position.equals(positions.get(waiterId))) {
       return;
     }
-    position.isOverdue = true;
-    root.getScope()
-        .scheduleTask(POSITION_RETENTION_MILLIS, () -> removePosition(waiterId, position));
+    if (overdueWaiters.size() == Limits.MAX_WAITER_COUNT) {
+      removeOverdueWaiter(overdueWaiters.sequencedKeySet().getFirst());
+    }
+    Runnable forget =
+        () -> {
+          overdueWaiters.remove(waiterId);
+          closeIfEmpty();
+        };
+    Cancellable timer = root.getScope().scheduleTask(POSITION_RETENTION_MILLIS, forget);
+    overdueWaiters.put(waiterId, new OverdueWaiter(position.arrival, timer));
+    removePosition(waiterId, position);
     if (position.equals(reservedPosition)) {
       onReservationEnded.run();
     }
+  }
+
+  private @Nullable OverdueWaiter removeOverdueWaiter(String waiterId) {
+    OverdueWaiter overdue = overdueWaiters.remove(waiterId);
+    if (overdue != null) {
+      overdue.timer.cancel();
+    }
+    return overdue;
   }
 
   /** A waiter that returns after a change of owner has its first call's time in a generated ID. */
@@ -283,7 +305,11 @@ final class WaiterQueue {
   }
 
   void closeIfEmpty() {
-    if (positions.isEmpty() && watchers.isEmpty() && deferredCalls.isEmpty() && !isReserved()) {
+    if (positions.isEmpty()
+        && overdueWaiters.isEmpty()
+        && watchers.isEmpty()
+        && deferredCalls.isEmpty()
+        && !isReserved()) {
       silenceTimer.cancel();
       onEmpty.accept(this);
     }
