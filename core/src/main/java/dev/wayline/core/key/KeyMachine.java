@@ -4,6 +4,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
@@ -81,6 +82,7 @@ public final class KeyMachine {
                   root, writer, getMarks(), taskLeases::hasTaskResult, this::onVersionChanged)
               .expireKey(key.getRowKey(), call);
       case WRITE_STATE, COMPLETE -> loadHistory(key, call, this::applyAsHolder);
+      case STAGE_STATE -> stageValue(key, call);
       default -> applyAsHolder(key, call);
     }
   }
@@ -161,6 +163,19 @@ public final class KeyMachine {
           call::sendFailure);
     } else {
       next.accept(key, call);
+    }
+  }
+
+  private void stageValue(KeyRow key, Call call) {
+    Command command = call.getCommand();
+    if (!command.getNewState().getData().isEmpty()
+        && KeyRules.isHolder(key.getState(), command.getStageState(), false)
+        && !root.getStorage().stateMemory().hasStagingSpace(key.getState().getLease())
+        && root.getDeduplicator().isNew(call)) {
+      root.getStorage().counters().incrementCounter(Counter.MEMORY_REFUSALS);
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for staged values");
+    } else {
+      applyAsHolder(key, call);
     }
   }
 

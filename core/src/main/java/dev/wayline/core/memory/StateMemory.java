@@ -4,6 +4,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.TenantUsage;
+import dev.wayline.core.proto.Lease;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -25,6 +26,8 @@ public final class StateMemory {
 
   private static final int MAX_UNLIMITED_DESTINATION_COUNT = 100;
 
+  private static final long MIN_STAGING_BUDGET_BYTES = 1 << 20;
+
   private final AtomicLong recordBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong mergeBytes = new AtomicLong();
@@ -35,6 +38,8 @@ public final class StateMemory {
   private final MemoryPool relayPool;
   private final LoadLimit loadLimit;
   private final TenantUsage tenants;
+  private final TenantUsage stagedBytes;
+  private final long stagingBudgetBytes;
   private final MemoryReserve renewalReserve;
   private final MemoryReserve urgentReserve;
   private final MemoryReserve normalReserve;
@@ -49,6 +54,9 @@ public final class StateMemory {
     this.relayPool = new MemoryPool(Math.max(budgetBytes / 8, Limits.MAX_BATCH_BYTES));
     this.loadLimit = new LoadLimit(2 * budgetBytes, usedBytes::get);
     this.tenants = new TenantUsage(budgetBytes);
+    // No flush frees a staged value, and each renewal of its lease copies it several times.
+    this.stagingBudgetBytes = Math.max(budgetBytes / 8, MIN_STAGING_BUDGET_BYTES);
+    this.stagedBytes = new TenantUsage(stagingBudgetBytes);
     this.renewalReserve = new MemoryReserve(budgetBytes / 16);
     this.urgentReserve = new MemoryReserve(budgetBytes / 8);
     this.normalReserve = new MemoryReserve(budgetBytes / 16);
@@ -58,6 +66,24 @@ public final class StateMemory {
   /** Returns the tenant hash of a lease owner. That of a queue is the first half of its digest. */
   public static long hashOwner(String owner) {
     return owner.hashCode();
+  }
+
+  /** Returns the tenant hash of the queue of a task's lease, or else of its owner. */
+  public static long hashTenant(Lease lease) {
+    return lease.hasTask() ? lease.getTask().getPartition().getHigh() : hashOwner(lease.getOwner());
+  }
+
+  /** Counts the values that {@code lease} has staged in its row. {@code sign} is 1 or -1. */
+  public void countStagedValues(Lease lease, long sign) {
+    for (int index = 0; index < lease.getStagedValuesCount(); index++) {
+      stagedBytes.addBytes(hashTenant(lease), sign * lease.getStagedValues(index).getData().size());
+    }
+  }
+
+  /** Returns whether {@code lease} may stage another value in its row. */
+  public boolean hasStagingSpace(Lease lease) {
+    return stagedBytes.isWithinShare(
+        hashTenant(lease), stagingBudgetBytes - stagedBytes.getTotalBytes());
   }
 
   /** Returns the memory of each tenant's leases and deliveries. */

@@ -45,8 +45,7 @@ public final class RootContent {
     memory = new MemoryAccount(storage.stateMemory());
     memory.addBytes(ROOT_MEMORY_BYTES);
     space = new SpaceMap(memory);
-    WorkRows work =
-        new WorkRows(storage.stateMemory().getTenants(), id.isSingleKey() ? ROOT_MEMORY_BYTES : 0);
+    WorkRows work = new WorkRows(storage.stateMemory(), id.isSingleKey() ? ROOT_MEMORY_BYTES : 0);
     table = new Table(version, space, new SegmentFetcher(id, storage, scope, cache), memory, work);
     records = new RequestRecords(space, memory, version.getRequestHorizonMs());
     // A new writer must not publish what an earlier one staged: cleanup may have deleted it.

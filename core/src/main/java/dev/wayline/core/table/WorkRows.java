@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 final class WorkRows {
   private static final int ROW_BYTES = 700;
 
+  private final StateMemory memory;
   private final TenantUsage tenants;
   private final int leaseBytes;
   private boolean isClosed;
 
   /** {@code rootBytesPerLease} is the memory of a root that is loaded only for its one lease. */
-  WorkRows(TenantUsage tenants, int rootBytesPerLease) {
-    this.tenants = tenants;
+  WorkRows(StateMemory memory, int rootBytesPerLease) {
+    this.memory = memory;
+    this.tenants = memory.getTenants();
     this.leaseBytes = ROW_BYTES + rootBytesPerLease;
   }
 
@@ -41,10 +43,8 @@ final class WorkRows {
     } else if (entry.getKey().hasLease()) {
       Lease lease = entry.getKey().getLease();
       tenants.addBytes(
-          lease.hasTask()
-              ? lease.getTask().getPartition().getHigh()
-              : StateMemory.hashOwner(lease.getOwner()),
-          sign * (leaseBytes + entry.getKey().getName().length()));
+          StateMemory.hashTenant(lease), sign * (leaseBytes + entry.getKey().getName().length()));
+      memory.countStagedValues(lease, sign);
     }
   }
 }
