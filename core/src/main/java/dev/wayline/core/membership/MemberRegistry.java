@@ -38,6 +38,7 @@ final class MemberRegistry {
   private final Predicate<Member> isAbandoned;
   private final IntConsumer onFeatureLevel;
   private final Consumer<String> onRefused;
+  private final UnindexedWriterFence fence;
   private boolean isRegistered;
   private int featureLevel = 1;
 
@@ -60,6 +61,7 @@ final class MemberRegistry {
     this.isAbandoned = isAbandoned;
     this.onFeatureLevel = onFeatureLevel;
     this.onRefused = onRefused;
+    this.fence = new UnindexedWriterFence(storage);
   }
 
   /** Returns whether a CAS has proved that every earlier server's address was reported. */
@@ -116,6 +118,8 @@ final class MemberRegistry {
       if (!isAbandoned.test(member)) {
         members.put(member.getAddress(), member);
         onMember.accept(member);
+      } else {
+        fence.onMemberAbandoned(member);
       }
     }
     boolean isListed = self.equals(members.put(self.getAddress(), self));
@@ -175,6 +179,7 @@ final class MemberRegistry {
 
   private void raiseFeatureLevel(int storedLevel) {
     featureLevel = Ints.max(featureLevel, storedLevel, storage.featureLevel().getActiveLevel());
+    fence.onFeatureLevelAgreed(featureLevel);
     onFeatureLevel.accept(featureLevel);
   }
 

@@ -135,6 +135,10 @@ public final class StoreClient {
         handler);
   }
 
+  public int getEndpointCount() {
+    return store.getEndpointCount();
+  }
+
   /** Makes one attempt. */
   void deleteObjects(List<String> names, Consumer<DeleteResult> onResult) {
     Consumer<Consumer<DeleteResult>> sender =

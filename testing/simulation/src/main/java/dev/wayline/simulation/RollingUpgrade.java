@@ -7,6 +7,7 @@ import dev.wayline.core.objectstore.FeatureLevel;
  * faults continue. An old server is this release with a lower maximum level.
  */
 final class RollingUpgrade {
+  private static final String FENCE_COUNTER = "old server paused";
   private static final int SEED_INTERVAL = 8;
   private static final int MAX_UPGRADE_MILLIS = 20_000;
   private static final int ACTIVATION_MILLIS = 50_000;
@@ -22,6 +23,16 @@ final class RollingUpgrade {
 
   static boolean isUpgradeFromLevel2Seed(long seed) {
     return seed % SEED_INTERVAL == 7 && seed % RollbackRun.SEED_INTERVAL != 0;
+  }
+
+  /** Call this when a server of feature level 1 is paused for the whole upgrade. */
+  static void expectFencedWitness(VirtualScheduler scheduler) {
+    scheduler.incrementCounter(FENCE_COUNTER);
+  }
+
+  static boolean isFencedWitnessReport(VirtualScheduler scheduler, String message) {
+    return scheduler.getCounters().contains(FENCE_COUNTER)
+        && message.matches("The stored object ./witness/.*");
   }
 
   /** Returns the time after which the new level is active, unless faults delay it. */
@@ -41,6 +52,9 @@ final class RollingUpgrade {
               cluster.startServer(address);
             }
           });
+    }
+    if (pausesServer && cluster.getMaxFeatureLevel(pausedAddress) < FeatureLevel.RELEASE_0_3) {
+      expectFencedWitness(scheduler);
     }
     if (pausesServer) {
       // Faults during the whole pause would nearly always kill the server before it resumes.

@@ -39,6 +39,7 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
     boolean isExpected =
         cause == null
             ? FaultInjector.hasFrequentDamage(scheduler)
+                || RollingUpgrade.isFencedWitnessReport(scheduler, event.getFormattedMessage())
                 || RollbackRun.isExpectedAlarm(scheduler, event.getMessage())
             : cause instanceof TaskFaults.InjectedException;
     if (event.getLevel().equals(Level.ERROR) && !isExpected) {

@@ -11,6 +11,8 @@ import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -21,6 +23,7 @@ import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.ObjectSummary;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +101,7 @@ final class FeatureLevelTest {
   void oldServerThatResumesAfterTheActivationExits() throws Exception {
     ServerProcess paused = cluster.getProcesses().getFirst();
     paused.pauseForMillis(300_000);
+    RollingUpgrade.expectFencedWitness(scheduler);
     cluster.getProcesses().subList(1, 3).forEach(this::upgradeServer);
     scheduler.runForMillis(150_000);
     assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
@@ -105,6 +109,43 @@ final class FeatureLevelTest {
 
     assertThat(scheduler.runUntil(() -> !paused.isAlive(), 70_000)).isTrue();
     assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
+  }
+
+  @Test
+  void oldServerThatResumesAndCannotReadTheMemberListGrantsNoNewKey() {
+    ServerProcess paused = cluster.getProcesses().getFirst();
+    paused.pauseForMillis(400_000);
+    cluster.getProcesses().subList(1, 3).forEach(this::upgradeServer);
+    RollingUpgrade.expectFencedWitness(scheduler);
+    cluster.setStoreRequestFilter(
+        (process, request) ->
+            !process.equals(paused) || !request.names().contains(ObjectNames.MEMBERS));
+    cluster.getProcesses().subList(1, 3).forEach(other -> blockLinks(paused, other));
+    scheduler.runForMillis(330_000);
+
+    VirtualLoop loop = paused.drawLoop();
+    var acquire = Request.newBuilder().setAcquire(AcquireRequest.newBuilder().setKey("new"));
+    List<Response> responses = new ArrayList<>();
+    loop.execute(
+        () -> paused.getNode().getService(loop.getIndex()).call(acquire.build(), responses::add));
+    scheduler.runForMillis(15_000);
+
+    assertThat(responses).singleElement().matches(Response::hasFailure);
+    cluster.restrictClientsTo(cluster.getProcesses().getLast().getAddress());
+    renewKey();
+  }
+
+  private void blockLinks(ServerProcess first, ServerProcess second) {
+    Network network = cluster.getNetwork();
+    network.blockLink(new Network.Link(first.getAddress(), second.getAddress()), 400_000);
+    network.blockLink(new Network.Link(second.getAddress(), first.getAddress()), 400_000);
+  }
+
+  private void renewKey() {
+    simulation
+        .clients
+        .createCall(RenewRequest.newBuilder().setKey("key").setToken(1))
+        .awaitSuccess();
   }
 
   private EnqueueRequest.Builder createEnqueue(NewMessage.Builder message) {
@@ -123,10 +164,7 @@ final class FeatureLevelTest {
 
   /** Returns the levels in the member list, the format and the key's root. */
   private List<Integer> renewAndReadLevels() throws Exception {
-    simulation
-        .clients
-        .createCall(RenewRequest.newBuilder().setKey("key").setToken(1))
-        .awaitSuccess();
+    renewKey();
     Format format = Format.parseFrom(readMessage(ObjectNames.FORMAT));
     String rootName = ObjectNames.getRootName(RootId.forKey(format, "key"));
     return List.of(
