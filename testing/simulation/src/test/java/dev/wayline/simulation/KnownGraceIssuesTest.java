@@ -11,6 +11,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulation.OutageRun.Outage;
+import dev.wayline.simulator.model.Profile;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in which a live holder gets too little time to renew after a fault. */
@@ -63,6 +64,8 @@ final class KnownGraceIssuesTest {
 
   @Test
   void renewalThatIsLostBetweenServersKeepsTheLease() {
+    // The grace period after one slow write could otherwise outlast the blocked link.
+    script.cluster.getStore().setProfile(Profile.S3_EXPRESS);
     acquireKey(700);
     String entryAddress =
         script.cluster.getProcesses().stream()
