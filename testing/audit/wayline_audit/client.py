@@ -142,17 +142,13 @@ class Client:
         endpoints = itertools.cycle(random.sample(self.endpoints, len(self.endpoints)))
         timeout = random.uniform(0.001, 0.05) if is_unreliable and random.random() < 0.1 else None
         attempt = self.send_attempt(request, next(endpoints), timeout, first_attempt)
-        # No record is kept of this refusal, so its replay would be a new request.
-        is_unrecorded = first_attempt and attempt.is_settled and attempt.code != "OK"
         while not attempt.is_settled and time.monotonic() < start + CALL_TIMEOUT_SECONDS:
             # The server has refused the time in a generated ID, which a retry must keep.
             if "cluster_time_ms" in attempt.response:
                 break
             time.sleep(attempt.response.get("retry_after_ms", 0) / 1000 + random.uniform(0, 0.1))
             attempt = self.send_attempt(request, next(endpoints))
-        # An empty dequeue or `next` is not committed, so its replay would be a new dequeue.
-        messages = attempt.response.get("next", attempt.response).get("messages")
-        is_replayable = "request_id" in request.fields and messages != [] and not is_unrecorded
+        is_replayable = "request_id" in request.fields
         if is_unreliable and is_replayable and attempt.is_settled and random.random() < 0.1:
             with self._lock:
                 delay = MAX_REPLAY_DELAY_SECONDS * random.random() ** 8

@@ -164,7 +164,12 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
 
   /** Runs {@code onEnd} when the wait ends or is cancelled, unless a command is sent before. */
   void awaitWaitEnd(Runnable onEnd) {
-    openWait = onEnd::run;
+    openWait =
+        () -> {
+          if (!isFinished) {
+            onEnd.run();
+          }
+        };
     timer =
         loop.schedule(Math.max(0, arrivalMillis + waitMillis - loop.getMonotonicMillis()), onEnd);
   }
@@ -264,7 +269,8 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
 
   @Override
   public void cancel() {
-    waitMillis = 0;
+    // The timeout counts from the wait's end, so that further commands still have time.
+    waitMillis = Math.clamp(getElapsedMillis(), 0, waitMillis);
     openWait.cancel();
   }
 

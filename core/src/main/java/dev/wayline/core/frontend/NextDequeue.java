@@ -101,7 +101,8 @@ final class NextDequeue {
       if (!isOpen) {
         sendDequeue(dequeue);
       }
-    } else if (mayHideDeliveries(reply)) {
+    } else if (reply.hasFailure()) {
+      // Nothing is recorded, so another attempt may have taken messages, or may take them later.
       attempt.sendFailure(Outcomes.toUnknown(reply.getFailure()));
     } else {
       onMessages.accept(PartitionCaller.toDequeueResponse(reply));

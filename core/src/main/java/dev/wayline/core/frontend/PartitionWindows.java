@@ -1,7 +1,5 @@
 package dev.wayline.core.frontend;
 
-import dev.wayline.api.v1.DequeueResponse;
-import dev.wayline.api.v1.Response;
 import dev.wayline.core.admission.AdmissionQueue;
 import dev.wayline.core.admission.Demand;
 import dev.wayline.core.catalog.QueueRoutes;
@@ -75,8 +73,8 @@ final class PartitionWindows {
       attempt.awaitWaitEnd(
           () -> {
             wait.cancel();
-            attempt.sendResponse(
-                Response.newBuilder().setDequeue(DequeueResponse.getDefaultInstance()));
+            // Only the partition can tell that there is no message. The call no longer waits there.
+            window.sendCall(dequeue);
           });
     }
   }

@@ -159,6 +159,11 @@ final class Backlog {
     return limit.isEnabled() ? Math.min(countFreeQuota(), countReady()) : countReady();
   }
 
+  /** Estimates the number of ready messages that only {@code max_in_flight} holds back. */
+  long countOverQuota() {
+    return countReady() - countDeliverable();
+  }
+
   /** A delivery uses the quota while its key is being acquired too, but not once it is returned. */
   private int countFreeQuota() {
     if (!limit.isEnabled()) {

@@ -25,14 +25,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The dequeue calls that wait on a partition, at no cost in store requests. Messages are matched to
- * them when a commit is prepared, which delays no reply and fills each batch. Only tasks whose keys
- * are in other roots are matched at once, so that their acquisitions overlap that commit.
+ * The dequeue calls that wait on a partition, with no store request until they end. Messages are
+ * matched to them when a commit is prepared, which delays no reply and fills each batch. Only tasks
+ * whose keys are in other roots are matched at once, so that their acquisitions overlap that
+ * commit.
  */
 final class ConsumerQueue implements Claimer.Listener {
-  /** A longer wait leaves the coordinator enough time to send the consumer to any message. */
-  private static final long MAX_SEARCHING_WAIT_MILLIS = 1999;
-
   private static final long PAUSE_MILLIS = 20;
 
   /** A consumer that waits this long for the acquisition window shows a sustained overload. */
@@ -64,6 +62,8 @@ final class ConsumerQueue implements Claimer.Listener {
   /** Since when consumers have waited for the acquisition window, or {@link Long#MAX_VALUE}. */
   private long throttleStartMillis = Long.MAX_VALUE;
 
+  private int returningCount;
+  private long returnEndMillis;
   private boolean isDispatchScheduled;
 
   private boolean isPaused;
@@ -91,7 +91,10 @@ final class ConsumerQueue implements Claimer.Listener {
     return claimer.isIdle() && search.isIdle();
   }
 
-  /** Answers a query of a {@link MessageSearch}. */
+  /**
+   * Answers a query of a {@link MessageSearch}. {@code blocked_count} is the part of {@code
+   * ready_count} that lacks a quota. Only the absence of messages needs a commit as its proof.
+   */
   void reportAvailableCount(Call call) {
     if (call.getCommand().getGetCounts().getCoversQueue()) {
       search.findMessages(call::sendReply);
@@ -100,9 +103,19 @@ final class ConsumerQueue implements Claimer.Listener {
           backlog.countDeliverable()
               + claimer.countPending()
               + (backlog.blocked.hasUncheckedKeys() || isMovingMessages.getAsBoolean() ? 1 : 0);
+      long availableCount = Math.max(0, count - waiters.size());
+      long overQuotaCount = backlog.countOverQuota();
       GetQueueResponse.Builder counts =
-          GetQueueResponse.newBuilder().setReadyCount(Math.max(0, count - waiters.size()));
-      call.sendReply(Reply.newBuilder().setCounts(counts).build());
+          GetQueueResponse.newBuilder()
+              .setReadyCount(availableCount + overQuotaCount)
+              .setBlockedCount(overQuotaCount)
+              .setInFlightCount(partition.getInFlightCount());
+      Reply reply = Reply.newBuilder().setCounts(counts).build();
+      if (availableCount > 0) {
+        call.sendReply(reply);
+      } else {
+        root.confirmReply(call, reply);
+      }
     } else {
       root.afterCommit(() -> reportAvailableCount(call));
     }
@@ -127,6 +140,14 @@ final class ConsumerQueue implements Claimer.Listener {
     return backlog.isLoading() || !root.isConfirmed()
         ? 0
         : Math.max(0, waiters.size() - nextCalls.size() - claimer.countPending());
+  }
+
+  /**
+   * Returns the number of consumers that are about to poll here again. One commit ends many polls
+   * together, after which the partition would seem to lack consumers.
+   */
+  int countReturning() {
+    return root.getClockMillis() < returnEndMillis ? returningCount : 0;
   }
 
   @Override
@@ -248,8 +269,8 @@ final class ConsumerQueue implements Claimer.Listener {
 
   @Override
   public void onNothingClaimed(Call call) {
-    if (isNearDeadline(call)) {
-      responder.replyEmpty(call, Outcomes.ACCEPTED);
+    if (isNearDeadline(call) && root.getDeduplicator().isNew(call)) {
+      responder.failAsUndecided(call);
     } else {
       queueOrAnswerCall(call);
     }
@@ -267,7 +288,7 @@ final class ConsumerQueue implements Claimer.Listener {
 
   @Override
   public void onNextTimeout(Call call) {
-    responder.replyEmpty(call, Outcomes.ACCEPTED);
+    responder.replyOnce(call, Outcomes.ACCEPTED);
   }
 
   /** Most calls of a queue without a backlog are such, and need no dispatch. */
@@ -312,6 +333,9 @@ final class ConsumerQueue implements Claimer.Listener {
       waiters.putFirst(getRequestHash(call), call);
     } else {
       waiters.put(getRequestHash(call), call);
+    }
+    if (returningCount > 0 && isNamedLongPoll(call)) {
+      returningCount--;
     }
     root.checkFreshness(call);
     Runnable endWait =
@@ -373,26 +397,39 @@ final class ConsumerQueue implements Claimer.Listener {
     if (!call.equals(waiters.get(getRequestHash(call)))) {
       return true;
     }
-    Command command = call.getCommand();
-    boolean mayContinue = !command.getDequeue().getIsNext() && !isNearDeadline(call);
     // A search would find moving messages in no other partition yet.
-    if (mayContinue && (mayDeliver || isMovingMessages.getAsBoolean())) {
+    boolean mayHaveMessages = mayDeliver || isMovingMessages.getAsBoolean();
+    if (call.getCommand().getDequeue().getIsNext()) {
+      waiters.remove(getRequestHash(call));
+      endNext(call, mayDeliver);
+    } else if (!mayHaveMessages
+        && (partition.getQueue().getSpan() <= 1 || search.hasFoundNothingFor(call))) {
+      waiters.remove(getRequestHash(call));
+      replyEmpty(call);
+    } else if (isNearDeadline(call)) {
+      waiters.remove(getRequestHash(call));
+      responder.failAsUndecided(call);
+    } else if (mayHaveMessages) {
       pauseDispatch();
       return false;
-    }
-    if (mayContinue
-        && partition.getQueue().getSpan() > 1
-        && command.getWaitMs() <= MAX_SEARCHING_WAIT_MILLIS) {
-      search.findMessages(reply -> finishSearch(call, reply));
     } else {
-      waiters.remove(getRequestHash(call));
-      if (command.getDequeue().getIsNext()) {
-        endNext(call, mayDeliver);
-      } else {
-        responder.replyEmpty(call, Outcomes.ACCEPTED);
-      }
+      search.findMessages(reply -> finishSearch(call, reply));
     }
     return true;
+  }
+
+  private void replyEmpty(Call call) {
+    responder.replyOnce(call, Outcomes.ACCEPTED);
+    if (isNamedLongPoll(call)) {
+      returningCount = countReturning() + 1;
+      returnEndMillis = Long.MAX_VALUE;
+      root.afterCommit(() -> returnEndMillis = root.getClockMillis() + LoadReporter.RETURN_MILLIS);
+    }
+  }
+
+  private static boolean isNamedLongPoll(Call call) {
+    return call.getCommand().getWaitMs() > LoadReporter.RETURN_MILLIS
+        && !call.getCommand().getDequeue().getFollowsRedirects();
   }
 
   private void endNext(Call call, boolean mayDeliver) {
@@ -400,7 +437,7 @@ final class ConsumerQueue implements Claimer.Listener {
       return;
     }
     if (mayDeliver || partition.getQueue().getPartitionCount() <= 1) {
-      responder.replyEmpty(call, Outcomes.ACCEPTED);
+      responder.replyOnce(call, Outcomes.ACCEPTED);
     } else {
       redirectBySelector(call);
     }
@@ -414,9 +451,16 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   private void finishSearch(Call call, Reply result) {
-    if (!waiters.remove(getRequestHash(call), call)) {
+    if (!call.equals(waiters.get(getRequestHash(call)))) {
       return;
     }
+    // Messages can have moved here from a partition that then reported none.
+    if (result.getFailure().getCode() == FailureCode.UNAVAILABLE || mayDeliver()) {
+      endedWaits.add(call);
+      pauseDispatch();
+      return;
+    }
+    waiters.remove(getRequestHash(call));
     int[] indexes =
         IntStream.range(0, result.getAvailableCountsCount())
             .filter(index -> index != partition.getIndex() && result.getAvailableCounts(index) > 0)
@@ -424,7 +468,7 @@ final class ConsumerQueue implements Claimer.Listener {
     if (result.hasFailure()) {
       call.sendFailure(result.getFailure());
     } else if (indexes.length == 0) {
-      responder.replyEmpty(call, Outcomes.ACCEPTED);
+      replyEmpty(call);
     } else {
       responder.redirectCall(call, indexes[root.getLoop().getRandom().nextInt(indexes.length)]);
     }

@@ -11,8 +11,8 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
 
 /**
- * Answers a dequeue that claims nothing. If another attempt of its request can exist, the answer is
- * recorded first, so that no attempt takes messages afterwards.
+ * Answers a dequeue that claims nothing. The answer is recorded first: the commit proves that the
+ * partition was not stale, and the record keeps any copy of the request from taking messages.
  */
 final class DequeueResponder {
   private final Partition partition;
@@ -39,7 +39,7 @@ final class DequeueResponder {
   /** A failed {@code next} could hide the success of its call, so it gets no messages instead. */
   void failCall(Call call, Failure failure) {
     if (call.getCommand().getDequeue().getIsNext()) {
-      replyEmpty(call, Outcomes.ACCEPTED);
+      replyOnce(call, Outcomes.ACCEPTED);
     } else {
       call.sendFailure(failure);
     }
@@ -47,17 +47,14 @@ final class DequeueResponder {
 
   void redirectCall(Call call, int targetIndex) {
     root.getStorage().counters().incrementCounter(Counter.DEQUEUE_REDIRECTS);
-    replyEmpty(call, Outcome.newBuilder().setRedirectPartition(targetIndex).build());
+    replyOnce(call, Outcome.newBuilder().setRedirectPartition(targetIndex).build());
   }
 
-  void replyEmpty(Call call, Outcome outcome) {
-    boolean continuesElsewhere =
-        outcome.hasRedirectPartition() && call.getCommand().getDequeue().getFollowsRedirects();
-    if (call.isOnlyAttempt() && !continuesElsewhere && root.getDeduplicator().isNew(call)) {
-      call.sendReply(partition.newReply(call).setOutcome(outcome).build());
-    } else {
-      replyOnce(call, outcome);
-    }
+  /** Ends a call that may have messages to take, but too little time left to take them. */
+  void failAsUndecided(Call call) {
+    String message =
+        "The " + call.describeSubject() + " may have messages, but delivered none in time; retry";
+    failCall(call, Failures.create(FailureCode.UNAVAILABLE, message));
   }
 
   /** Answers with the request's recorded outcome, or else records {@code emptyOutcome}. */

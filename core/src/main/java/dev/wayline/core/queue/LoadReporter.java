@@ -25,7 +25,7 @@ final class LoadReporter {
   private static final int BUSY_DEQUEUES_PER_SECOND = 20;
 
   /** How long a message may wait for one of this partition's own consumers to return. */
-  private static final long RETURN_MILLIS = 200;
+  static final long RETURN_MILLIS = 200;
 
   private static final long WAKE_INTERVAL_MILLIS = 1000;
 
@@ -215,7 +215,7 @@ final class LoadReporter {
       long unservedCount = deliverableCount - (long) consumers.getWaiterCount() * batchSize;
       return load.setUnservedCount(Ints.saturatedCast(unservedCount)).build();
     }
-    return load.setIdleConsumerCount((int) Math.max(0, consumers.countIdle() - neededCount))
-        .build();
+    int idleCount = consumers.countIdle() + consumers.countReturning();
+    return load.setIdleConsumerCount((int) Math.max(0, idleCount - neededCount)).build();
   }
 }

@@ -1,17 +1,20 @@
 package dev.wayline.core.queue;
 
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Finds the partitions that have messages now, before a short poll is answered as empty. Partition
- * 0 asks the others, in rounds that all searches share. A round starts after the searches that it
+ * Finds the partitions that have messages now, before a dequeue is answered as empty. Partition 0
+ * asks the others, in rounds that all searches share. A round starts after the searches that it
  * serves, so it sees every message that was ready before them.
  */
 final class MessageSearch {
@@ -23,6 +26,8 @@ final class MessageSearch {
   private final Partition partition;
   private List<Consumer<Reply>> nextCallbacks = new ArrayList<>(0);
   private boolean isRunning;
+  private boolean isLastRoundEmpty;
+  private long lastRoundStartMillis;
 
   MessageSearch(Partition partition) {
     this.partition = partition;
@@ -32,8 +37,14 @@ final class MessageSearch {
     return !isRunning;
   }
 
+  /** Returns whether a round has started since {@code call} arrived, and found no message. */
+  boolean hasFoundNothingFor(Call call) {
+    return isLastRoundEmpty && call.getMillisUntil(lastRoundStartMillis) > 0;
+  }
+
   /**
-   * Reports {@code available_counts}, or a failure if only a failed partition may have messages.
+   * Reports {@code available_counts}, or a failure if the only messages may be in a failed
+   * partition, or in one that has yet to get its part of {@code max_in_flight}.
    */
   void findMessages(Consumer<Reply> callback) {
     nextCallbacks.add(callback);
@@ -50,8 +61,11 @@ final class MessageSearch {
       return;
     }
     nextCallbacks = new ArrayList<>(0);
+    long startMillis = partition.root.getLoop().getMonotonicMillis();
     Consumer<Reply> finish =
         reply -> {
+          isLastRoundEmpty = !reply.hasFailure() && !hasMessages(reply);
+          lastRoundStartMillis = startMillis;
           partition.scope.scheduleTask(
               (long) ROUND_MILLIS_PER_PARTITION * partition.getQueue().getSpan(), this::startRound);
           callbacks.forEach(callback -> callback.accept(reply));
@@ -76,14 +90,31 @@ final class MessageSearch {
         reply -> partition.scope.executeTask(() -> callback.accept(reply)));
   }
 
-  private static Reply combineReplies(List<Reply> replies) {
+  private Reply combineReplies(List<Reply> replies) {
     List<Long> counts =
         replies.stream()
             .map(reply -> reply.getCounts().getReadyCount() - reply.getCounts().getBlockedCount())
             .toList();
     Reply combined = Reply.newBuilder().addAllAvailableCounts(counts).build();
-    return counts.stream().anyMatch(count -> count > 0)
-        ? combined
-        : replies.stream().filter(Reply::hasFailure).findFirst().orElse(combined);
+    if (hasMessages(combined)) {
+      return combined;
+    }
+    if (isAwaitingQuota(replies)) {
+      return Outcomes.createFailureReply(
+          FailureCode.UNAVAILABLE,
+          "Queue \"%s\" is dividing its max_in_flight among its partitions; retry"
+              .formatted(partition.getQueue().getName()));
+    }
+    return replies.stream().filter(Reply::hasFailure).findFirst().orElse(combined);
+  }
+
+  private static boolean hasMessages(Reply result) {
+    return result.getAvailableCountsList().stream().anyMatch(count -> count > 0);
+  }
+
+  private boolean isAwaitingQuota(List<Reply> replies) {
+    return replies.stream().anyMatch(reply -> reply.getCounts().getBlockedCount() > 0)
+        && replies.stream().mapToLong(reply -> reply.getCounts().getInFlightCount()).sum()
+            < partition.getQueue().getSettings().getMaxInFlight();
   }
 }

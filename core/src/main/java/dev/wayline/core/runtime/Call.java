@@ -116,7 +116,7 @@ public final class Call {
     return isAmbiguous;
   }
 
-  /** Returns whether no other attempt of the request can exist. */
+  /** Returns whether no client or server has repeated the request. A proxy may have copied it. */
   public boolean isOnlyAttempt() {
     return command.getRequest().getFirstAttempt() && !isAmbiguous;
   }

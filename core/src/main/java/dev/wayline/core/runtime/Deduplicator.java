@@ -75,10 +75,8 @@ public final class Deduplicator {
       call.sendFailure(createLateFailure());
       return null;
     }
-    // A recorded refusal keeps a delayed earlier attempt from being applied after it.
-    if (!Outcomes.isRefusal(outcome) || !call.isOnlyAttempt()) {
-      records.addRecord(request, outcome, clock.getMillis());
-    }
+    // A refusal is recorded too, since a proxy can have copied even a first attempt.
+    records.addRecord(request, outcome, clock.getMillis());
     return outcome;
   }
 

@@ -27,8 +27,10 @@ public final class Coordinator {
 
   private static final long MATCH_DELAY_MILLIS = 10;
 
-  /** Lets transferred consumers arrive before their partition is asked again. */
-  private static final long TRANSFER_MILLIS = 200;
+  /**
+   * Lets transferred consumers get a committed hint and arrive, before their partition is asked.
+   */
+  private static final long TRANSFER_MILLIS = 300;
 
   private final HostPartition partition;
   private final Root root;

@@ -34,7 +34,6 @@ import java.util.Map;
 final class CallEvents {
   private final Event template;
   private final Response response;
-  private final boolean isFirstAttempt;
   private final List<Event> effects = new ArrayList<>();
   private final List<Event> observations = new ArrayList<>();
 
@@ -46,7 +45,6 @@ final class CallEvents {
       String stagedSha256) {
     this.template = template;
     this.response = response;
-    this.isFirstAttempt = isFirstAttempt(request);
     if (!response.hasFailure()
         && response.getResultCase().getNumber() != request.getOperationCase().getNumber()) {
       addViolation(
@@ -358,9 +356,8 @@ final class CallEvents {
     event.setIsFenced(failure.getCode() == FailureCode.FENCED);
     event.setOutcome(
         switch (failure.getCode()) {
-          // The refusal of a first attempt is not recorded, so another attempt may still apply.
           case LEASE_HELD, FENCED, VERSION_MISMATCH, SUPERSEDED, INVALID_ARGUMENT ->
-              isFirstAttempt ? Outcome.NOT_APPLIED : Outcome.REFUSED;
+              Outcome.REFUSED;
           default -> Outcome.NOT_APPLIED;
         });
     if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN
@@ -393,21 +390,5 @@ final class CallEvents {
 
   static long toValidityMicros(int validForMillis) {
     return (long) (validForMillis * 1000L * (1 - Limits.CLOCK_DRIFT_MARGIN));
-  }
-
-  private static boolean isFirstAttempt(Request request) {
-    return switch (request.getOperationCase()) {
-      case ACQUIRE -> request.getAcquire().getFirstAttempt();
-      case RENEW -> request.getRenew().getFirstAttempt();
-      case RELEASE -> request.getRelease().getFirstAttempt();
-      case REVOKE -> request.getRevoke().getFirstAttempt();
-      case PUT_STATE -> request.getPutState().getFirstAttempt();
-      case DELETE_STATE -> request.getDeleteState().getFirstAttempt();
-      case ACK -> request.getAck().getFirstAttempt();
-      case NACK -> request.getNack().getFirstAttempt();
-      case EXTEND -> request.getExtend().getFirstAttempt();
-      case COMPLETE -> request.getComplete().getFirstAttempt();
-      default -> false;
-    };
   }
 }

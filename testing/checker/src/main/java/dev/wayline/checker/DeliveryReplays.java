@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that the attempts of one dequeue, or of one {@code next}, yield only the deliveries of its
  * first result. That result may be lost and a replay omits ended deliveries, so of any two results
- * the later is a subset of the earlier. Only the empty result of a first attempt is not recorded,
- * and proves nothing.
+ * the later is a subset of the earlier.
  */
 final class DeliveryReplays {
   private List<Event> referenceObservations = List.of();
@@ -28,20 +27,14 @@ final class DeliveryReplays {
 
   /** Notes a successful {@code attempt} after which the request must deliver nothing. */
   synchronized void recordResponse(Event attempt, Request request, Response response) {
-    boolean isRecordedAsEmpty =
-        switch (response.getResultCase()) {
-          case DEQUEUE ->
-              !request.getDequeue().getFirstAttempt()
-                  && response.getDequeue().getMessagesCount() == 0;
-          case ACK ->
-              !request.getAck().getFirstAttempt()
-                  && response.getAck().getNext().getMessagesCount() == 0;
-          case COMPLETE ->
-              !request.getComplete().getFirstAttempt()
-                  && response.getComplete().getNext().getMessagesCount() == 0;
+    boolean isEmpty =
+        switch (request.getOperationCase()) {
+          case DEQUEUE -> response.getDequeue().getMessagesCount() == 0;
+          case ACK -> response.getAck().getNext().getMessagesCount() == 0;
+          case COMPLETE -> response.getComplete().getNext().getMessagesCount() == 0;
           default -> false;
         };
-    if (isRecordedAsEmpty && emptyResult == null) {
+    if (!response.hasFailure() && isEmpty && emptyResult == null) {
       emptyResult = attempt;
     }
   }

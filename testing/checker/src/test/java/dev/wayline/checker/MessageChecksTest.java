@@ -295,13 +295,17 @@ final class MessageChecksTest {
   }
 
   @Test
-  void acceptsRetriedDequeueThatOmitsDeliveriesOrFollowsEmptyResult() {
-    calls.recordAttempts(
-        "dequeue { queue: 'q' first_attempt: true }",
-        formatResult(),
-        formatResult(1, 2),
-        formatResult(2));
+  void acceptsRetriedDequeueThatOmitsDeliveries() {
+    calls.recordAttempts(DEQUEUE, formatResult(1, 2), formatResult(2));
     assertThat(calls.findViolations()).doesNotContain(Check.APPLIED_TWICE);
+  }
+
+  @Test
+  void detectsDeliveryAfterEmptyFirstAttempt() {
+    recordEnqueue("", ENQUEUED);
+    calls.recordAttempts(
+        "dequeue { queue: 'q' first_attempt: true }", formatResult(), formatResult(1));
+    assertThat(calls.findViolations()).contains(Check.UNEXPLAINED_EFFECT);
   }
 
   @Test

@@ -108,12 +108,12 @@ final class FairSchedulingTest {
   }
 
   @Test
-  void dequeueThatCannotTryEveryHeldKeyInTimeIsEmpty() {
+  void dequeueThatCannotTryEveryHeldKeyInTimeIsRefused() {
     List<String> keys = IntStream.range(0, 4_000).mapToObj(index -> KEY + index).toList();
     script.acquireKeys(keys);
     Lists.partition(keys, 1_000).forEach(script::enqueueMessages);
 
-    assertEmptyDequeueWithinTimeout();
+    assertRefusalThenEmptyDequeue();
   }
 
   /** Only deliveries free the memory of blocked keys, so refusing them all would never end. */
@@ -137,7 +137,7 @@ final class FairSchedulingTest {
   }
 
   @Test
-  void dequeueThatCannotSetEveryTaskAsideInTimeIsEmpty() {
+  void dequeueThatCannotSetEveryTaskAsideInTimeIsRefused() {
     script.cluster.getBucket().disableChecks();
     List<String> keys =
         IntStream.range(0, 1_000).mapToObj(index -> "k".repeat(900) + index % 2).toList();
@@ -146,7 +146,7 @@ final class FairSchedulingTest {
       script.enqueueMessages(keys);
     }
 
-    assertEmptyDequeueWithinTimeout();
+    assertRefusalThenEmptyDequeue();
   }
 
   /** With two keys, no batch has a common key, so every task is blocked by itself. */
@@ -263,15 +263,12 @@ final class FairSchedulingTest {
     assertThat(delayMillis).isBetween(9_900L, 11_000L);
   }
 
-  private void assertEmptyDequeueWithinTimeout() {
-    Response response =
-        script
-            .clients
-            .createCall(newDequeue(QUEUE).setWaitMs(0))
-            .withTimeoutMillis(500)
-            .awaitSuccess();
-    assertThat(response.getDequeue().getMessagesList()).isEmpty();
-    assertThat(script.listFailures()).isEmpty();
+  private void assertRefusalThenEmptyDequeue() {
+    ClientCall dequeue = script.clients.createCall(newDequeue(QUEUE).setWaitMs(0));
+    Response response = dequeue.withTimeoutMillis(500).withRetries(false).awaitResponse();
+    assertThat(response.getFailure().getMessage()).contains("may have messages");
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).isEmpty();
+    assertThat(script.listFailures()).containsExactly("DEQUEUE UNAVAILABLE");
   }
 
   private void finishAfterWork(ClientCall call) {

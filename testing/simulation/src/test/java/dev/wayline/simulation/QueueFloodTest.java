@@ -46,6 +46,8 @@ final class QueueFloodTest {
       script.startConsumer(
           newDequeue(QUEUE).setMaxMessages(1_000),
           deliveries -> script.createAck(QUEUE, deliveries));
+      // Polls that end together share a commit, so a baseline of those could never be met again.
+      script.scheduler.runForMillis(500);
     }
   }
 

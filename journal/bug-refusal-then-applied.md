@@ -1,0 +1,16 @@
+# A copy of a refused request was applied
+
+A model found it by reading, and a script showed it on real servers: an acquisition with `first_attempt` got `LEASE_HELD`, and its copy, as a proxy may send one, then took the key
+for an hour. The independent audit met the same with empty replies: the retry of an empty dequeue or `next` delivered messages. Both had been documented, and both checkers had been relaxed.
+
+The cause was an optimization. `first_attempt` was taken as proof that no other copy exists, so neither a refusal nor an empty reply was recorded. Now both always are.
+A `next` that fails without a record, for example because its partition is unreachable, ends its call with `OUTCOME_UNKNOWN`; on a first attempt it had become an empty list.
+The history checker treats every refusal as final again, and the audit replays refusals and empty replies again.
+
+A refusal already waited for a commit, so it takes no further write. It adds a record of about 22 bytes for 370 s, within the memory budget that admits acquisitions.
+[Empty dequeues](bug-unconfirmed-empty-dequeue.md) do cost a write. So does an empty `next` whose completion is in another root.
+
+Two answers are still not recorded, because they exist to spare a root that cannot take the call. `OVERLOADED` and `UNAVAILABLE` describe one attempt only. And a server that has over a thousand polls open on
+one partition answers further first attempts with a hint by itself, so a copy of such a dequeue can take a message.
+
+`FinalRefusalTest` shows the three cases, and `SimulationTest` duplicates requests under the stricter checker.

@@ -1,0 +1,63 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.LONG_TTL_MILLIS;
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.port.Layout;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A copy of a first attempt, as a proxy may send it, gets the same refusal or empty reply. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class FinalRefusalTest {
+  private final ScriptedCluster script;
+
+  FinalRefusalTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+    script.clients.flagAllFirstAttempts();
+  }
+
+  @Test
+  void copyOfARefusedAcquisitionLeavesTheKeyFree() {
+    script.acquireKeys(List.of("key"));
+    ClientCall acquire =
+        script.clients.createCall(
+            AcquireRequest.newBuilder().setKey("key").setTtlMs(LONG_TTL_MILLIS));
+    assertThat(acquire.awaitResponse().getFailure().getCode()).isEqualTo(FailureCode.LEASE_HELD);
+    script.createRelease("key", 1).awaitSuccess();
+
+    assertThat(acquire.awaitResponse().getFailure().getCode()).isEqualTo(FailureCode.LEASE_HELD);
+  }
+
+  @Test
+  void copyOfAnEmptyDequeueTakesNoMessage() {
+    ClientCall dequeue = script.clients.createCall(newDequeue(QUEUE).setWaitMs(0));
+    assertThat(dequeue.awaitSuccess().getDequeue().getMessagesList()).isEmpty();
+    script.enqueueMessage("");
+
+    assertThat(dequeue.awaitSuccess().getDequeue().getMessagesList()).isEmpty();
+  }
+
+  @Test
+  void copyOfAnEmptyNextTakesNoMessage() {
+    script.enqueueMessage("");
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE));
+    var request =
+        AckRequest.newBuilder().setQueue(QUEUE).addReceipts(deliveries.getFirst().getReceipt());
+    request.getNextBuilder().setVisibilityMs(LONG_TTL_MILLIS);
+    ClientCall ack = script.clients.createCall(request).withDeliveries(deliveries);
+    assertThat(ack.awaitSuccess().getAck().getNext().getMessagesList()).isEmpty();
+    script.enqueueMessage("");
+
+    assertThat(ack.awaitSuccess().getAck().getNext().getMessagesList()).isEmpty();
+  }
+}
