@@ -150,8 +150,9 @@ final class EnqueueOperation {
     }
 
     /**
-     * Two different requests with one chosen ID can select different partitions. So the ID's home
-     * partition records it first, and reports the conflict.
+     * Two different requests with one ID can select different partitions. So the ID's home
+     * partition records it first, and reports the conflict. A generated ID that is routed by its
+     * {@code partition_count} is exempt, or one partition would limit the whole queue's rate.
      */
     private void reserveId(QueueRoutes queue, int index, PartitionCaller.Callback callback) {
       Runnable send =
@@ -159,7 +160,9 @@ final class EnqueueOperation {
               caller.followRedirects(
                   attempt, queue, index, Command.newBuilder().setEnqueue(enqueue), callback);
       int homeIndex = queue.selectHomeIndex(requestHash);
-      if (!attempt.hasChosenId() || index == homeIndex) {
+      boolean needsReservation =
+          attempt.hasChosenId() || (!request.getRequestId().isEmpty() && !enqueue.getIsUnpinned());
+      if (!needsReservation || index == homeIndex) {
         send.run();
         return;
       }

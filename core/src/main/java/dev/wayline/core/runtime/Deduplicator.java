@@ -4,6 +4,7 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
@@ -76,8 +77,23 @@ public final class Deduplicator {
       return null;
     }
     // A refusal is recorded too, since a proxy can have copied even a first attempt.
+    outcome = addCondition(outcome, call.getCommand());
     records.addRecord(request, outcome, clock.getMillis());
     return outcome;
+  }
+
+  /** A refusal for a write's conditions would be false for the same write with other conditions. */
+  private static Outcome addCondition(Outcome outcome, Command command) {
+    boolean dependsOnCondition =
+        outcome.getRefusal() == FailureCode.VERSION_MISMATCH
+            || outcome.getRefusal() == FailureCode.INVALID_ARGUMENT;
+    return command.hasWriteState() && dependsOnCondition
+        ? outcome.toBuilder().setConditionFingerprint(computeConditionFingerprint(command)).build()
+        : outcome;
+  }
+
+  private static int computeConditionFingerprint(Command command) {
+    return Digests.computeCrc32c(command.getWriteState().toByteString());
   }
 
   /** Answers an {@code update_queue}, which may look for a request ID or reserve it. */
@@ -100,12 +116,16 @@ public final class Deduplicator {
   }
 
   private @Nullable Outcome replayOutcome(Call call, Outcome recorded) {
-    if (recorded.getRefusal() == FailureCode.REQUEST_ID_CONFLICT) {
+    if (recorded.getRefusal() == FailureCode.REQUEST_ID_CONFLICT
+        || (recorded.hasConditionFingerprint()
+            && recorded.getConditionFingerprint()
+                != computeConditionFingerprint(call.getCommand()))) {
       String message =
           "The request_id was used for a different request on "
               + call.describeSubject()
               + "; use a new one";
-      confirmReply.accept(call, Outcomes.createFailureReply(recorded.getRefusal(), message));
+      confirmReply.accept(
+          call, Outcomes.createFailureReply(FailureCode.REQUEST_ID_CONFLICT, message));
       return null;
     }
     return Outcomes.upgradeOutcome(recorded, call.getCommand());

@@ -13,6 +13,7 @@ import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Request IDs that callers chose, on a queue of four partitions. */
+/** Request IDs that callers use again, on a key and on a queue of four partitions. */
 final class RequestIdTest {
   private static final int PARTITION_COUNT = 4;
 
@@ -47,6 +48,40 @@ final class RequestIdTest {
         .containsOnly(FailureCode.REQUEST_ID_CONFLICT);
     assertThat(sendEnqueue(script, first)).isEqualTo(firstResponse);
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void enqueueWithAReusedGeneratedIdConflictsWhateverPartitionItNames(Layout layout) {
+    ScriptedCluster script = createCluster(layout);
+    String requestId =
+        RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
+    EnqueueRequest.Builder first = newEnqueue("key").setRequestId(requestId).setPartition(0);
+    Response firstResponse = sendEnqueue(script, first);
+
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      var other = newEnqueue("other").setRequestId(requestId).setPartition(index);
+      assertThat(sendEnqueue(script, other).getFailure().getCode())
+          .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+    }
+    assertThat(sendEnqueue(script, first)).isEqualTo(firstResponse);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void writeWithTheIdOfARefusedConditionConflicts(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.acquireKeys(List.of("key"));
+    var put = PutStateRequest.newBuilder().setKey("key").setToken(1).setRequestId("write");
+
+    assertThat(List.of(9, 0, 9))
+        .map(version -> Request.newBuilder().setPutState(put.setExpectedVersion(version)))
+        .map(request -> sendRequest(script, request).getFailure().getCode())
+        .containsExactly(
+            FailureCode.VERSION_MISMATCH,
+            FailureCode.REQUEST_ID_CONFLICT,
+            FailureCode.VERSION_MISMATCH);
   }
 
   // Format 1 took `partition` modulo the count, so it stored the records of 6 in partition 2.
