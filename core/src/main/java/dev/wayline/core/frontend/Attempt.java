@@ -47,7 +47,9 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
   private MemoryPool.@Nullable Reservation responseMemory;
   private Cancellable openWait = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
+  private boolean hasRequestId;
   private boolean recordMayBeExpired;
+  private boolean isWriteSent;
   private boolean isFinished;
 
   Attempt(Storage storage, CommandSender sender, Request request, Consumer<Response> callback) {
@@ -69,6 +71,7 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
         Validation.checkName("request_id", requestId).isEmpty()
             ? new Digest(loop.getRandom().nextLong(), loop.getRandom().nextLong())
             : Digests.hashText(scope.length() + ":" + scope + requestId);
+    hasRequestId = !requestId.isEmpty();
     requestKey =
         RequestKey.newBuilder()
             .setFingerprint(RequestFingerprints.computeFingerprint(request))
@@ -126,6 +129,10 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
             && requestKey.getTimeMs() == 0
             && !requestKey.getFirstAttempt();
     arrivalMillis = Math.min(monotonicMillis, nowMillis);
+    if (requestKey != null && !hasRequestId) {
+      // No other attempt exists, so the duration of an upload must not make the request late.
+      requestKey = requestKey.toBuilder().setTimeMs(clusterClock.getTimeMillis(loop)).build();
+    }
   }
 
   /** Returns a reservation in {@code pool} that ends with the attempt. Call it at most once. */
@@ -217,6 +224,7 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
     }
     if (!isFinished) {
       timer.cancel();
+      isWriteSent |= command.hasWriteState();
       command.setRoot(root.toRef()).setWaitMs(waitMillis).setTimeoutMs(getTimeoutMillis());
       openWait = sender.sendCommand(command.build(), arrivalMillis, onReply);
     }
@@ -261,6 +269,8 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
         recordMayBeExpired
             && switch (failure.getCode()) {
               case FENCED, SUPERSEDED, VERSION_MISMATCH -> true;
+              // The key's owner refuses the repeat of a lease's first write with this code.
+              case INVALID_ARGUMENT -> isWriteSent;
               default -> false;
             };
     sendResponse(

@@ -124,9 +124,12 @@ public final class Call {
   /** Returns whether a second application is refused, or harmless, even without a record. */
   boolean isSelfOrdering() {
     Command.WriteState write = command.getWriteState();
-    // Version 0 recurs after a delete.
+    // Version 0 recurs after a delete, but every write exceeds a max_version of 0 for ever.
     boolean canRecur =
-        write.getSequence() == 0 && write.hasExpectedVersion() && write.getExpectedVersion() == 0;
+        write.getSequence() == 0
+            && write.hasExpectedVersion()
+            && write.getExpectedVersion() == 0
+            && !(write.hasMaxVersion() && write.getMaxVersion() == 0);
     return command.hasStageState() || (command.hasWriteState() && !canRecur);
   }
 

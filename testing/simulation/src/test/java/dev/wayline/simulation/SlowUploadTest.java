@@ -6,17 +6,20 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Service;
+import dev.wayline.core.table.RequestRecords;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A streamed retry starts inside the deduplication window, and ends after its record expired. */
 final class SlowUploadTest {
@@ -37,8 +40,42 @@ final class SlowUploadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void isNeitherAppliedAgainNorDenied(boolean isRelease) {
+  @CsvSource({"false, 5", "true, 0"})
+  void onlyAttemptCreatesTheState(boolean hasId, long maxVersion) {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.acquireKeys(List.of("k"));
+    String requestId =
+        RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
+    PutStateRequest put =
+        PutStateRequest.newBuilder()
+            .setKey("k")
+            .setToken(1)
+            .setExpectedVersion(0)
+            .setMaxVersion(maxVersion)
+            .setRequestId(hasId ? requestId : "")
+            .build();
+    VirtualLoop loop = script.cluster.drawProcess().drawLoop();
+    Service service = loop.getProcess().getNode().getService(loop.getIndex());
+    List<Response> responses = new ArrayList<>();
+    List<Service.Upload> uploads = new ArrayList<>();
+    var renew = RenewRequest.newBuilder().setKey("k").setToken(1);
+
+    loop.execute(() -> uploads.add(service.openUpload(put, responses::add)));
+    // The second round drops the first renewal's record, which is later than the upload's start.
+    for (long delayMillis : List.of(1_000L, RequestRecords.RETENTION_MILLIS + 5_000)) {
+      script.scheduler.runForMillis(delayMillis);
+      script.clients.createCall(renew).withIdKind(ClientCall.IdKind.NONE).awaitSuccess();
+      script.clients.createCall(GetLeaseRequest.newBuilder().setKey("k")).awaitSuccess();
+    }
+    loop.execute(uploads.getFirst()::finish);
+    script.scheduler.runForMillis(10_000);
+
+    assertThat(responses.getFirst().getPutState().getVersion()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "false, 0"})
+  void isNeitherAppliedAgainNorDenied(boolean isRelease, long sequence) {
     RandomSource random = new RandomSource(1);
     Simulation simulation = new Simulation(random, Scenario.draw(random), null);
     Clients clients = simulation.clients;
@@ -48,7 +85,7 @@ final class SlowUploadTest {
         PutStateRequest.newBuilder()
             .setKey("k")
             .setToken(token)
-            .setSequence(1)
+            .setSequence(sequence)
             .setRelease(isRelease)
             .setRequestId("write")
             .build();

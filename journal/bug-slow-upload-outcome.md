@@ -1,0 +1,15 @@
+# An upload that outlasted the request records got a wrong outcome
+
+A model that tested real servers streamed writes for 380 s. The retry of a lease's applied first write got `INVALID_ARGUMENT` with `not_applied`, and the advice to add a `sequence`, which would have applied it twice.
+And the only attempt of a write with `expected_version=0` and `max_version=0` got `OUTCOME_UNKNOWN`, so it could never be applied.
+
+| Cause | Fix |
+|---|---|
+| Three refusals were restated as unknown when the record might have expired, but not the one for a lease's second unordered write | It is restated too. A checksum that does not match is still `INVALID_ARGUMENT` |
+| A request without an ID got its time at its first byte, and so fell below the horizon | It gets it at its last byte, since no other attempt exists |
+| `expected_version=0` counted as a condition that can recur, even with `max_version=0` | Every write exceeds that limit for ever, so such a write needs no record |
+
+None of this costs anything. I rejected treating any `max_version` that equals the present version as safe: a write that was applied below it, and then deleted, would be applied again.
+So a write with a generated ID, `expected_version=0`, no `sequence` and no `max_version` of 0 still ends as unknown after an upload of over 370 s. A `sequence` avoids that.
+
+`SlowUploadTest` shows all three.
