@@ -188,6 +188,9 @@ final class ConsumerQueue implements Claimer.Listener {
                 !call.getCommand().getDequeue().getFollowsRedirects(),
                 root.getClockMillis());
     if (targetIndex != ForcedTransfers.NO_TARGET) {
+      if (call.getCommand().getDequeue().getIsNext()) {
+        forcedTransfers.recordHint(targetIndex);
+      }
       responder.redirectCall(call, targetIndex);
     }
     return targetIndex != ForcedTransfers.NO_TARGET;
@@ -208,7 +211,7 @@ final class ConsumerQueue implements Claimer.Listener {
 
   void applyTransfer(Transfer transfer) {
     if (transfer.getIsForced()) {
-      forcedTransfers.addTransfer(transfer, root.getClockMillis());
+      forcedTransfers.addTransfer(transfer);
       return;
     }
     for (int count = Math.min(transfer.getConsumerCount(), countIdle()); count > 0; count--) {

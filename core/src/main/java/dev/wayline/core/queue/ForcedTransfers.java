@@ -14,7 +14,10 @@ final class ForcedTransfers {
   static final int NO_TARGET = -1;
   static final int DEQUEUES_PER_LOWER_TURN = 16;
 
-  /** The coordinator renews a transfer for a priority on each tick, and never cancels it. */
+  /**
+   * The coordinator renews a transfer for a priority on each tick, and never cancels it. The time
+   * counts from the first dequeue that meets it, because there are no ticks without dequeues.
+   */
   static final long PRIORITY_TRANSFER_MILLIS = 750;
 
   private Transfer.Builder balancing = Transfer.newBuilder();
@@ -22,21 +25,36 @@ final class ForcedTransfers {
   private long prioritizingEndMillis;
   private int higherTurnCount;
 
-  void addTransfer(Transfer transfer, long clockMillis) {
+  /** The target of the last {@code next} that was sent away, whose consumer may ignore the hint. */
+  private int hintedIndex = NO_TARGET;
+
+  void addTransfer(Transfer transfer) {
     if (transfer.getIsForPriority()) {
       prioritizing = transfer.toBuilder();
-      prioritizingEndMillis = clockMillis + PRIORITY_TRANSFER_MILLIS;
+      prioritizingEndMillis = Long.MAX_VALUE;
     } else {
       balancing = transfer.toBuilder();
     }
   }
 
+  /** Makes the next dequeue without a partition follow the hint that a {@code next} was given. */
+  void recordHint(int targetIndex) {
+    hintedIndex = targetIndex;
+  }
+
   boolean isEmpty() {
-    return balancing.getConsumerCount() + prioritizing.getConsumerCount() == 0;
+    return balancing.getConsumerCount() + prioritizing.getConsumerCount() == 0
+        && hintedIndex == NO_TARGET;
   }
 
   /** Returns the partition for a dequeue that would get {@code localPriority} here, if any. */
   int pollTarget(MessagePriority localPriority, boolean namesPartition, long clockMillis) {
+    if (!namesPartition && hintedIndex != NO_TARGET) {
+      int targetIndex = hintedIndex;
+      hintedIndex = NO_TARGET;
+      return targetIndex;
+    }
+    prioritizingEndMillis = Math.min(prioritizingEndMillis, clockMillis + PRIORITY_TRANSFER_MILLIS);
     if (clockMillis >= prioritizingEndMillis) {
       prioritizing.clearConsumerCount();
     }

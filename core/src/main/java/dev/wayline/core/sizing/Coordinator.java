@@ -125,7 +125,7 @@ public final class Coordinator {
     isTicking =
         sizer.isOversized()
             || sizer.isUndersized()
-            || !moves.isEmpty()
+            || (!moves.isEmpty() && PriorityMatchingRules.hasConsumers(loads))
             || loads.stream()
                 .anyMatch(load -> load.getWorkPerSecond() + load.getDequeuesPerSecond() != 0);
     if (isTicking) {

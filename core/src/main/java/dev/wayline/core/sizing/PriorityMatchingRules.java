@@ -43,7 +43,7 @@ public final class PriorityMatchingRules {
    */
   public static List<Move> addPriorityMoves(
       List<PartitionLoad> loads, List<Move> busyMoves, int homeCount, RandomGenerator random) {
-    if (!hasPriorities(loads) || !Iterables.any(loads, PriorityMatchingRules::hasConsumers)) {
+    if (!hasPriorities(loads)) {
       return busyMoves;
     }
     List<Move> moves = new ArrayList<>();
@@ -69,7 +69,7 @@ public final class PriorityMatchingRules {
       int count =
           Math.min(
               countNeededConsumers(loads.get(target)), Math.ceilDiv(neededCount, sources.size()));
-      boolean isUnused = !hasConsumers(loads.get(sources.get(rank)));
+      boolean isUnused = hasConsumers(loads) && !hasConsumers(loads.get(sources.get(rank)));
       moves.add(
           new Move(
               sources.get(rank),
@@ -121,6 +121,10 @@ public final class PriorityMatchingRules {
   /** Half of the last window's count, rounded down, so that a single dequeue predicts none. */
   public static long countExpectedDequeues(PartitionLoad load) {
     return load.getDequeuesPerSecond() / 4;
+  }
+
+  static boolean hasConsumers(List<PartitionLoad> loads) {
+    return Iterables.any(loads, PriorityMatchingRules::hasConsumers);
   }
 
   private static boolean hasConsumers(PartitionLoad load) {

@@ -51,8 +51,7 @@ class PriorityMatchingTest {
   @Test
   void homePartitionWithoutConsumersSendsOnlyTheDequeuesThatStartThere() {
     PartitionLoad home = createLoad(LOW, 500, 0).toBuilder().clearHasDeliveries().build();
-    transfers.addTransfer(
-        planMoves(List.of(home, createLoad(HIGH, 9, 0))).getFirst().transfer(), 0);
+    transfers.addTransfer(planMoves(List.of(home, createLoad(HIGH, 9, 0))).getFirst().transfer());
     assertThat(countTransfers(LOW, 0)).isZero();
     assertThat(transfers.pollTarget(LOW, false, 0)).isEqualTo(1);
   }
@@ -75,20 +74,20 @@ class PriorityMatchingTest {
 
   @Test
   void partitionWithTheLowerPriorityKeepsItsShare() {
-    transfers.addTransfer(TO_HIGH, 0);
+    transfers.addTransfer(TO_HIGH);
     assertThat(countTransfers(LOW, 0)).isEqualTo(160);
   }
 
   @Test
   void partitionWithTheHigherPriorityYieldsThatShare() {
-    transfers.addTransfer(TO_LOW, 0);
+    transfers.addTransfer(TO_LOW);
     assertThat(countTransfers(HIGH, 0)).isEqualTo(10);
     assertThat(countTransfers(LOW, 0)).isEqualTo(170);
   }
 
   @Test
   void transferForAPriorityNeedsItsReasonAndExpires() {
-    transfers.addTransfer(TO_HIGH, 0);
+    transfers.addTransfer(TO_HIGH);
     assertThat(countTransfers(HIGH, 0)).isZero();
     assertThat(countTransfers(LOW, ForcedTransfers.PRIORITY_TRANSFER_MILLIS)).isZero();
     assertThat(transfers.isEmpty()).isTrue();

@@ -4,6 +4,7 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
@@ -13,6 +14,7 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -123,6 +125,51 @@ final class PriorityTest {
     script.measureMillisUntil(() -> delivered.size() >= 100);
 
     assertThat(delivered).contains("low", "normal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerThatIsIdleBetweenDequeuesGetsTheHighestPriority(boolean namesPartitions) {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(8));
+    IntStream.range(0, 8).forEach(index -> enqueueMessages(index, "low", 100, 0));
+    enqueueMessages(5, "high", 100, 0);
+    var dequeue = namesPartitions ? newDequeue(QUEUE).setPartition(0) : newDequeue(QUEUE);
+
+    while (delivered.size() < 20) {
+      script.scheduler.runForMillis(3_000);
+      DequeueResponse result = script.clients.createCall(dequeue).awaitSuccess().getDequeue();
+      if (result.hasHintPartition()) {
+        dequeue.setPartition(result.getHintPartition());
+      } else {
+        delivered.add(getPriority(result.getMessages(0)));
+        script.createAck(QUEUE, result.getMessagesList()).awaitSuccess();
+      }
+    }
+
+    assertThat(Collections.frequency(delivered, "high")).isGreaterThanOrEqualTo(17);
+  }
+
+  @Test
+  void consumerThatIgnoresTheHintsOfNextStarvesNoPartition() {
+    enqueueMessages(0, "normal", 300, 0);
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(4));
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE));
+    enqueueMessages(3, "normal", 1, 0);
+
+    for (int count = 0; !deliveries.getFirst().getMessageId().startsWith("3"); count++) {
+      assertThat(count).as("deliveries from partition 0").isLessThan(50);
+      var ack =
+          AckRequest.newBuilder()
+              .setQueue(QUEUE)
+              .addReceipts(deliveries.getFirst().getReceipt())
+              .setNext(NextMessages.getDefaultInstance());
+      script.scheduler.runForMillis(300);
+      Response response = script.clients.createCall(ack).withDeliveries(deliveries).awaitSuccess();
+      deliveries = response.getAck().getNext().getMessagesList();
+      if (deliveries.isEmpty()) {
+        deliveries = script.dequeueMessages(newDequeue(QUEUE));
+      }
+    }
   }
 
   private void startConsumers(int consumerCount, int workMillis, boolean namesPartitions) {
