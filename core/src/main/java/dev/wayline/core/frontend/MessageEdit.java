@@ -66,7 +66,7 @@ final class MessageEdit {
   }
 
   void start() {
-    RequestIdCheck.checkPartitions(attempt, directory, queue.entry().getName(), this::recordSpan);
+    RequestIdCheck.checkPartitions(attempt, directory, queue.entry().getName(), _ -> recordSpan());
   }
 
   private void recordSpan() {

@@ -63,6 +63,7 @@ final class QueueAdministration {
     runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(settings),
+        /* maxSpan= */ Integer.MAX_VALUE,
         Command.newBuilder().setUpdateQueue(EMPTY),
         (queue, _) -> {
           // After a retry, the entry can have a later request's settings.
@@ -91,6 +92,7 @@ final class QueueAdministration {
           runPartitionSteps(
               attempt,
               reply,
+              /* maxSpan= */ Integer.MAX_VALUE,
               Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
               (queue, replies) -> {
                 GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
@@ -187,24 +189,26 @@ final class QueueAdministration {
         attempt,
         directory,
         catalogCommand.getQueue().getName(),
-        () -> runSteps(attempt, catalogCommand, partitionCommand, createResponse));
+        maxSpan -> runSteps(attempt, catalogCommand, maxSpan, partitionCommand, createResponse));
   }
 
   private void runSteps(
       Attempt attempt,
       Command.Builder catalogCommand,
+      int maxSpan,
       Command.Builder partitionCommand,
       BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
     attempt.sendCommand(
         RootId.CATALOG,
         catalogCommand,
         attempt.onSuccess(
-            reply -> runPartitionSteps(attempt, reply, partitionCommand, createResponse)));
+            reply -> runPartitionSteps(attempt, reply, maxSpan, partitionCommand, createResponse)));
   }
 
   private void runPartitionSteps(
       Attempt attempt,
       Reply catalogReply,
+      int maxSpan,
       Command.Builder command,
       BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
     QueueEntry entry = catalogReply.getQueues(0);
@@ -219,7 +223,7 @@ final class QueueAdministration {
     sendToPartitions(
         attempt,
         queue,
-        span,
+        Math.min(span, maxSpan),
         command,
         0,
         replies -> followMoves(attempt, queue, command, replies, respond));

@@ -8,6 +8,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.Reply;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -17,14 +18,17 @@ import java.util.stream.IntStream;
 final class RequestIdCheck {
   private RequestIdCheck() {}
 
-  /** Runs {@code onPassed}, or ends {@code attempt} with a failure that has had no effect. */
+  /**
+   * Reports the most partitions that the request may cover, or ends {@code attempt} with a failure
+   * that has had no effect.
+   */
   static void checkPartitions(
-      Attempt attempt, QueueDirectory directory, String queueName, Runnable onPassed) {
+      Attempt attempt, QueueDirectory directory, String queueName, IntConsumer onPassed) {
     PartitionCaller.findQueue(
         attempt, directory, queueName, queue -> findRecords(attempt, queue, onPassed));
   }
 
-  private static void findRecords(Attempt attempt, QueueRoutes queue, Runnable onPassed) {
+  private static void findRecords(Attempt attempt, QueueRoutes queue, IntConsumer onPassed) {
     Join.<Integer, Reply>runAll(
         IntStream.range(0, queue.entry().getSpan()).boxed().toList(),
         (index, onReply, _) ->
@@ -34,17 +38,23 @@ final class RequestIdCheck {
                 queue.getPartition(index),
                 Command.newBuilder()
                     .setUpdateQueue(Empty.getDefaultInstance())
-                    .setFindsRecord(true),
+                    .setFindsRecord(true)
+                    .setFindV1Record(true),
                 onReply),
-        replies -> finishCheck(attempt, replies, onPassed),
+        replies -> finishCheck(attempt, queue, replies, onPassed),
         attempt::sendFailure);
   }
 
-  private static void finishCheck(Attempt attempt, List<Reply> replies, Runnable onPassed) {
+  private static void finishCheck(
+      Attempt attempt, QueueRoutes queue, List<Reply> replies, IntConsumer onPassed) {
     Reply failed = Iterables.find(replies, Reply::hasFailure, null);
     // A request that an earlier attempt has applied in part must not be refused.
     if (failed == null || Iterables.any(replies, Reply::getHasRecord)) {
-      onPassed.run();
+      // Release 0.1.0 recorded no span in the catalog. Its partitions are the queue's initial ones.
+      onPassed.accept(
+          Iterables.any(replies, Reply::getHasV1Record)
+              ? queue.entry().getInitialPartitionCount()
+              : Integer.MAX_VALUE);
     } else {
       attempt.sendFailure(failed.getFailure());
     }
