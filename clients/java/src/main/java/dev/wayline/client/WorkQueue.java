@@ -180,8 +180,8 @@ public final class WorkQueue {
   }
 
   /**
-   * Creates the queue, or replaces all of its settings: a limit that {@code settings} omits is
-   * removed. {@link #updateSettings} keeps it.
+   * Creates the queue, or replaces its settings: an omitted {@code max_attempts} or {@code
+   * max_messages_per_item} is removed. {@link #updateSettings} keeps it.
    */
   public Outcome<QueueDescription> configure(QueueSettings settings) throws InterruptedException {
     return sendSettings(settings, "");
