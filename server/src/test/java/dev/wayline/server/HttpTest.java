@@ -285,6 +285,22 @@ class HttpTest {
   }
 
   @Test
+  void refusesTooManyHeadersBeforeTheyHaveEnded() throws Exception {
+    http.sendText("GET /readyz HTTP/1.1\r\n" + "a:b\r\n".repeat(128) + "\r\n");
+    assertThat(http.readReply().status()).isEqualTo(200);
+    http.sendText("GET /readyz HTTP/1.1\r\n" + "a:b\r\n".repeat(200));
+    assertThat(http.readReply().getText()).contains("TOO_LARGE", "128 headers");
+  }
+
+  @Test
+  void abortsAnUploadWithTooManyTrailers() throws Exception {
+    http.sendHeaders(PUT_STATE, "Transfer-Encoding: chunked");
+    http.sendText("2\r\nab\r\n0\r\n" + "a:b\r\n".repeat(200) + "\r\n");
+    assertThat(http.readReply().status()).isEqualTo(400);
+    assertThat(node.states).isEmpty();
+  }
+
+  @Test
   void refusalReachesAClientThatSendsItsWholeBodyFirst() throws Exception {
     http.sendRequest("PUT /v1/state?key=k&token=0", createRandomBytes(20 << 20));
     assertThat(http.readReply().getText()).contains("FENCED");

@@ -24,6 +24,8 @@ public final class HttpApi {
       new HttpDecoderConfig()
           .setMaxInitialLineLength(16 << 10)
           .setMaxHeaderSize(16 << 10)
+          .setHeadersFactory(BoundedHeaders.FACTORY)
+          .setTrailersFactory(BoundedHeaders.FACTORY)
           .setMaxChunkSize(256 << 10);
 
   private final Authenticator authenticator;
@@ -101,7 +103,8 @@ public final class HttpApi {
     if (request.decoderResult().cause() instanceof TooLongFrameException) {
       throw new RefusedException(
           FailureCode.TOO_LARGE,
-          "The URL or the headers exceed " + DECODER_CONFIG.getMaxHeaderSize() + " bytes.");
+          "The URL or the headers exceed %d bytes, or there are more than %d headers."
+              .formatted(DECODER_CONFIG.getMaxHeaderSize(), BoundedHeaders.MAX_COUNT));
     }
     if (request.decoderResult().isFailure()) {
       throw new RefusedException(
