@@ -134,8 +134,8 @@ final class GroupMachine {
   /** Frees a group that was abandoned: an empty open one, or a cancelled one that cannot end. */
   void onIdleTimeout() {
     Group group = getGroup();
-    if (group.getPhase() == GroupPhase.CANCELLED && summary.counts().getStoredCount() == 0) {
-      // A recovery has lost messages that were counted.
+    if (group.getPhase() == GroupPhase.CANCELLED && GroupRules.hasOnlyMessagesInTransit(summary)) {
+      // After this long, a recovery must have lost them.
       endGroup(ByteString.EMPTY);
     } else if (group.getPhase() == GroupPhase.OPEN && GroupRules.isEmpty(summary)) {
       raisePhase(GroupPhase.CANCELLED);

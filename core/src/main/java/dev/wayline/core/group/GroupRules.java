@@ -112,8 +112,12 @@ public final class GroupRules {
   }
 
   static boolean isEmpty(Summary summary) {
-    return countUnfinished(summary.counts) <= 0
-        && summary.counts.getStoredCount() + summary.counts.getHoldCount() == 0;
+    return countUnfinished(summary.counts) <= 0 && hasOnlyMessagesInTransit(summary);
+  }
+
+  /** Returns whether no member stores a message or has a hold, which could still add one. */
+  static boolean hasOnlyMessagesInTransit(Summary summary) {
+    return summary.counts.getStoredCount() + summary.counts.getHoldCount() == 0;
   }
 
   static GroupStatus describeGroup(Group group, Summary summary) {

@@ -67,6 +67,9 @@ public final class Tallies {
     final RootId home;
     final GroupTally.Builder state;
 
+    /** Whether a rollback may have lost the group at its home, and freed its name. */
+    boolean predatesRecovery;
+
     Tally(Format format, GroupTally stored) {
       key = GroupIds.toRowKey(RowKind.GROUP_TALLY, stored);
       home = GroupIds.getHome(format, stored.getGroup());
@@ -86,6 +89,7 @@ public final class Tallies {
     for (Row row : root.getTable().listResident(RowKind.GROUP_TALLY.toKey())) {
       GroupTally stored = row.getEntry().getGroupTally();
       Tally tally = addTally(stored);
+      tally.predatesRecovery = stored.getReportedRevision() < root.getNumberFloor();
       if (stored.getRevision() > stored.getReportedRevision()) {
         reporter.reportTally(tally.home, tally.key, stored);
       }
@@ -101,6 +105,12 @@ public final class Tallies {
   public GroupPhase getPhase(PartitionRef member, String group) {
     Tally tally = getTallies(member).get(group);
     return tally == null ? GroupPhase.ABSENT : tally.state.getPhase();
+  }
+
+  /** Returns whether {@code member} has a tally of the present group named {@code group}. */
+  public boolean hasJoined(PartitionRef member, String group) {
+    Tally tally = getTallies(member).get(group);
+    return tally != null && !tally.predatesRecovery;
   }
 
   /** Returns a copy of the counts of each group of {@code member}. */
@@ -149,7 +159,8 @@ public final class Tallies {
   }
 
   public boolean areOpen(PartitionRef member, Collection<String> groups) {
-    return Iterables.all(groups, group -> getPhase(member, group) == GroupPhase.OPEN);
+    return Iterables.all(
+        groups, group -> hasJoined(member, group) && getPhase(member, group) == GroupPhase.OPEN);
   }
 
   /** Does nothing without a tally, which a recovery can have lost. */
@@ -217,7 +228,7 @@ public final class Tallies {
       String group,
       Consumer<GroupPhase> onPhase,
       Consumer<Failure> onFailure) {
-    if (getPhase(member, group) != GroupPhase.ABSENT) {
+    if (hasJoined(member, group)) {
       onPhase.accept(getPhase(member, group));
       return;
     }
@@ -234,7 +245,7 @@ public final class Tallies {
       sender.sendCommand(
           GroupIds.getHome(root.getFormat(), group),
           Command.newBuilder().setGroup(group).setJoinGroup(member),
-          root.getScope().guardCallback(reply -> finishJoin(key, reply)));
+          root.getScope().guardCallback(reply -> finishJoin(request, reply)));
     }
     OpenJoin join = openJoins.computeIfAbsent(key, _ -> new OpenJoin());
     join.callbacks.add(
@@ -247,22 +258,56 @@ public final class Tallies {
         });
   }
 
-  private void finishJoin(RowKey key, Reply reply) {
+  private void finishJoin(GroupTally request, Reply reply) {
+    RowKey key = GroupIds.toRowKey(RowKind.GROUP_TALLY, request);
     OpenJoin join = requireNonNull(openJoins.remove(key));
     join.phase = GroupRules.mergePhases(join.phase, reply.getGroupTally().getPhase());
+    Tally previous = getTallies(request.getMember()).get(request.getGroup());
     if (reply.getGroupTally().hasMember() && join.phase != GroupPhase.ENDED) {
-      putRow(addTally(reply.getGroupTally().toBuilder().setPhase(join.phase).build()));
+      adoptTally(reply.getGroupTally().toBuilder().setPhase(join.phase), previous);
+    } else if (previous != null && !reply.hasFailure()) {
+      dropTallyOfAbsentGroup(previous);
     }
     join.callbacks.forEach(callback -> callback.accept(reply));
+  }
+
+  /** {@code previous} is the member's tally of that name from before a recovery. */
+  private void adoptTally(GroupTally.Builder joined, @Nullable Tally previous) {
+    if (previous == null) {
+      putRow(addTally(joined.build()));
+      return;
+    }
+    if (previous.state.getNonce() != joined.getNonce()) {
+      // Messages have only the name, so those of the lost group end as part of the new one.
+      GroupCounts counts = previous.state.getCounts();
+      joined.setCounts(
+          counts.toBuilder()
+              .setAddedCount(counts.getStoredCount())
+              .clearDoneCount()
+              .clearRemovedCount());
+      previous.state.clear().mergeFrom(joined.build());
+    }
+    previous.state.setPhase(GroupRules.mergePhases(previous.state.getPhase(), joined.getPhase()));
+    previous.predatesRecovery = false;
+    requestCleanup(previous);
+    changedTallies.add(previous);
+    putRow(previous);
   }
 
   private void onReported(GroupTally reported, boolean hasGroupEnded) {
     Tally tally = findTally(reported);
     if (tally != null && hasGroupEnded) {
-      removeTally(tally);
+      dropTallyOfAbsentGroup(tally);
     } else if (tally != null) {
       tally.state.setReportedRevision(reported.getRevision());
       putRow(tally);
+    }
+  }
+
+  /** The messages of a lost group stay counted, for a new group that takes its name. */
+  private void dropTallyOfAbsentGroup(Tally tally) {
+    if (!tally.predatesRecovery || tally.state.getCountsOrBuilder().getStoredCount() == 0) {
+      removeTally(tally);
     }
   }
 

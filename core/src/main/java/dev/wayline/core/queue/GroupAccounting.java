@@ -47,8 +47,7 @@ final class GroupAccounting {
 
   boolean hasJoined(Set<String> groups) {
     return groups.isEmpty()
-        || Iterables.all(
-            groups, group -> tallies.getPhase(member.get(), group) != GroupPhase.ABSENT);
+        || Iterables.all(groups, group -> tallies.hasJoined(member.get(), group));
   }
 
   /** See {@link Tallies#joinGroups}. */

@@ -49,10 +49,10 @@ final class KnownGraceIssuesTest {
 
   @Test
   void holderHasThreeSecondsAfterAnOutageThatLosesTheNewOwnersFirstWrite() {
-    acquireKey(4_000);
+    acquireKey(1_500);
     areRootWritesLost = true;
     owner.kill();
-    script.scheduler.runForMillis(7_800);
+    script.scheduler.runForMillis(2_300);
     createLeaseRead().start(_ -> {});
     script.scheduler.runForMillis(200);
 

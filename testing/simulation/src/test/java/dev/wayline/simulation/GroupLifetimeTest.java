@@ -1,6 +1,5 @@
 package dev.wayline.simulation;
 
-import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,9 +21,11 @@ import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.StoreRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs of groups. */
-final class KnownGroupIssuesTest {
+/** Groups that outlast their retention or a recovery. */
+final class GroupLifetimeTest {
   private static final String GROUP = "night";
 
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
@@ -54,24 +55,29 @@ final class KnownGroupIssuesTest {
 
     assertThat(sendCall(GetGroupRequest.newBuilder().setGroup("stage")).getGetGroup().getState())
         .isEqualTo("finished");
-    expectFailure(() -> assertThat(reports).isEmpty());
+    assertThat(reports).isEmpty();
   }
 
-  @Test
-  void groupThatIsCreatedAgainAfterARecoveryWaitsForItsMessages() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupThatIsCreatedAgainAfterARecoveryWaitsForItsMessages(boolean isHomeLost) {
     sendCall(CreateGroupRequest.newBuilder().setGroup(GROUP));
     enqueueMessage(GROUP);
     script.createAck(QUEUE, script.dequeueMessages(newDequeue(QUEUE))).awaitSuccess();
+    enqueueMessage(GROUP);
     script.scheduler.runForMillis(2_000);
     script.cluster.killAllServers();
     script.scheduler.runForMillis(5_000);
-    String homeName = ObjectNames.getRootName(GroupIds.getHome(script.cluster.getFormat(), GROUP));
-    script.cluster.getBucket().disableChecks();
-    script
-        .cluster
-        .getStore()
-        .submitRequest(
-            "operator", new StoreRequest.Delete(List.of(homeName)), script.scheduler, _ -> {});
+    if (isHomeLost) {
+      String homeName =
+          ObjectNames.getRootName(GroupIds.getHome(script.cluster.getFormat(), GROUP));
+      script.cluster.getBucket().disableChecks();
+      script
+          .cluster
+          .getStore()
+          .submitRequest(
+              "operator", new StoreRequest.Delete(List.of(homeName)), script.scheduler, _ -> {});
+    }
     RecoveryRun recovery = new RecoveryRun(script.simulation);
     recovery.recoverBucket(RollbackRun.HEALTHY);
     recovery.restartServers();
@@ -82,8 +88,14 @@ final class KnownGroupIssuesTest {
     script.scheduler.runForMillis(5_000);
 
     GroupStatus status = sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup();
-    assertThat(script.getStatistics().getReadyCount()).isOne();
-    expectFailure(() -> assertThat(status.getState()).isEqualTo("closed"));
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(2);
+    assertThat(status.getState()).isEqualTo("closed");
+    assertThat(status.getPendingCount()).isEqualTo(2);
+    assertThat(status.getDoneCount()).isEqualTo(isHomeLost ? 0 : 1);
+    script.startConsumer();
+    script.scheduler.runForMillis(5_000);
+    assertThat(sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup().getState())
+        .isEqualTo("finished");
   }
 
   private void enqueueMessage(String group) {
