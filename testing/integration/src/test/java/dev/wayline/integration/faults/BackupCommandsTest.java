@@ -1,22 +1,18 @@
 package dev.wayline.integration.faults;
 
+import static dev.wayline.integration.faults.StoreCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.cluster.LocalCluster;
 import dev.wayline.core.port.Layout;
 import dev.wayline.server.BackupCommand;
 import dev.wayline.server.InitCommand;
 import dev.wayline.server.RestoreCommand;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import picocli.CommandLine;
 
 /** Changes the layout of a released bucket, some of whose keys no server has rewritten. */
 class BackupCommandsTest extends ClusterFixture {
@@ -29,44 +25,30 @@ class BackupCommandsTest extends ClusterFixture {
     StoreAccess store = original.getStoreAccess();
     BucketArchive.restoreBucket(Path.of("src/test/buckets", layout + "-0.1.0.zip"), store);
     original.addServer();
-    String backupUrl = store.url() + "-backup";
-    String restoredUrl = store.url() + "-restored";
+    StoreAccess backup = appendToPrefix(store, "-backup");
+    StoreAccess restored = appendToPrefix(store, "-restored");
 
-    assertThat(runCommand(1, new BackupCommand(), store.url(), "--to=" + backupUrl))
+    assertThat(runCommand(1, new BackupCommand(), store, "--to=" + backup.url()))
         .contains("A server is running", original.getEndpoint(0));
     original.killServers();
-    assertThat(runCommand(0, new BackupCommand(), store.url(), "--to=" + backupUrl))
+    assertThat(runCommand(0, new BackupCommand(), store, "--to=" + backup.url()))
         .contains("is backed up");
-    assertThat(runCommand(1, new InitCommand(), backupUrl)).contains("wayline restore");
+    assertThat(runCommand(1, new InitCommand(), backup)).contains("wayline restore");
     assertThat(
             runCommand(
                 0,
                 new RestoreCommand(),
-                restoredUrl,
-                "--from=" + backupUrl,
+                restored,
+                "--from=" + backup.url(),
                 "--layout=" + otherLayout))
         .contains("layout " + otherLayout + ", generation 1");
 
-    startCluster(
-        createOptions(otherLayout)
-            .setServerCount(1)
-            .setExternalStore(
-                new StoreAccess(
-                    restoredUrl, store.endpoints(), store.accessKeyId(), store.secretAccessKey())));
+    startCluster(createOptions(otherLayout).setServerCount(1).setExternalStore(restored));
     new SampleBucket(cluster, client).verifyRestoredContent();
   }
 
-  private String runCommand(int expectedExitCode, Object command, String url, String... flags) {
-    List<String> arguments = Lists.newArrayList(flags);
-    arguments.add("--store=" + url);
-    arguments.add("--store-endpoint=" + original.getStoreAccess().endpoints().getFirst());
-    StringWriter output = new StringWriter();
-    int exitCode =
-        new CommandLine(command)
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(output))
-            .execute(arguments.toArray(String[]::new));
-    assertThat(exitCode).as(output.toString()).isEqualTo(expectedExitCode);
-    return output.toString();
+  private static StoreAccess appendToPrefix(StoreAccess store, String suffix) {
+    return new StoreAccess(
+        store.url() + suffix, store.endpoints(), store.accessKeyId(), store.secretAccessKey());
   }
 }
