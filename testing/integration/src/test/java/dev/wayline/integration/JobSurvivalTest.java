@@ -1,11 +1,17 @@
 package dev.wayline.integration;
 
+import static dev.wayline.integration.support.Waits.pollUntil;
 import static dev.wayline.integration.support.Waits.waitUntil;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.client.WaylineClient;
+import dev.wayline.cluster.ClusterOptions;
 import dev.wayline.cluster.LocalCluster;
+import dev.wayline.cluster.ServerDistribution;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.Profile;
@@ -13,10 +19,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -43,6 +51,7 @@ class JobSurvivalTest {
 
   private record RunningWorker(JobQueue queue, Shell.Script script) {}
 
+  private static final String RELEASE_PROPERTY = "wayline.previousRelease";
   private static final Duration VISIBILITY = Duration.ofSeconds(10);
   private static final Duration OUTAGE =
       Duration.ofSeconds(Long.getLong("wayline.outageSeconds", 30));
@@ -63,7 +72,8 @@ class JobSurvivalTest {
   @ParameterizedTest
   @EnumSource
   void eachJobStartsOnceAndCompletes(Layout layout) throws Exception {
-    startCluster(layout);
+    startCluster(createOptions(layout));
+    shell = new Shell(directory, Shell.DISTRIBUTION);
     startWorkers();
     waitForProgress("the start");
 
@@ -72,6 +82,47 @@ class JobSurvivalTest {
       waitForProgress(fault.name());
     }
 
+    assertEachJobStartedOnce();
+  }
+
+  /** The servers and all clients are those of the built checkout in RELEASE_PROPERTY at first. */
+  @ParameterizedTest
+  @EnumSource
+  @EnabledIfSystemProperty(named = RELEASE_PROPERTY, matches = ".+")
+  void jobsOfThePreviousReleaseSurviveTheRollingUpgrade(Layout layout) throws Exception {
+    Path release = Path.of(System.getProperty(RELEASE_PROPERTY));
+    Path distribution = release.resolve(".tools/distribution");
+    startCluster(
+        createOptions(layout).setInitialDistribution(ServerDistribution.loadDirectory(release)));
+    shell = new Shell(directory, distribution);
+    shell.setVariable("WAYLINE_CACHE_DIR", directory.resolve("class-cache"));
+    shell.setVariable("PYTHONPATH", release.resolve("clients/python/src"));
+    shell.setVariable(
+        "CLASSPATH",
+        distribution.resolve("lib/*") + ":" + Path.of("target/test-classes").toAbsolutePath());
+    startWorkers();
+    waitForProgress("the start");
+    assertThat(getFeatureLevels()).isNotEmpty().doesNotContain(FeatureLevel.LATEST);
+
+    cluster.enableUpgrade();
+    for (int index = 0; index < cluster.getServerCount(); index++) {
+      cluster.stopServer(index);
+      cluster.startServer(index);
+      waitForProgress("the upgrade of server " + index);
+    }
+    pollUntil(this::getFeatureLevels, levels -> levels.equals(Set.of(FeatureLevel.LATEST)));
+    waitForProgress("the rise of the feature level");
+
+    assertEachJobStartedOnce();
+  }
+
+  private Set<Integer> getFeatureLevels() throws InterruptedException {
+    return client.getClusterStatus().getOrThrow().getServersList().stream()
+        .map(ServerStatus::getFeatureLevel)
+        .collect(toSet());
+  }
+
+  private void assertEachJobStartedOnce() throws Exception {
     for (RunningWorker worker : workers) {
       assertThat(worker.queue.finishJobs())
           .as("dead letters; %s", worker.script.readErrors())
@@ -85,24 +136,25 @@ class JobSurvivalTest {
     }
   }
 
-  private void startCluster(Layout layout) throws Exception {
-    cluster =
-        LocalCluster.newBuilder()
-            .setServerCount(3)
-            .setLayout(layout)
-            .setProfile(Profile.S3_STANDARD)
-            .setServerHeapMebibytes(512)
-            .addServerFlags("--threads=2")
-            .addServerJvmFlags("-XX:TieredStopAtLevel=1")
-            .addStoreJvmFlags("-XX:TieredStopAtLevel=1")
-            .setLogDirectory(directory.resolve("logs"))
-            .start();
+  private ClusterOptions createOptions(Layout layout) {
+    return LocalCluster.newBuilder()
+        .setServerCount(3)
+        .setLayout(layout)
+        .setProfile(Profile.S3_STANDARD)
+        .setServerHeapMebibytes(512)
+        .addServerFlags("--threads=2")
+        .addServerJvmFlags("-XX:TieredStopAtLevel=1")
+        .addStoreJvmFlags("-XX:TieredStopAtLevel=1")
+        .setLogDirectory(directory.resolve("logs"));
+  }
+
+  private void startCluster(ClusterOptions options) throws Exception {
+    cluster = options.start();
     loadBalancer = LoadBalancer.start(cluster.getEndpoints(), directory);
     client = new WaylineClient(String.join(",", cluster.getEndpoints()));
   }
 
   private void startWorkers() throws Exception {
-    shell = new Shell(directory, Shell.DISTRIBUTION);
     shell.setEndpoints(List.of(loadBalancer.endpoint()));
     for (WorkerProgram program : WorkerProgram.values()) {
       JobQueue queue = new JobQueue(client, program.name(), directory);

@@ -66,6 +66,10 @@ final class Shell implements AutoCloseable {
     environment.put(name, value.toString());
   }
 
+  void setVariableIfAbsent(String name, Object value) {
+    environment.putIfAbsent(name, value.toString());
+  }
+
   void setEndpoints(List<String> endpoints) {
     setVariable("WAYLINE_ENDPOINTS", String.join(",", endpoints));
   }

@@ -24,9 +24,9 @@ enum WorkerProgram {
       throws IOException {
     shell.setVariable("JOBS", Path.of("src/test/resources/jobs").toAbsolutePath());
     shell.setVariable("JAVA", Path.of(System.getProperty("java.home"), "bin", "java"));
-    shell.setVariable("CLASSPATH", System.getProperty("java.class.path"));
+    shell.setVariableIfAbsent("CLASSPATH", System.getProperty("java.class.path"));
     shell.setVariable("PYTHON", Shell.REPOSITORY.resolve(".tools/python-runtime/bin/python"));
-    shell.setVariable("PYTHONPATH", Shell.REPOSITORY.resolve("clients/python/src"));
+    shell.setVariableIfAbsent("PYTHONPATH", Shell.REPOSITORY.resolve("clients/python/src"));
     return shell.startScript(
         "export GRACE_SECONDS=${GRACE_SECONDS:-10}; set -- %s %d %d %d; exec %s"
             .formatted(
