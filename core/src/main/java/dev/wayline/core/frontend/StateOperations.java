@@ -124,7 +124,7 @@ final class StateOperations {
                 new WholeValueRead(
                         attempt,
                         memory.responses(),
-                        sink -> new ValueReader(chunkLoader, sender.getKeyRoot(key), key, sink))
+                        sink -> new ValueReader(chunkLoader, sender, key, sink))
                     .start(reply, waitingReads);
               }
             }));
@@ -132,7 +132,7 @@ final class StateOperations {
 
   Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
     RootId root = sender.getKeyRoot(Validation.checkKey(request.getKey()));
-    ValueReader reader = new ValueReader(chunkLoader, root, request.getKey(), sink);
+    ValueReader reader = new ValueReader(chunkLoader, sender, request.getKey(), sink);
     Attempt attempt =
         new Attempt(storage, sender, Request.newBuilder().setGetState(request).build(), _ -> {});
     attempt.sendCommand(

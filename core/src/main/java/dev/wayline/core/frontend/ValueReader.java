@@ -9,6 +9,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.runtime.CommandSender;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private static final int WINDOW_CHUNK_COUNT = 4;
 
   private final ChunkLoader loader;
+  private final BlobHolder holder;
   private final RootId root;
   private final String key;
   private final DownloadSink sink;
@@ -39,9 +41,10 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private boolean isSinkBusy;
   private boolean isFinished;
 
-  ValueReader(ChunkLoader loader, RootId root, String key, DownloadSink sink) {
+  ValueReader(ChunkLoader loader, CommandSender sender, String key, DownloadSink sink) {
     this.loader = loader;
-    this.root = root;
+    this.root = sender.getKeyRoot(key);
+    this.holder = new BlobHolder(loader.storage(), sender, root);
     this.key = key;
     this.sink = sink;
   }
@@ -52,6 +55,9 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
     if (reply.hasFailure()) {
       failRead(reply.getFailure());
     } else if (!isFinished) {
+      if (reply.hasBlob()) {
+        holder.holdBlob(reply.getBlob().getNonce());
+      }
       isRecheckingChunk = tryAddDamagedChunk();
       if (!isRecheckingChunk) {
         fillWindow();
@@ -63,6 +69,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   @Override
   public void cancel() {
     isFinished = true;
+    holder.cancel();
     memoryWait.cancel();
     window.forEach(chunk -> loader.cache().unsubscribe(chunk.name(), this));
   }

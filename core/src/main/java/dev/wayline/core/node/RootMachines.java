@@ -99,6 +99,10 @@ final class RootMachines implements MachineFactory {
       switch (command.getOperationCase()) {
         case COLLECT -> OrphanCollector.collectOrphans(root, call);
         case CONFIRM -> root.confirmReply(call, Reply.getDefaultInstance());
+        case HOLD_BLOB -> {
+          root.getStorage().deleter().holdBlob(command.getHoldBlob());
+          call.sendReply(Reply.getDefaultInstance());
+        }
         case FIND_TASK_KEYS -> getTaskKeyFinder().applyCall(call);
         case GET_KEY_NAME -> keys.applyCall(call);
         case LIST_KEYS, INDEX_KEYS, START_KEY_EXPIRY, START_KEY_SCAN -> keyMetadata.applyCall(call);

@@ -2,21 +2,29 @@ package dev.wayline.core.objectstore;
 
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.ObjectNames.DataName;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Deleted;
 import dev.wayline.core.proto.Blob;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes objects that can never be referenced again, in bulk, one request at a time. Its delays
  * only spare slow readers a retry. What it drops or fails to delete is found later as an orphan.
  */
 public final class Deleter {
+  /** How long {@link #holdBlob} keeps a blob. */
+  public static final long HOLD_MILLIS = 40_000;
+
+  private static final int MAX_HOLD_COUNT = 100_000;
   private static final long BATCH_MILLIS = 2000;
   private static final long BLOB_GRACE_MILLIS = 30_000;
   private static final int MAX_ATTEMPT_COUNT = 5;
@@ -28,6 +36,10 @@ public final class Deleter {
   private final StoreClient store;
   private final Queue<Deletion> pending =
       new PriorityQueue<>(Comparator.comparingLong(Deletion::dueMillis));
+
+  /** By the blobs' nonces, earliest first. */
+  private final SequencedMap<Long, Long> holdEndMillisByNonce = new LinkedHashMap<>();
+
   private long pendingBytes;
   private int pageSize = ObjectStore.MAX_DELETE_COUNT;
   private boolean isRunning;
@@ -47,6 +59,25 @@ public final class Deleter {
     for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
       addDeletion(ObjectNames.getChunkName(root, key, blob, index), BLOB_GRACE_MILLIS);
     }
+  }
+
+  /** Keeps a blob that is being read, whether or not its deletion has been requested yet. */
+  public void holdBlob(long nonce) {
+    holdEndMillisByNonce.putLast(nonce, loop.getMonotonicMillis() + HOLD_MILLIS);
+    removeEndedHolds();
+  }
+
+  private void removeEndedHolds() {
+    while (!holdEndMillisByNonce.isEmpty()
+        && (holdEndMillisByNonce.size() > MAX_HOLD_COUNT
+            || holdEndMillisByNonce.sequencedValues().getFirst() <= loop.getMonotonicMillis())) {
+      holdEndMillisByNonce.pollFirstEntry();
+    }
+  }
+
+  private @Nullable Long findHoldEndMillis(String name) {
+    DataName parsed = holdEndMillisByNonce.isEmpty() ? null : ObjectNames.parseDataName(name);
+    return parsed == null ? null : holdEndMillisByNonce.get(parsed.nonce());
   }
 
   private void addDeletion(String name, long delayMillis) {
@@ -75,12 +106,20 @@ public final class Deleter {
         return;
       }
     }
+    removeEndedHolds();
+    long nowMillis = loop.getMonotonicMillis();
     List<String> names = new ArrayList<>();
     while (names.size() < pageSize
         && !pending.isEmpty()
-        && pending.element().dueMillis <= loop.getMonotonicMillis()) {
-      names.add(pending.remove().name);
-      pendingBytes -= names.getLast().length() + NAME_OVERHEAD_BYTES;
+        && pending.element().dueMillis <= nowMillis) {
+      String name = pending.remove().name;
+      Long holdEndMillis = findHoldEndMillis(name);
+      if (holdEndMillis != null && holdEndMillis > nowMillis) {
+        pending.add(new Deletion(name, holdEndMillis));
+      } else {
+        names.add(name);
+        pendingBytes -= name.length() + NAME_OVERHEAD_BYTES;
+      }
     }
     pageSize = Math.min(pageSize + MIN_PAGE_SIZE, ObjectStore.MAX_DELETE_COUNT);
     if (names.isEmpty()) {
