@@ -6,7 +6,7 @@ dropped, so the retry of an enqueue that it had accepted met no horizon, and add
 Every shard, partition and the catalog now get the highest horizon of the whole backup. The conversion also writes the roots that receive no row: every shard, and each partition that is in its
 queue's span or initial count, or had a row. That costs one small object for each closed partition in `objects`.
 
-A horizon in `format` would cover every root, also those that do not exist. It was rejected because a restored bucket keeps its feature level, and release 0.3.0 refuses a new field. So one
-case remains: a key that has expired has no root after a conversion to `objects`, and a retry of its earlier acquisition counts as new.
+That left the roots that do not exist: an expired key has none after a conversion to `objects`, so the retry of its acquisition was granted again. From feature level 3 the horizon is therefore also in `format`,
+and applies to every root. That alone would not do, because a restored bucket keeps its feature level, and release 0.3.0 refuses a new field. For a backup of that release, the expired key's case remains.
 
-`LayoutConversionTest.retryAtAClosedPartitionIsNotAppliedAgain` shows it.
+A model testing real servers then showed the closed partition's case too. In `LayoutConversionTest`, `retryAtAClosedPartitionIsNotAppliedAgain` and `retryOnAnExpiredKeyIsNotAppliedAgain` show the fixes.

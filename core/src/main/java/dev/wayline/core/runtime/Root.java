@@ -84,6 +84,7 @@ public final class Root {
     this.writer = writer;
     scope = new TaskScope(storage.loop(), writer::recoverFromException);
     content = new RootContent(id, storage, scope, context.blockCache(), version, getNumberFloor());
+    content.getRecords().raiseHorizon(context.format().getRequestHorizonMs());
     clock = new RootClock(storage, context.serviceClock(), version);
     stalls.recordLoadedVersion(clock.toMonotonicMillis(version.getClockMs()));
     expiryTimer =

@@ -43,6 +43,10 @@ public final class RequestRecords {
     return request.getTimeMs() != 0 && request.getTimeMs() <= horizonMillis;
   }
 
+  public void raiseHorizon(long minHorizonMillis) {
+    horizonMillis = Math.max(horizonMillis, minHorizonMillis);
+  }
+
   public @Nullable Outcome findOutcome(RequestKey request) {
     for (RecordPeriod period : periods) {
       Outcome outcome = period.findOutcome(request);
@@ -84,7 +88,7 @@ public final class RequestRecords {
   void removeExpired(long clockMillis) {
     while (hasExpired(clockMillis)) {
       RecordPeriod expired = periods.removeFirst();
-      horizonMillis = Math.max(horizonMillis, expired.getMaxRequestTimeMillis());
+      raiseHorizon(expired.getMaxRequestTimeMillis());
       expired.parts.forEach(space::removeRecordPart);
       memory.addRecordBytes(-expired.getMemoryBytes());
     }

@@ -75,22 +75,26 @@ public final class BucketRestore {
                 Generations.readCounter(transfer.source)));
     BackupManifest claim = claimTarget(format);
     long bucketId = claim.getFormat().getBucketId();
+    long horizonMillis = original.getRequestHorizonMs();
     if (format.getShardCount() == original.getShardCount()) {
       List<String> names = backup.getPartNamesList();
       Parallel.runAll(names, PART_CONCURRENCY, name -> copyPart(name, bucketId));
       transfer.target.deleteObjects(Lists.transform(names, name -> getMarkerName(name, bucketId)));
     } else {
-      convertLayout(claim.getFormat());
+      horizonMillis = Math.max(horizonMillis, convertLayout(claim.getFormat()));
     }
     // Last, so that a restore that has finished meanwhile has a lower one.
     int generation =
         Generations.checkRange(
             Math.max(lowestGeneration, Generations.confirmAlarm(transfer.target)));
-    return publishFormat(
-        claim,
-        isBackupWritable
-            ? Generations.allocateGeneration(transfer.source, generation)
-            : generation);
+    if (isBackupWritable) {
+      generation = Generations.allocateGeneration(transfer.source, generation);
+    }
+    Format.Builder restored = claim.getFormat().toBuilder().setGeneration(generation);
+    if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+      restored.setRequestHorizonMs(horizonMillis);
+    }
+    return publishFormat(claim, restored.build());
   }
 
   /** Proves that the manifest is not a deleted backup's. Returns false if no write succeeds. */
@@ -174,7 +178,8 @@ public final class BucketRestore {
         Envelope.encodeObject(Envelope.Kind.BACKUP_PART, BackupPart.getDefaultInstance()));
   }
 
-  private void convertLayout(Format format) {
+  /** Returns the request horizon. */
+  private long convertLayout(Format format) {
     List<String> names = backup.getPartNamesList();
     LayoutConversion conversion = new LayoutConversion(transfer, backup.getFormat(), format);
     transfer.visitRoot(readRoots(names.getFirst()).getFirst(), conversion::convertCatalog);
@@ -186,7 +191,7 @@ public final class BucketRestore {
                 readRoots(name),
                 Transfer.MAX_PART_ROOT_COUNT,
                 root -> transfer.visitRoot(root, conversion::convertRoot)));
-    conversion.finishRoots();
+    return conversion.finishRoots();
   }
 
   private List<BackupPart.Root> readRoots(String partName) {
@@ -200,8 +205,7 @@ public final class BucketRestore {
   }
 
   /** Keeps a format that an earlier attempt has published, since servers may have changed it. */
-  private Format publishFormat(BackupManifest claim, int generation) {
-    Format format = claim.getFormat().toBuilder().setGeneration(generation).build();
+  private Format publishFormat(BackupManifest claim, Format format) {
     transfer.replaceClaim(
         claim,
         Envelope.encodeObject(Envelope.Kind.FORMAT, format),

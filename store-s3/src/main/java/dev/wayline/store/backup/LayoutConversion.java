@@ -121,8 +121,8 @@ final class LayoutConversion {
     convertRows(root, root.scanRows(root.version().getPaged()), false, resultsByKey);
   }
 
-  /** Runs after every root has been converted. */
-  void finishRoots() {
+  /** Runs after every root has been converted, and returns their highest request horizon. */
+  long finishRoots() {
     moveFollowUps();
     // A retry can reach a root that has received no row.
     GroupIds.listHomes(format).forEach(this::getSharedRoot);
@@ -132,6 +132,7 @@ final class LayoutConversion {
       NameRows.listRoots(format).forEach(this::getSharedRoot);
     }
     Parallel.runAll(sharedRoots.values(), ROOT_CONCURRENCY, root -> root.writeRoot(horizon));
+    return horizon.getMillis();
   }
 
   private void convertRows(

@@ -19,6 +19,10 @@ final class RequestHorizon {
     clusterTimeMillis = Math.max(clusterTimeMillis, origin.getClusterTimeMs());
   }
 
+  synchronized long getMillis() {
+    return horizonMillis;
+  }
+
   synchronized void stampVersion(RootVersion.Builder version) {
     version.setRequestHorizonMs(horizonMillis).setClusterTimeMs(clusterTimeMillis);
   }

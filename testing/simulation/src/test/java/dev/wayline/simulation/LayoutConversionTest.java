@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.Delivery;
@@ -21,11 +22,13 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
 import java.util.ArrayList;
@@ -114,10 +117,7 @@ final class LayoutConversionTest {
     scripted.configureQueue(QueueSettings.newBuilder().setPartitions(4));
     var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(3);
     enqueue.addMessages(scripted.createMessage(""));
-    List<String> requestIds = new ArrayList<>();
-    scripted.clients.getIdGenerator().generateId(requestIds::add, _ -> {});
-    scripted.measureMillisUntil(() -> !requestIds.isEmpty());
-    enqueue.setRequestId(requestIds.getFirst());
+    enqueue.setRequestId(generateRequestId(scripted));
     assertThat(sendUnrecorded(scripted, enqueue).hasEnqueue()).isTrue();
     var delete = DeleteQueueRequest.newBuilder().setQueue(QUEUE);
     Response deletion = sendUnrecorded(scripted, delete);
@@ -128,6 +128,48 @@ final class LayoutConversionTest {
 
     assertThat(sendUnrecorded(scripted, enqueue).getFailure().getCode())
         .isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void retryOnAnExpiredKeyIsNotAppliedAgain() {
+    assertThat(retryOnExpiredKey(FeatureLevel.LATEST)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+  }
+
+  /** Below feature level 3, the format cannot have the horizon for roots that do not exist. */
+  @Test
+  void retryOnAnExpiredKeyOfRelease03IsNotAppliedAgain() {
+    FailureCode code = retryOnExpiredKey(FeatureLevel.RELEASE_0_3);
+
+    KnownIssue.expectFailure(() -> assertThat(code).isEqualTo(FailureCode.OUTCOME_UNKNOWN));
+  }
+
+  /** Repeats an acquisition after a conversion to {@code objects}, and a restore of that. */
+  private static FailureCode retryOnExpiredKey(int backupFeatureLevel) {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.PACKED);
+    ScriptedKeys keys = new ScriptedKeys(scripted);
+    keys.putPolicy("key", 0, 5_000);
+    var acquire = AcquireRequest.newBuilder().setKey("key").setTtlMs(1_000);
+    acquire.setRequestId(generateRequestId(scripted));
+    assertThat(sendUnrecorded(scripted, acquire).hasAcquire()).isTrue();
+    scripted.scheduler.runForMillis(60_000);
+    assertThat(keys.listKeys()).isEmpty();
+
+    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    Format format = stopped.getFormat().toBuilder().setFeatureLevel(backupFeatureLevel).build();
+    stopped.bucket.objects.put(
+        ObjectNames.FORMAT, Envelope.encodeObject(Envelope.Kind.FORMAT, format));
+    stopped.backUp();
+    stopped.startServers(scripted, stopped.restore(0));
+    StoppedBucket.convertBucket(scripted, 0);
+
+    return sendUnrecorded(scripted, acquire).getFailure().getCode();
+  }
+
+  private static String generateRequestId(ScriptedCluster scripted) {
+    List<String> requestIds = new ArrayList<>();
+    scripted.clients.getIdGenerator().generateId(requestIds::add, _ -> {});
+    scripted.measureMillisUntil(() -> !requestIds.isEmpty());
+    return requestIds.getFirst();
   }
 
   /** Release 0.3.0 created such a root for a receipt from before a change of layout. */
