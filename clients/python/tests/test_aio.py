@@ -52,7 +52,6 @@ def test_cancelled_acquisition_stops_polling_and_releases_a_late_grant(fake, cli
 
 def test_worker_survives_an_exit_and_completes_until_it_stops(fake, client):
     stop = asyncio.Event()
-    fake.set_replies("state", {"staged_state": "staged"})
 
     async def handle_task(task):
         if not fake.requests["nack"]:
@@ -63,8 +62,7 @@ def test_worker_survives_an_exit_and_completes_until_it_stops(fake, client):
 
     asyncio.run(client.get_queue("jobs").run_worker(handle_task, stop=stop))
     assert fake.get_values("nack", "error")[0].startswith("SystemExit: invalid argument")
-    assert fake.get_values("complete", "staged_state") == ["staged"]
-    assert fake.requests["state"][0].body == b"abc"
+    assert fake.get_values("complete", "state") == ["YWJj"]
 
 
 @pytest.mark.parametrize(

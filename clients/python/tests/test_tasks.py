@@ -77,11 +77,26 @@ def test_failed_completion_is_not_replaced_by_an_empty_one(fake, queue):
 
 
 def test_small_checkpoint_that_fails_its_checksum_completes_nothing(fake, queue):
-    fake.set_replies("state", create_failure("INVALID_ARGUMENT"))
+    fake.set_replies("complete", create_failure("INVALID_ARGUMENT"))
     with pytest.raises(wayline.InvalidRequestError), queue.receive_task() as task:
         task.complete(b"abc")
-    assert fake.get_values("state", "sha256") == [hashlib.sha256(b"abc").hexdigest()]
-    assert not fake.requests["complete"]
+    assert fake.get_values("complete", "sha256") == [hashlib.sha256(b"abc").hexdigest()]
+
+
+def test_completion_is_retried_without_its_checksum_on_a_server_of_0_3_0(fake, queue):
+    refusal = create_failure("INVALID_ARGUMENT", message="CompleteRequest has no field 'sha256'")
+    fake.set_replies("complete", DISCONNECT, refusal, {"version": "1"})
+    assert queue.receive_task().complete(b"abc") == 1
+    assert [bool(value) for value in fake.get_values("complete", "sha256")] == [True, True, False]
+    assert len(set(fake.get_values("complete", "request_id"))) == 1
+
+
+def test_denied_read_after_a_write_does_not_return_the_inline_state(fake, queue):
+    fake.set_replies("state", {"version": "1"}, create_failure("PERMISSION_DENIED"))
+    with queue.receive_task() as task:
+        task.write_state(b"new")
+        with pytest.raises(wayline.AccessDeniedError):
+            task.read_state()
 
 
 def test_unknown_completion_stays_unknown(fake, queue):
@@ -236,8 +251,6 @@ def test_worker_takes_next_tasks_and_hints_with_completions_until_it_stops(fake,
     fake.set_replies("complete", {"next": {"messages": [message]}}, {})
     fake.set_replies("ack", {"results": [{"ok": True}], "next": {"hint_partition": 5}})
 
-    fake.set_replies("state", {"staged_state": "staged"})
-
     def handle_task(task):
         if fake.requests["ack"]:
             stop.set()
@@ -246,8 +259,7 @@ def test_worker_takes_next_tasks_and_hints_with_completions_until_it_stops(fake,
     queue.run_worker(handle_task, visibility=600, stop=stop)
     first_next, last_next = fake.get_values("complete", "next")
     assert (first_next["visibility_ms"], last_next) == (600_000, None)
-    assert fake.get_values("complete", "staged_state") == ["staged", "staged"]
-    assert [request.body for request in fake.requests["state"]] == [b"abc", b"abc"]
+    assert fake.get_values("complete", "state") == ["YWJj", "YWJj"]
     assert fake.get_values("ack", "receipts") == [["r2"]]
     assert fake.get_values("dequeue", "partition") == [0, 5]
 

@@ -10,6 +10,7 @@ from dev_cluster import reserve_ports, start_wayline
 import wayline
 
 BEARER_TOKEN = "token-for-the-python-tests"
+QUEUE_BEARER_TOKEN = "token-for-the-queues-alone"
 
 
 @pytest.fixture(scope="module")
@@ -26,9 +27,12 @@ def directory(tmp_path_factory):
             f" -subj /CN={name} -keyout {name}.key -out {name}.pem "
         ) + ("-addext keyUsage=keyCertSign" if name == "ca" else signing_flags)
         subprocess.run(command.split(), cwd=directory, check=True)
-    scope = {"rights": "write", "key_prefixes": ["etl/"], "queue_prefixes": ["etl/"]}
-    tokens = {"tokens": [{"name": "etl", "token": BEARER_TOKEN, **scope}]}
-    (directory / "tokens.json").write_text(json.dumps(tokens))
+    scope = {"rights": "write", "queue_prefixes": ["etl-"]}
+    tokens = [
+        {"name": "etl", "token": BEARER_TOKEN, "key_prefixes": ["etl/"], **scope},
+        {"name": "consumer", "token": QUEUE_BEARER_TOKEN, **scope},
+    ]
+    (directory / "tokens.json").write_text(json.dumps({"tokens": tokens}))
     (directory / "peer-secret").write_text("peer-secret-for-the-python-tests")
     return directory
 
@@ -94,6 +98,25 @@ def test_missing_wrong_or_out_of_scope_token_is_refused(endpoint, tls, bearer_to
         wayline.Client(endpoint, tls=tls, bearer_token=bearer_token) as client,
     ):
         client.lease("billing/a")
+
+
+def test_token_for_the_queue_alone_reads_and_replaces_a_task_state(endpoint, tls, tmp_path):
+    with (
+        wayline.Client(endpoint, tls=tls, bearer_token=BEARER_TOKEN) as producer,
+        wayline.Client(endpoint, tls=tls, bearer_token=QUEUE_BEARER_TOKEN) as consumer,
+    ):
+        for _ in range(2):
+            producer.get_queue("etl-jobs").enqueue(b"", key="etl/task")
+        with consumer.get_queue("etl-jobs").receive_task(wait=60) as task:
+            assert task.read_state() is None
+            task.complete(b"1")
+        with consumer.get_queue("etl-jobs").receive_task(wait=60) as task:
+            task.download_state(tmp_path / "state")
+            assert task.read_state().data == (tmp_path / "state").read_bytes() == b"1"
+            task.complete(b"2")
+        with pytest.raises(wayline.LeaseLostError):
+            task.read_state()
+        assert producer.read_state("etl/task").data == b"2"
 
 
 def test_untrusted_server_certificate_is_refused(endpoint):

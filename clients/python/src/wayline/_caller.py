@@ -48,6 +48,8 @@ _SETTLING_CODES = {
     "REQUEST_ID_CONFLICT",
 }
 
+_UNKNOWN_DIGEST_MESSAGE = "CompleteRequest has no field 'sha256'"
+
 _T = TypeVar("_T")
 
 
@@ -278,6 +280,8 @@ class Caller:
                     # ID, because the refusal may be for a proxy's copy of an applied attempt.
                     fields["request_id"] = None
             deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
+            if _UNKNOWN_DIGEST_MESSAGE in error.message and fields.pop("sha256", None):
+                continue  # The server runs 0.3.0. A request's fingerprint omits this field.
             if not self._is_retryable(error, attempt_count):
                 break
             endpoint.failed_at = read_clock()

@@ -13,7 +13,7 @@ from types import TracebackType
 from . import _state
 from ._caller import Caller, Request
 from ._clock import read_clock
-from ._errors import OutcomeUnknownError, UnavailableError, WaylineError
+from ._errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, WaylineError
 from ._models import State, StateInfo
 from ._protocol import Json, compute_wait_deadline
 from ._renewer import Renewer, logger
@@ -34,6 +34,7 @@ class LeaseHandle:
         self._caller = caller
         self._renewer = renewer
         self._write_lock = threading.RLock()  # A signal handler can write during a write.
+        self._has_sent_write = False
         self._sequences = itertools.count(_UNORDERED_SEQUENCE + 1)
         finalizer = weakref.finalize(self, renewer.record_collection)
         finalizer.atexit = False  # type: ignore[misc]
@@ -83,13 +84,22 @@ class LeaseHandle:
 
     def read_state(self) -> State | None:
         """Returns the key's newest state, or None. Any program with the token can write it."""
-        with self._renewer.guard_call():
-            return _state.read_state(self._caller, self.key, is_resumable=True)
+        try:
+            with self._renewer.guard_call():
+                return _state.read_state(self._caller, self.key, is_resumable=True)
+        except AccessDeniedError as error:
+            return self._get_granted_state(error)
 
     def download_state(self, path: str | os.PathLike[str]) -> StateInfo | None:
         """Like `Client.download_state`, for this key."""
-        with self._renewer.guard_call():
-            return _state.download_state(self._caller, self.key, path, is_resumable=True)
+        try:
+            with self._renewer.guard_call():
+                return _state.download_state(self._caller, self.key, path, is_resumable=True)
+        except AccessDeniedError as error:
+            if (state := self._get_granted_state(error)) is not None:
+                with _state.replace_file(path) as file:
+                    file.write(state.data)
+            return state
 
     def write_state(self, state: _state.StateSource, *, expected_version: int | None = None) -> int:
         """Stores bytes, or streams the file at a `Path`, and returns the new version.
@@ -108,6 +118,14 @@ class LeaseHandle:
             expected_version,
         )
         return int(response.get("version", 0))
+
+    def _get_granted_state(self, error: AccessDeniedError) -> State | None:
+        """A bearer token for a task's queue alone gets only the state that came with the task."""
+        self.check_valid()  # Another thread can have completed the task during the read.
+        is_readable = error.code == "PERMISSION_DENIED" and not self._has_sent_write
+        if is_readable and isinstance(self.initial_state, State | None):
+            return self.initial_state
+        raise error
 
     def _put_state(
         self, state: _state.StateSource, expected_version: int | None, *, release: bool
@@ -132,6 +150,7 @@ class LeaseHandle:
         """Runs writes one at a time, and passes `send` the fields that number and fence one."""
         self.check_valid()  # A forked child must not wait for the lock.
         with self._write_lock:
+            self._has_sent_write = True
             fields = {
                 "key": self.key,
                 "token": self.token,

@@ -1,6 +1,7 @@
 """The handle for one delivery that extends itself."""
 
 import functools
+import hashlib
 import json
 import traceback
 from collections.abc import Callable, Iterable
@@ -12,7 +13,14 @@ from ._clock import jitter
 from ._errors import WaylineError
 from ._lease import LeaseHandle
 from ._models import Completion, FollowUp, encode_message, parse_message
-from ._protocol import Json, encode_duration, encode_nack, get_single_result
+from ._protocol import (
+    MAX_INLINE_STATE_BYTES,
+    Json,
+    encode_bytes,
+    encode_duration,
+    encode_nack,
+    get_single_result,
+)
 from ._refunds import create_refund
 from ._renewer import Renewer, logger
 
@@ -117,7 +125,7 @@ class Task(LeaseHandle):
         }
         if self.key:
             if completion.state is not None:
-                fields["staged_state"] = self._stage_checkpoint(completion.state)
+                fields |= self._prepare_checkpoint(completion.state)
             request = Request("POST", f"{self._queue_path}/complete", fields)
         elif completion.state is None and not fields["follow_ups"]:
             request = self._create_request("ack")
@@ -169,11 +177,16 @@ class Task(LeaseHandle):
             "POST", path, {"receipts": [self._receipt], **fields}, ends_grant=operation == "nack"
         )
 
-    def _stage_checkpoint(self, state: _state.StateSource) -> str:
-        """Stages a state of any size, because a server verifies no `state` inside a completion."""
-        with _state.open_upload(state) as upload, self._renewer.guard_call():
-            fields = {"key": self.key, "token": self.token, "stage": True}
-            return str(_state.put_state(self._caller, upload, fields)["staged_state"])
+    def _prepare_checkpoint(self, state: _state.StateSource) -> Json:
+        """Stages only a large state, because a bearer token for the queue alone cannot stage."""
+        with _state.open_upload(state) as upload:
+            if upload.size <= MAX_INLINE_STATE_BYTES:
+                data = b"".join(upload.read_chunks())
+                return {"state": encode_bytes(data), "sha256": hashlib.sha256(data).hexdigest()}
+            with self._renewer.guard_call():
+                fields = {"key": self.key, "token": self.token, "stage": True}
+                response = _state.put_state(self._caller, upload, fields)
+            return {"staged_state": response["staged_state"]}
 
 
 def _format_error(error: BaseException | None) -> str:

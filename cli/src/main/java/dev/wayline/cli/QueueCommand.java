@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static dev.wayline.cli.DurationConverter.toMillis;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Booleans;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
@@ -302,6 +303,9 @@ final class QueueCommand extends QueueAdministrationCommand {
     if (stateFile != null) {
       request.setState(Input.readBytes(stateFile, Limits.MAX_UNSTREAMED_STATE_BYTES));
       Input.checkStreamNotEmpty(stateFile, request.getState().size(), EMPTY_STATE_REMEDY);
+    }
+    if (request.hasState()) {
+      request.setSha256(Hashing.sha256().hashBytes(request.getState().toByteArray()).toString());
     }
     if (followUpsFile != null) {
       request.addAllFollowUps(MessageFile.readFollowUps(followUpsFile));

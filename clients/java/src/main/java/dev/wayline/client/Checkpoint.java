@@ -55,10 +55,14 @@ public final class Checkpoint {
 
   /**
    * Returns the newest state with its data, or empty if the key has none. It asks a server, because
-   * any program with the token can write.
+   * any program with the token can write. A bearer token that covers only a task's queue gets the
+   * small state that came with the task, until this handle writes or the task ends.
    */
   public Outcome<Optional<State>> getState() throws InterruptedException {
     Outcome<State> outcome = detectLoss(client.getState(key, renewer.awaitResumption()));
+    if (outcome.isRefusedWith(FailureCode.PERMISSION_DENIED) && canUseGrantedState()) {
+      return new Outcome.Applied<>(getGrantedState());
+    }
     return outcome.isRefusedWith(FailureCode.NOT_FOUND)
         ? new Outcome.Applied<>(Optional.empty())
         : outcome.map(Optional::of);
@@ -110,11 +114,18 @@ public final class Checkpoint {
   }
 
   /** Returns null if the value must be streamed. */
-  private static @Nullable ByteString readIfSmall(StateSource value) throws IOException {
+  static @Nullable ByteString readIfSmall(StateSource value) throws IOException {
     try (InputStream input = value.openStream()) {
       byte[] data = input.readNBytes(MAX_UNSTREAMED_BYTES + 1);
       return data.length > MAX_UNSTREAMED_BYTES ? null : UnsafeByteOperations.unsafeWrap(data);
     }
+  }
+
+  private boolean canUseGrantedState() throws InterruptedException {
+    renewer.awaitResumption();
+    return renewer.peekRemainingTime().isPresent()
+        && sequence.get() == UNORDERED_SEQUENCE
+        && getGrantedState().map(State::hasData).orElse(true);
   }
 
   private static State removeDamagedData(State state) {

@@ -124,7 +124,7 @@ public final class ReceivedMessage extends Grant {
         : request.map(unused -> CompleteResponse.getDefaultInstance());
   }
 
-  /** Returns the complete or ack request for {@code completion}, after staging its state. */
+  /** Returns the complete or ack request for {@code completion}, after staging a large state. */
   Outcome<Request.Builder> prepareCompletion(Completion completion)
       throws IOException, InterruptedException {
     if (!isTask() && completion.state == null && completion.followUps.isEmpty()) {
@@ -135,14 +135,19 @@ public final class ReceivedMessage extends Grant {
             .setQueue(queue)
             .setReceipt(delivery.getReceipt())
             .addAllFollowUps(completion.followUps);
-    // The server refuses to complete a plain message, and verifies no state inside a completion.
-    if (completion.state != null && isTask()) {
-      Outcome<PutStateResponse> staged =
-          checkpoint.writeState(PutStateRequest.newBuilder().setStage(true), completion.state);
-      if (!(staged instanceof Outcome.Applied)) {
-        return staged.map(unused -> Request.newBuilder());
+    if (completion.state != null) {
+      ByteString data = Checkpoint.readIfSmall(completion.state);
+      if (data != null) {
+        request.setState(data).setSha256(StateTransfers.computeSha256(data));
+      } else {
+        Outcome<PutStateResponse> staged =
+            getCheckpoint()
+                .writeState(PutStateRequest.newBuilder().setStage(true), completion.state);
+        if (!(staged instanceof Outcome.Applied)) {
+          return staged.map(unused -> Request.newBuilder());
+        }
+        request.setStagedState(staged.getOrThrow().getStagedState());
       }
-      request.setStagedState(staged.getOrThrow().getStagedState());
     }
     return new Outcome.Applied<>(Request.newBuilder().setComplete(request));
   }

@@ -5,7 +5,6 @@ import static dev.wayline.api.v1.Request.OperationCase.COMPLETE;
 import static dev.wayline.api.v1.Request.OperationCase.DEQUEUE;
 import static dev.wayline.api.v1.Request.OperationCase.EXTEND;
 import static dev.wayline.api.v1.Request.OperationCase.NACK;
-import static dev.wayline.api.v1.Request.OperationCase.PUT_STATE;
 import static dev.wayline.client.FakeServer.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,8 +18,6 @@ import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NextMessages;
-import dev.wayline.api.v1.PutStateRequest;
-import dev.wayline.api.v1.PutStateResponse;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Request;
@@ -56,11 +53,6 @@ final class WorkerTest extends ClientTestBase {
 
   @Test
   void taskIsCompletedAndPlainMessageIsAcknowledged() throws Exception {
-    server.setHandler(
-        PUT_STATE,
-        request ->
-            Response.newBuilder()
-                .setPutState(PutStateResponse.newBuilder().setStagedState("staged")));
     startWorker(
         message ->
             message.isTask()
@@ -74,12 +66,8 @@ final class WorkerTest extends ClientTestBase {
     server.takeCall();
 
     CompleteRequest request = server.getRequests(COMPLETE).get(0).getComplete();
-    assertThat(request.getStagedState()).isEqualTo("staged");
-    ByteString state = ByteString.copyFromUtf8("done");
-    assertThat(server.getRequests(PUT_STATE).get(0).getPutState())
-        .returns(true, PutStateRequest::getStage)
-        .returns(state, PutStateRequest::getData)
-        .returns(StateTransfers.computeSha256(state), PutStateRequest::getSha256);
+    assertThat(request.getState().toStringUtf8()).isEqualTo("done");
+    assertThat(request.getSha256()).isEqualTo(StateTransfers.computeSha256(request.getState()));
     assertThat(request.getFollowUps(0).getKey()).isEqualTo("other");
     assertThat(server.getRequests(ACK)).hasSize(1);
     assertThat(server.getRequests(NACK)).isEmpty();

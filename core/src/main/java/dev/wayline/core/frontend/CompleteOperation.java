@@ -1,5 +1,6 @@
 package dev.wayline.core.frontend;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
@@ -10,6 +11,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupRules;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.NewState;
@@ -17,6 +19,8 @@ import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.Outcomes;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -35,12 +39,29 @@ final class CompleteOperation {
   void completeTask(Attempt attempt, CompleteRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    checkDigest(request);
     ReceiptOperations.loadRoutes(
         attempt,
         directory,
         request.getQueue(),
         List.of(request.getReceipt()),
         queue -> startCompletion(attempt, request, queue));
+  }
+
+  private static void checkDigest(CompleteRequest request) {
+    if (request.getSha256().isEmpty()) {
+      return;
+    }
+    if (!request.hasState()) {
+      throw Validation.createInvalid("sha256 needs state");
+    }
+    MessageDigest digest = Digests.createSha256();
+    Digests.updateDigest(digest, request.getState());
+    String sha256 = HexFormat.of().formatHex(digest.digest());
+    if (!Ascii.equalsIgnoreCase(request.getSha256(), sha256)) {
+      throw Validation.createInvalid(
+          "sha256 differs from the digest of state, which is " + sha256 + "; send it again");
+    }
   }
 
   private void startCompletion(Attempt attempt, CompleteRequest request, QueueRoutes queue) {
