@@ -6,6 +6,7 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CompleteResponse;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
@@ -18,6 +19,7 @@ import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
+import dev.wayline.core.queue.GroupHolds;
 import dev.wayline.core.runtime.Outcomes;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -30,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class CompleteOperation {
   private final QueueDirectory directory;
   private final StateOperations stateOperations;
+
+  /** Undoes what preceded a completion that its key has not applied, and reports the failure. */
+  private interface FailureHandler {
+    void handleFailure(Failure failure, Consumer<Failure> report);
+  }
 
   CompleteOperation(QueueDirectory directory, StateOperations stateOperations) {
     this.directory = directory;
@@ -88,7 +95,8 @@ final class CompleteOperation {
                       queue,
                       receipt,
                       followUps.getGroups(),
-                      () -> sendCompletion(attempt, root, command, next));
+                      command.hasNewState(),
+                      onFailure -> sendCompletion(attempt, root, command, next, onFailure));
                 });
     Consumer<NewState> sendWithState =
         state -> {
@@ -108,9 +116,24 @@ final class CompleteOperation {
   }
 
   private static void sendCompletion(
-      Attempt attempt, RootId root, Command.Builder command, @Nullable NextDequeue next) {
+      Attempt attempt,
+      RootId root,
+      Command.Builder command,
+      @Nullable NextDequeue next,
+      FailureHandler onFailure) {
     RequestKey record =
-        attempt.sendCommand(root, command, 0, reply -> sendResponse(attempt, reply, next));
+        attempt.sendCommand(
+            root,
+            command,
+            0,
+            reply -> {
+              if (reply.hasFailure()) {
+                onFailure.handleFailure(
+                    reply.getFailure(), failure -> NextDequeue.failAttempt(attempt, next, failure));
+              } else {
+                sendResponse(attempt, reply, next);
+              }
+            });
     if (next != null) {
       next.onCommandSent(root, record);
     }
@@ -119,9 +142,7 @@ final class CompleteOperation {
   private static void sendResponse(Attempt attempt, Reply reply, @Nullable NextDequeue next) {
     CompleteResponse.Builder result =
         CompleteResponse.newBuilder().setVersion(reply.getOutcome().getVersion());
-    if (reply.hasFailure()) {
-      NextDequeue.failAttempt(attempt, next, reply.getFailure());
-    } else if (next == null) {
+    if (next == null) {
       attempt.sendResponse(Response.newBuilder().setComplete(result));
     } else {
       next.awaitMessages(
@@ -135,20 +156,23 @@ final class CompleteOperation {
    * The partition is asked about any group, because the client can have edited the receipt's.
    */
   private static void holdGroups(
-      Attempt attempt, QueueRoutes queue, Receipt receipt, Set<String> groups, Runnable onHeld) {
+      Attempt attempt,
+      QueueRoutes queue,
+      Receipt receipt,
+      Set<String> groups,
+      boolean hasNewState,
+      Consumer<FailureHandler> onHeld) {
     if (groups.isEmpty()) {
-      onHeld.run();
+      onHeld.accept((failure, report) -> report.accept(failure));
       return;
     }
     Set<String> otherGroups = Sets.difference(groups, Set.of(receipt.getGroup()));
-    PartitionCaller.sendStep(
+    Command.HoldGroups holds =
+        Command.HoldGroups.newBuilder().setReceipt(receipt).addAllGroups(otherGroups).build();
+    sendHolds(
         attempt,
         queue,
-        queue.getPartition(receipt.getPartition(), receipt.getInShard()),
-        Command.newBuilder()
-            .setHoldGroups(
-                Command.HoldGroups.newBuilder().setReceipt(receipt).addAllGroups(otherGroups)),
-        1,
+        holds,
         attempt.onSuccess(
             reply -> {
               if (reply.getOutcome().getRefusal() == FailureCode.TOO_LARGE) {
@@ -161,8 +185,49 @@ final class CompleteOperation {
               } else if (Outcomes.isRefusal(reply.getOutcome())) {
                 attempt.sendFailure(GroupRules.describeRefusal(reply.getOutcome(), otherGroups));
               } else {
-                onHeld.run();
+                // The hold's record omits the state, so an applied request with another can share
+                // it.
+                boolean mayRelease = reply.getOutcome().getMessageCount() > 0 && !hasNewState;
+                onHeld.accept(
+                    (failure, report) ->
+                        releaseHolds(attempt, queue, holds, mayRelease, failure, report));
               }
             }));
+  }
+
+  /** Reports the key's {@code failure} as not applied only if the request's holds do not remain. */
+  private static void releaseHolds(
+      Attempt attempt,
+      QueueRoutes queue,
+      Command.HoldGroups holds,
+      boolean mayRelease,
+      Failure failure,
+      Consumer<Failure> report) {
+    FailureCode code = failure.getCode();
+    if (holds.getGroupsCount() > 0 && Failures.isRetryable(code)) {
+      // Another attempt can still be applied, and needs the holds.
+      report.accept(Outcomes.toUnknown(failure));
+    } else if (mayRelease
+        && (code == FailureCode.INVALID_ARGUMENT || code == FailureCode.REQUEST_ID_CONFLICT)) {
+      sendHolds(
+          attempt,
+          queue,
+          holds.toBuilder().setIsRelease(true).build(),
+          reply -> report.accept(reply.hasFailure() ? Outcomes.toUnknown(failure) : failure));
+    } else {
+      // After FENCED, the holds end with the delivery.
+      report.accept(failure);
+    }
+  }
+
+  private static void sendHolds(
+      Attempt attempt, QueueRoutes queue, Command.HoldGroups holds, Consumer<Reply> onReply) {
+    PartitionCaller.sendStep(
+        attempt,
+        queue,
+        queue.getPartition(holds.getReceipt().getPartition(), holds.getReceipt().getInShard()),
+        Command.newBuilder().setHoldGroups(holds),
+        holds.getIsRelease() ? GroupHolds.RELEASE_STEP : GroupHolds.HOLD_STEP,
+        onReply);
   }
 }

@@ -3,39 +3,53 @@ package dev.wayline.core.queue;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.group.GroupRules;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.GroupPhase;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Receipt;
+import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.task.TaskRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a task add follow-ups to groups other than its own. A completion commits on the task's key,
  * where no group can refuse or count it. So the task's delivery first takes a <em>hold</em> on each
  * group, which must be open. The hold ends with the delivery, in the commit that counts the
- * follow-ups.
+ * follow-ups. Each request has holds of its own, and releases them if the key has refused it.
  */
-final class GroupHolds {
+public final class GroupHolds {
+  // The indexes of a completion's steps on its partition.
+  public static final int HOLD_STEP = 1;
+  public static final int RELEASE_STEP = 2;
+
+  /** Bounds the row of a delivery whose completions end as unknown, each under a new ID. */
+  private static final int MAX_HOLD_COUNT = 10 * Limits.MAX_GROUPS_PER_REQUEST;
+
   private GroupHolds() {}
 
   static void holdGroups(Partition partition, Call call) {
     Command.HoldGroups request = call.getCommand().getHoldGroups();
     Entry task = findTask(partition, request);
+    if (request.getIsRelease()) {
+      applyOnce(partition, call, () -> releaseHolds(partition, request));
+      return;
+    }
     if (task != null
         && !task.getMessage().getTraits().getGroup().equals(request.getReceipt().getGroup())) {
-      partition.root.confirmReply(
+      refuseCall(
+          partition,
           call,
-          Outcomes.createFailureReply(
-              FailureCode.INVALID_ARGUMENT,
-              "The receipt was not issued by "
-                  + call.describeSubject()
-                  + ", whose task has another group"));
+          "The receipt was not issued by "
+              + call.describeSubject()
+              + ", whose task has another group");
       return;
     }
     if (task != null && request.getGroupsCount() == 0) {
@@ -46,18 +60,41 @@ final class GroupHolds {
     partition.groups.joinGroups(
         task == null ? List.of() : request.getGroupsList(),
         admission -> {
-          Outcome outcome =
-              partition
-                  .root
-                  .getDeduplicator()
-                  .applyOnce(call, () -> startHolds(partition, request, admission));
-          if (outcome != null) {
-            partition.root.confirmReply(call, Outcomes.createReply(outcome));
+          // The record of a released hold must not let a retry complete the task without one.
+          if (isReleased(partition, call)) {
+            refuseCall(
+                partition,
+                call,
+                "An earlier attempt of this completion was refused; correct it, and use a new request_id");
+          } else {
+            applyOnce(partition, call, () -> startHolds(partition, request, admission));
           }
         },
         call::sendFailure);
   }
 
+  private static void applyOnce(Partition partition, Call call, Supplier<Outcome> rule) {
+    Outcome outcome = partition.root.getDeduplicator().applyOnce(call, rule);
+    if (outcome != null) {
+      partition.root.confirmReply(call, Outcomes.createReply(outcome));
+    }
+  }
+
+  private static void refuseCall(Partition partition, Call call, String message) {
+    partition.root.confirmReply(
+        call, Outcomes.createFailureReply(FailureCode.INVALID_ARGUMENT, message));
+  }
+
+  /** The keys of a request's steps differ by the steps' indexes. */
+  private static boolean isReleased(Partition partition, Call call) {
+    RequestKey hold = call.getCommand().getRequest();
+    return partition
+        .root
+        .getDeduplicator()
+        .hasAccepted(hold.toBuilder().setHigh(hold.getHigh() ^ HOLD_STEP ^ RELEASE_STEP).build());
+  }
+
+  /** The outcome's {@code message_count} is the number of holds that the request may release. */
   private static Outcome startHolds(
       Partition partition, Command.HoldGroups request, Outcome admission) {
     Entry task = findTask(partition, request);
@@ -65,9 +102,11 @@ final class GroupHolds {
       // The lease has ended, so the key will refuse the completion or replay it.
       return Outcomes.ACCEPTED;
     }
-    List<String> newGroups = new ArrayList<>(request.getGroupsList());
-    newGroups.removeAll(task.getMessage().getHeldGroupsList());
-    if (task.getMessage().getHeldGroupsCount() + newGroups.size() > Limits.MAX_GROUPS_PER_REQUEST) {
+    List<String> newGroups = request.getGroupsList();
+    List<String> heldGroups = new ArrayList<>(task.getMessage().getHeldGroupsList());
+    heldGroups.addAll(newGroups);
+    if (Set.copyOf(heldGroups).size() > Limits.MAX_GROUPS_PER_REQUEST
+        || heldGroups.size() > MAX_HOLD_COUNT) {
       return Outcomes.createRefusal(FailureCode.TOO_LARGE);
     }
     if (!partition.groups.tryStartHolds(newGroups)) {
@@ -75,10 +114,33 @@ final class GroupHolds {
           ? admission
           : GroupRules.decideAdmission(GroupPhase.CLOSED);
     }
-    Entry.Builder holding = task.toBuilder();
-    holding.getMessageBuilder().addAllHeldGroups(newGroups);
-    partition.replaceDelivery(task, holding.build());
+    replaceHolds(partition, task, heldGroups);
+    // A server of 0.3.0 lets a request share the holds of an earlier one.
+    return partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)
+        ? Outcome.newBuilder().setMessageCount(newGroups.size()).build()
+        : Outcomes.ACCEPTED;
+  }
+
+  private static Outcome releaseHolds(Partition partition, Command.HoldGroups request) {
+    Entry task = findTask(partition, request);
+    if (task != null) {
+      List<String> heldGroups = new ArrayList<>(task.getMessage().getHeldGroupsList());
+      Entry.Builder released = Entry.newBuilder();
+      for (String group : request.getGroupsList()) {
+        if (heldGroups.remove(group)) {
+          released.getMessageBuilder().addHeldGroups(group);
+        }
+      }
+      partition.groups.endHolds(released.build());
+      replaceHolds(partition, task, heldGroups);
+    }
     return Outcomes.ACCEPTED;
+  }
+
+  private static void replaceHolds(Partition partition, Entry task, List<String> heldGroups) {
+    Entry.Builder holding = task.toBuilder();
+    holding.getMessageBuilder().clearHeldGroups().addAllHeldGroups(heldGroups);
+    partition.replaceDelivery(task, holding.build());
   }
 
   private static @Nullable Entry findTask(Partition partition, Command.HoldGroups request) {

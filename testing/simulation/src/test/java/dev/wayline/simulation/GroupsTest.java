@@ -21,6 +21,7 @@ import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.metrics.Counters.Counter;
@@ -101,6 +102,33 @@ final class GroupsTest {
       enqueueTasks(GROUP, 1);
       assertThat(sendCall(creation).getCreateGroup().getPendingCount()).isEqualTo(count);
     }
+  }
+
+  @Test
+  void refusedCompletionKeepsNoHoldOnAnotherGroup() {
+    enqueueTasks("", 1);
+    Delivery task = dequeueTask();
+    var complete =
+        CompleteRequest.newBuilder()
+            .setQueue(QUEUE)
+            .setReceipt(task.getReceipt())
+            .setRequestId("refused")
+            .setStagedState("0".repeat(64))
+            .addFollowUps(createFollowUp(GROUP));
+    for (int count = 0; count < 2; count++) {
+      assertThat(
+              script
+                  .sendUnrecorded(Request.newBuilder().setComplete(complete))
+                  .getFailure()
+                  .getCode())
+          .isEqualTo(FailureCode.INVALID_ARGUMENT);
+    }
+
+    closeGroup(GROUP);
+
+    assertStatus("finished", 0, 0, 0, 0);
+    assertThat(completeTask(task, GROUP).getFailure().getCode())
+        .isEqualTo(FailureCode.GROUP_CLOSED);
   }
 
   @Test
