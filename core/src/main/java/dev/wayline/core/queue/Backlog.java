@@ -195,6 +195,11 @@ final class Backlog {
   /** Makes the next messages deliveries, and locks their keys. */
   List<TakenMessage> takeMessages(int maxCount) {
     Selection selection = new Selection(Math.min(maxCount, countFreeQuota()));
+    if (limit.isEnabled() && delayedReturnCount > 0) {
+      // Otherwise the tasks of a few unavailable keys would pass the whole quota among themselves.
+      fillFromLanes(selection);
+      selection.limitFurtherMessages(maxCount);
+    }
     while (selection.hasSpace() && !returnedMessages.isEmpty()) {
       TakenMessage returned = returnedMessages.remove();
       Entry message = partition.findDelivery(returned.getSequence());

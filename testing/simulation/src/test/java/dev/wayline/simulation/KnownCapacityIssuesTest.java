@@ -5,20 +5,14 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
-import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,24 +23,6 @@ final class KnownCapacityIssuesTest {
 
   KnownCapacityIssuesTest() {
     script.cluster.getBucket().disableChecks();
-  }
-
-  @Test
-  void tasksWithUnavailableKeysLeaveTheLimitToOthers() {
-    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
-    List<String> keys = List.of("unavailable0", "unavailable1", "unavailable2");
-    script.enqueueMessages(keys);
-    ByteString availableBody = script.enqueueMessage("available");
-    List<String> rootNames =
-        Lists.transform(
-            keys, key -> ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), key)));
-    script.cluster.setStoreRequestFilter(
-        (_, request) -> Collections.disjoint(request.names(), rootNames));
-
-    List<ByteString> bodies = script.startConsumer();
-    script.scheduler.runForMillis(120_000);
-
-    expectFailure(() -> assertThat(bodies).containsExactly(availableBody));
   }
 
   @Test

@@ -23,6 +23,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.QueueEntry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -219,6 +220,25 @@ final class OrderAndLimitTest {
     script.scheduler.runForMillis(60_000);
 
     assertThat(deliveredBodies).containsExactly(bodies.getLast());
+  }
+
+  @Test
+  void tasksWithUnavailableKeysLeaveTheLimitToOthers() {
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
+    List<String> keys = List.of("unavailable0", "unavailable1", "unavailable2");
+    script.enqueueMessages(keys);
+    ByteString availableBody = script.enqueueMessage("available");
+    List<String> rootNames =
+        keys.stream()
+            .map(key -> ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), key)))
+            .toList();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> Collections.disjoint(request.names(), rootNames));
+
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(120_000);
+
+    assertThat(bodies).containsExactly(availableBody);
   }
 
   private Delivery dequeueExpected(ByteString expectedBody) {
