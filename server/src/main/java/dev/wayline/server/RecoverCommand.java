@@ -1,11 +1,15 @@
 package dev.wayline.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import dev.wayline.core.node.BucketRecovery;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
+import dev.wayline.store.FutureStore;
+import dev.wayline.store.backup.BackupException;
+import dev.wayline.store.backup.ReferenceCheck;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,6 +54,9 @@ public final class RecoverCommand extends BucketCommand {
 
   @Override
   String changeBucket(Loop loop, ObjectStore store) throws UnusableBucketException {
+    if (store.getEndpointCount() > 1) {
+      checkReferences(loop, store);
+    }
     Format format =
         FormatOptions.awaitFormat(
             loop,
@@ -58,5 +65,21 @@ public final class RecoverCommand extends BucketCommand {
                     .recoverBucket(
                         generation.getMinGeneration(), waitDuration.toMillis(), onFormat));
     return "is recovered: generation " + format.getGeneration();
+  }
+
+  /** Endpoints lose their writes independently, and a root's objects are on all of them. */
+  private void checkReferences(Loop loop, ObjectStore store) throws UnusableBucketException {
+    var _ =
+        FormatOptions.awaitFormat(
+            loop,
+            (onFormat, onRefused) ->
+                new BucketRecovery(loop, store, onRefused)
+                    .closeBucket(
+                        generation.getMinGeneration(), (format, _) -> onFormat.accept(format)));
+    try {
+      new ReferenceCheck(new FutureStore(store, loop::execute)).checkRoots();
+    } catch (BackupException e) {
+      throw new UnusableBucketException(requireNonNull(e.getMessage()));
+    }
   }
 }

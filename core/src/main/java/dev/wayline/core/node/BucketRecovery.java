@@ -10,6 +10,7 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.core.rollback.ServerFence;
 import dev.wayline.core.rollback.StoredAlarm;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Puts a bucket that was rolled back or copied in service again. It stores an alarm, fences the
@@ -41,6 +42,14 @@ public final class BucketRecovery {
 
   /** Keeps the bucket out of service for {@code waitMillis} before it raises the generation. */
   public void recoverBucket(int minGeneration, long waitMillis, Consumer<Format> onRecovered) {
+    closeBucket(
+        minGeneration,
+        (format, generation) ->
+            loop.schedule(waitMillis, () -> raiseGeneration(format, generation, onRecovered)));
+  }
+
+  /** Takes the bucket out of service, and reports its format and the generation that may serve. */
+  public void closeBucket(int minGeneration, ObjIntConsumer<Format> onClosed) {
     bucket.confirmFormat(
         format -> {
           int nextGeneration = Math.max(minGeneration, format.getGeneration() + 1);
@@ -50,11 +59,7 @@ public final class BucketRecovery {
           }
           alarm.raiseAlarm(
               nextGeneration,
-              generation ->
-                  fence.fenceServers(
-                      () ->
-                          loop.schedule(
-                              waitMillis, () -> raiseGeneration(format, generation, onRecovered))));
+              generation -> fence.fenceServers(() -> onClosed.accept(format, generation)));
         });
   }
 

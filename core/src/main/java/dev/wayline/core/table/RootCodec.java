@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * therefore known to be intact, and a holder can replace the value. See journal/damaged-values.md.
  */
 public final class RootCodec {
+  /** A server treats it like an absent root. Creating it proves the absence. */
+  public static final ByteString EMPTY_ROOT =
+      Envelope.encodeObject(Envelope.Kind.ROOT, RootVersion.getDefaultInstance());
+
   private static final Payload DAMAGED = Payload.newBuilder().setIsDamaged(true).build();
 
   private static final int[] VALUE_PATH = {Payload.DATA_FIELD_NUMBER};

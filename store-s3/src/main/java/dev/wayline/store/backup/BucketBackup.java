@@ -21,6 +21,7 @@ import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.rollback.ServerFence;
+import dev.wayline.core.table.RootCodec;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.store.FutureStore;
@@ -171,7 +172,7 @@ public final class BucketBackup {
       String name = ObjectNames.getRootName(queue.getRoot(index));
       names.add(name);
       if (index >= queue.entry().getSpan()
-          && roots.confirmRoot(name).getBody().equals(SourceRoots.EMPTY_ROOT)) {
+          && roots.confirmRoot(name).getBody().equals(RootCodec.EMPTY_ROOT)) {
         break;
       }
     }
@@ -204,7 +205,7 @@ public final class BucketBackup {
   /** Nothing but a listing may know a key that was last used before feature level 2. */
   private void awaitCurrentListing(String prefix) {
     String name = prefix + "marker-" + Digests.hashText(partNameSeed).toHex();
-    var _ = source.createObject(name, SourceRoots.EMPTY_ROOT);
+    var _ = source.createObject(name, RootCodec.EMPTY_ROOT);
     source.awaitListing(name);
     source.deleteObjects(List.of(name));
   }

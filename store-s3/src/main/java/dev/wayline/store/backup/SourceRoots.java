@@ -19,10 +19,6 @@ import org.slf4j.LoggerFactory;
  * Reads the newest version of each root, as the bucket's next server would load it. Thread-safe.
  */
 final class SourceRoots {
-  /** A server treats it like an absent root. Creating it proves the absence. */
-  static final ByteString EMPTY_ROOT =
-      Envelope.encodeObject(Envelope.Kind.ROOT, RootVersion.getDefaultInstance());
-
   private static final Logger logger = LoggerFactory.getLogger(SourceRoots.class);
 
   /** No time passes while no server runs. */
@@ -49,7 +45,7 @@ final class SourceRoots {
 
   /** Marks damaged inline values, and adds the time since the root's last commit to its clock. */
   BackupPart.Root confirmRoot(String name) {
-    ByteString body = store.confirmObject(name, EMPTY_ROOT);
+    ByteString body = store.confirmObject(name, RootCodec.EMPTY_ROOT);
     RootVersion version;
     try {
       version = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());

@@ -1,0 +1,108 @@
+package dev.wayline.store.backup;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.ListedObject;
+import dev.wayline.core.proto.BackupPart;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.V1Segment;
+import dev.wayline.core.table.RootCodec;
+import dev.wayline.store.FutureStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
+
+/**
+ * Finds what the roots of a stopped bucket reference, and another endpoint has lost. A server takes
+ * a 404 for stale and waits for ever, so each lost object is replaced with a placeholder, which
+ * reads as damaged. Creating it also proves the loss.
+ */
+public final class ReferenceCheck {
+  private static final int CONCURRENCY = 8;
+  private static final ByteString PLACEHOLDER =
+      Envelope.encodeObject(Envelope.Kind.ITEM, V1Segment.getDefaultInstance());
+
+  private final BlockingStore store;
+  private final Set<String> unusableRootNames = new ConcurrentSkipListSet<>();
+
+  public ReferenceCheck(FutureStore store) {
+    this.store = new BlockingStore(store);
+  }
+
+  /**
+   * Changes no root.
+   *
+   * @throws BackupException with the names of the roots that have lost segments or request records
+   */
+  public void checkRoots() {
+    List<String> prefixes =
+        Stream.of("catalog/", "index/", "shard/", "queue/", "key/")
+            .flatMap(directory -> Transfer.listPrefixes(directory).stream())
+            .toList();
+    Parallel.runAll(
+        prefixes,
+        CONCURRENCY,
+        prefix ->
+            store.listObjects(prefix, page -> Parallel.runAll(page, CONCURRENCY, this::checkRoot)));
+    if (!unusableRootNames.isEmpty()) {
+      throw new BackupException(
+          "These roots cannot be loaded, because another endpoint has lost their rows. Restore a"
+              + " backup; or delete them, which loses their keys and messages, and repeat this"
+              + " command:\n"
+              + String.join("\n", unusableRootNames));
+    }
+  }
+
+  private void checkRoot(ListedObject object) {
+    String name = object.name();
+    if (ObjectNames.parseRootName(name) == null) {
+      return;
+    }
+    try {
+      // A stale version references objects that were rightly deleted.
+      ByteString body = store.confirmObject(name, RootCodec.EMPTY_ROOT);
+      StoredRoot root =
+          StoredRoot.decodeRoot(
+              BackupPart.Root.newBuilder().setName(name).setBody(body).build(), store);
+      List<String> structureNames =
+          ObjectInspector.listStructure(root.version()).stream()
+              .filter(Payload::hasObject)
+              .map(payload -> ObjectNames.getDataName(root.id(), payload.getObject()))
+              .distinct()
+              .toList();
+      if (Parallel.mapAll(structureNames, CONCURRENCY, this::markIfLost).contains(true)) {
+        unusableRootNames.add(name);
+      } else {
+        List<String> valueNames = new ArrayList<>(root.listReferences().keySet());
+        valueNames.removeAll(Set.copyOf(structureNames));
+        var _ = Parallel.mapAll(valueNames, CONCURRENCY, this::markIfLost);
+      }
+    } catch (BackupException e) {
+      rethrowUnlessDamage(e);
+    }
+  }
+
+  private boolean markIfLost(String name) {
+    try {
+      Found found = store.findObject(name);
+      return PLACEHOLDER.equals(
+          found != null ? found.body() : store.createObject(name, PLACEHOLDER));
+    } catch (BackupException e) {
+      rethrowUnlessDamage(e);
+      return false;
+    }
+  }
+
+  /** Servers report damage themselves, so it does not prevent a recovery. */
+  private static void rethrowUnlessDamage(BackupException exception) {
+    if (!(exception.getCause() instanceof CorruptObjectException)) {
+      throw exception;
+    }
+  }
+}
