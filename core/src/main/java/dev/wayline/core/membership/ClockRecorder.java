@@ -14,7 +14,7 @@ import dev.wayline.core.proto.ClockReadings;
  * Keeps the clock readings in the bucket, for the servers that start after every server has
  * stopped. A reading stays true for ever, so a stale or overwritten version only delays expiries.
  */
-final class ClockRecorder {
+public final class ClockRecorder {
   /** After a total crash, this, a start and the commits of an expiry make it under 3 s late. */
   private static final long INTERVAL_MILLIS = 1500;
 
@@ -25,7 +25,7 @@ final class ClockRecorder {
   private int readCount;
   private long nextWriteMillis;
 
-  ClockRecorder(Storage storage) {
+  public ClockRecorder(Storage storage) {
     this.storage = storage;
   }
 
@@ -33,7 +33,7 @@ final class ClockRecorder {
     return readCount >= READ_COUNT;
   }
 
-  void loadReadings() {
+  public void loadReadings() {
     storage
         .store()
         .getObject(

@@ -188,7 +188,8 @@ public final class Membership {
     if (phase != Phase.REGISTERING) {
       heartbeats.sendHeartbeats(/* hasChanged= */ shares.getShare() != previousShare);
     }
-    clockRecorder.countTick(view.isOwner(address, RootId.CATALOG));
+    // A later reading would count a fallback owner's outage against the leases.
+    clockRecorder.countTick(phase != Phase.LEFT && view.isOwner(address, RootId.CATALOG));
   }
 
   private void updateTable() {

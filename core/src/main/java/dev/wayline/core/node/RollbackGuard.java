@@ -1,8 +1,10 @@
 package dev.wayline.core.node;
 
+import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.rollback.ProcessLog;
 import dev.wayline.core.rollback.RollbackDetector;
 import dev.wayline.core.rollback.StoredAlarm;
 import java.util.function.Consumer;
@@ -27,6 +29,7 @@ final class RollbackGuard {
   private final Consumer<String> onRefused;
   private final StoredAlarm alarm;
   private @Nullable Format openFormat;
+  private long detectionEndMillis;
 
   RollbackGuard(
       Storage storage,
@@ -59,12 +62,23 @@ final class RollbackGuard {
           }
         };
     detector.start(storage, store, this::handleAlarm);
-    detector.checkWitnesses(
-        storage.loop(),
-        () -> new BucketFormat(storage.loop(), store, onRefused).confirmFormat(onFormat));
+    // Only servers that ran before a rollback can detect it, and the bucket may not list them.
+    detectionEndMillis = storage.loop().getMonotonicMillis() + RollbackDetector.DETECTION_MILLIS;
+    Runnable confirmFormat =
+        () -> new BucketFormat(storage.loop(), store, onRefused).confirmFormat(onFormat);
+    Runnable onStep = Join.afterTwoCalls(confirmFormat);
+    detector.checkWitnesses(storage.loop(), onStep);
+    // A recovery whose alarm this server does not see below finds this entry.
+    new ProcessLog(storage.store())
+        .appendProcess(storage.processClocks().getLocalProcessId(), onStep);
   }
 
   private void confirmAlarm(Format format, Consumer<Format> onOpen) {
+    long delayMillis = detectionEndMillis - storage.loop().getMonotonicMillis();
+    if (delayMillis > 0) {
+      storage.loop().schedule(delayMillis, () -> confirmAlarm(format, onOpen));
+      return;
+    }
     alarm.confirmAlarm(
         minGeneration -> {
           if (format.getGeneration() < minGeneration) {
@@ -72,6 +86,7 @@ final class RollbackGuard {
           } else if (!detector.isAlarmed()) {
             openFormat = format;
             detector.setGeneration(format.getGeneration());
+            detector.startPolling(storage.loop());
             onOpen.accept(format);
           }
         });

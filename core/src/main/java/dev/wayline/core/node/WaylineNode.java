@@ -13,6 +13,7 @@ import dev.wayline.core.frontend.Frontend;
 import dev.wayline.core.gc.Sweeper;
 import dev.wayline.core.index.IndexMaintenance;
 import dev.wayline.core.index.IndexWriter;
+import dev.wayline.core.membership.ClockRecorder;
 import dev.wayline.core.membership.Membership;
 import dev.wayline.core.membership.SlotLoads;
 import dev.wayline.core.membership.View;
@@ -142,7 +143,11 @@ public final class WaylineNode implements Node {
                   storages.getLast(),
                   control.peers(),
                   new BucketFormat(controlLoop, control.store(), onRefused),
-                  format -> guard.watchBucket(format, newest -> joinCluster(newest, onRefused)))
+                  format -> {
+                    // The guard waits, and leases count only the time from this read on.
+                    new ClockRecorder(storages.getLast()).loadReadings();
+                    guard.watchBucket(format, newest -> joinCluster(newest, onRefused));
+                  })
               .openBucket();
         });
   }

@@ -45,6 +45,10 @@ public final class ObjectNames {
     return "processes/" + HexFormat.of().toHexDigits(processId);
   }
 
+  public static String getProcessLogName(int shardIndex, long entryIndex) {
+    return "process-log/" + getPrefix(shardIndex) + entryIndex;
+  }
+
   public static String getRootName(RootId root) {
     return getPrefix(root.getStableHash()) + root.formatName('/');
   }
@@ -74,7 +78,8 @@ public final class ObjectNames {
   public static boolean isRootName(String name) {
     return name.startsWith("/", 1)
         && !name.startsWith("data/", 2)
-        && !name.startsWith("witness/", 2);
+        && !name.startsWith("witness/", 2)
+        && !name.startsWith("sentinel/", 2);
   }
 
   public static String getWitnessName(int endpointIndex, long processId) {
@@ -83,6 +88,10 @@ public final class ObjectNames {
 
   public static String getWitnessPrefix(int endpointIndex) {
     return getPrefix(endpointIndex) + "witness/";
+  }
+
+  public static String getSentinelName(int endpointIndex, long processId) {
+    return getPrefix(endpointIndex) + "sentinel/" + HexFormat.of().toHexDigits(processId);
   }
 
   /** Returns one of the {@link #PREFIX_COUNT} prefixes of immutable objects. */

@@ -29,9 +29,12 @@ public interface StoreGuard {
 
         @Override
         public void recordPeerCommit() {}
+
+        @Override
+        public void recordRollback() {}
       };
 
-  /** Sees the requests to one endpoint, and holds back its commits after an interruption. */
+  /** Sees the requests to one endpoint, and holds back results until a check has passed. */
   interface Barrier {
     /** Precedes each attempt of a commit. */
     void prepareCommit(long nowMillis);
@@ -45,7 +48,16 @@ public interface StoreGuard {
 
     void recordCommit();
 
+    /** Returns whether every interruption has had its verdict. */
     boolean isOpen();
+
+    /** Returns the number of a check that starts after this call. */
+    long requestCheck();
+
+    boolean hasVerdict(long checkNumber);
+
+    /** Runs {@code task} on {@code loop} once {@link #hasVerdict} is true. */
+    void awaitVerdict(long checkNumber, Loop loop, Runnable task);
 
     /** Is positive while every request is slow. A hedge then only risks another CAS and check. */
     long getMinHedgeDelayMillis();
@@ -60,9 +72,12 @@ public interface StoreGuard {
   /** Returns the barrier of the endpoint that has {@code name}, or null before the start. */
   @Nullable Barrier findBarrier(String name);
 
-  /** Runs {@code task} once no endpoint has an interruption without a verdict. */
+  /** Runs {@code task} once a new check of each endpoint, and each interruption, has a verdict. */
   void awaitAllEndpoints(Loop loop, Runnable task);
 
   /** An idle server inherits an alarmed peer's roots, so its witnesses must be as recent. */
   void recordPeerCommit();
+
+  /** Raises the alarm, after a write has proved that an object went back. */
+  void recordRollback();
 }

@@ -1,6 +1,7 @@
 package dev.wayline.core.objectstore;
 
 import dev.wayline.core.async.Backoff;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.StoreGuard.Barrier;
@@ -30,6 +31,7 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   private int resultCount;
   private boolean hasUnknownAttempt;
   private boolean hasHeldSuccess;
+  private boolean checksAfterResult;
   private boolean isFinished;
 
   /** Receives the result of each attempt. */
@@ -85,6 +87,14 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     timeout.cancel();
   }
 
+  /**
+   * Makes a commit's result wait for a check that starts after it. A precondition from a stale read
+   * holds again if the store goes back while the commit is in flight.
+   */
+  public void requireCheckAfterResult() {
+    checksAfterResult = true;
+  }
+
   /** Lets the request inherit the priority of work that waits for it. */
   public void raisePriority(Priority inherited) {
     if (inherited.rank < priority.rank) {
@@ -122,7 +132,12 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     if (operation.isCommit && barrier != null) {
       barrier.prepareCommit(startMillis);
     }
-    operation.sender.accept(result -> handleResult(result, startMillis));
+    // A root that was read from a store that has gone back must not be changed either.
+    long checkNumber =
+        barrier != null && ObjectNames.isRootName(operation.name) && operation.latency != null
+            ? barrier.requestCheck()
+            : 0;
+    operation.sender.accept(result -> handleResult(result, startMillis, checkNumber));
     scheduleHedge();
   }
 
@@ -147,7 +162,7 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     }
   }
 
-  private void handleResult(R result, long startMillis) {
+  private void handleResult(R result, long startMillis, long checkNumber) {
     Failed failure = result instanceof Failed failed ? failed : null;
     // A queued hedge must not start before the handler has seen this result.
     operation.scheduler.removeRequest(this);
@@ -172,33 +187,39 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     if (barrier == null) {
       deliverResult(result);
     } else if (failure == null) {
-      passBarrier(barrier, result);
+      passBarrier(barrier, result, checksAfterResult ? barrier.requestCheck() : checkNumber);
     } else {
       barrier.recordFailure();
       deliverResult(result);
     }
   }
 
-  private void passBarrier(Barrier endpointBarrier, R result) {
+  private void passBarrier(Barrier endpointBarrier, R result, long checkNumber) {
     endpointBarrier.recordAnswer(context.loop.getMonotonicMillis());
     if (operation.isCommit) {
       endpointBarrier.recordCommit();
     }
-    if (!operation.isCommit || endpointBarrier.isOpen()) {
+    boolean isInterrupted = operation.isCommit && !endpointBarrier.isOpen();
+    if (!isInterrupted && endpointBarrier.hasVerdict(checkNumber)) {
       deliverResult(result);
+      return;
+    }
+    nextAttempt.cancel();
+    hasHeldSuccess |= result instanceof Written;
+    Runnable onVerdict = () -> deliverHeldResult(result);
+    if (isInterrupted) {
+      onVerdict = Join.afterTwoCalls(onVerdict);
+      endpointBarrier.awaitCheck(context.loop, onVerdict);
+    }
+    endpointBarrier.awaitVerdict(checkNumber, context.loop, onVerdict);
+  }
+
+  private void deliverHeldResult(R result) {
+    // The loser of a hedge would make the handler prove the winner with another commit.
+    if (hasHeldSuccess && !(result instanceof Written)) {
+      inFlightCount--;
     } else {
-      nextAttempt.cancel();
-      hasHeldSuccess |= result instanceof Written;
-      endpointBarrier.awaitCheck(
-          context.loop,
-          () -> {
-            // The loser of a hedge would make the handler prove the winner with another commit.
-            if (hasHeldSuccess && !(result instanceof Written)) {
-              inFlightCount--;
-            } else {
-              deliverResult(result);
-            }
-          });
+      deliverResult(result);
     }
   }
 

@@ -14,7 +14,9 @@ import java.util.function.LongConsumer;
 
 /**
  * Holds back one endpoint's commits from an interruption until the next {@link Witness} check. An
- * idle server cannot see an outage, so any time without an answer counts as an interruption.
+ * idle server cannot see an outage, so any time without an answer counts as an interruption. That
+ * check writes, because a restarted store may still serve the lost versions to reads. Without an
+ * interruption, any check of the {@link CheckSequence} suffices.
  *
  * <p>Every loop may call it. The checks and the waiters belong to {@code mainLoop}.
  */
@@ -25,6 +27,9 @@ final class CommitBarrier implements StoreGuard.Barrier {
   /** A rollback can be detected only if it undoes a check, so one follows each commit this soon. */
   static final long CHECK_DELAY_MILLIS = 2000;
 
+  /** Stale reads hide a {@link ServerFence}, so the first commit after this time awaits a write. */
+  private static final long MAX_CHECK_AGE_MILLIS = 1000;
+
   private static final int MAX_BACKOFF_COUNT = 4;
   private static final long SLOW_CHECK_MILLIS = 500;
 
@@ -32,6 +37,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
   private final long maxSilenceMillis;
   private final Consumer<Consumer<Witness.Verdict>> checker;
   private final LongConsumer pinger;
+  private final CheckSequence checks;
   private final AtomicInteger sentCommitCount = new AtomicInteger();
   private final AtomicBoolean isWatchingSilence = new AtomicBoolean();
   private final AtomicLong interruptionCount = new AtomicLong(1);
@@ -39,6 +45,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
   private final AtomicBoolean hasUncheckedCommit = new AtomicBoolean();
   private volatile long checkedInterruptionCount;
   private volatile long silenceStartMillis;
+  private volatile long checkStartMillis;
 
   private List<Waiter> waiters = new ArrayList<>();
   private Cancellable checkTimer = Cancellable.NONE;
@@ -52,7 +59,9 @@ final class CommitBarrier implements StoreGuard.Barrier {
       Loop mainLoop,
       long maxSilenceMillis,
       Consumer<Consumer<Witness.Verdict>> checker,
+      Consumer<Consumer<Witness.Verdict>> readChecker,
       LongConsumer pinger) {
+    this.checks = new CheckSequence(mainLoop, readChecker, this::startCheck);
     this.maxSilenceMillis = maxSilenceMillis;
     this.mainLoop = mainLoop;
     this.checker = checker;
@@ -63,6 +72,26 @@ final class CommitBarrier implements StoreGuard.Barrier {
   @Override
   public boolean isOpen() {
     return checkedInterruptionCount == interruptionCount.get();
+  }
+
+  @Override
+  public long requestCheck() {
+    return checks.requestCheck();
+  }
+
+  @Override
+  public boolean hasVerdict(long checkNumber) {
+    return checks.hasPassed(checkNumber);
+  }
+
+  @Override
+  public void awaitVerdict(long checkNumber, Loop loop, Runnable task) {
+    checks.awaitCheck(checkNumber, loop, task);
+  }
+
+  /** Only {@code mainLoop} may call it. */
+  void pollWitness() {
+    checks.pollWitness();
   }
 
   @Override
@@ -81,6 +110,11 @@ final class CommitBarrier implements StoreGuard.Barrier {
   @Override
   public void prepareCommit(long nowMillis) {
     checkSilence(nowMillis);
+    if (nowMillis - checkStartMillis > MAX_CHECK_AGE_MILLIS
+        && !hasUncheckedCommit.get()
+        && isOpen()) {
+      recordInterruption();
+    }
     if (!isOpen()) {
       mainLoop.execute(this::startCheck);
     }
@@ -182,6 +216,8 @@ final class CommitBarrier implements StoreGuard.Barrier {
     checkTimer.cancel();
     hasUncheckedCommit.set(false);
     long startMillis = mainLoop.getMonotonicMillis();
+    checkStartMillis = startMillis;
+    long checkNumber = checks.allocateNumber();
     checker.accept(
         verdict -> {
           recordCheckDuration(
@@ -196,6 +232,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
                 () -> runCheck(attemptCount + 1));
           } else {
             finishCheck(coveredCount);
+            checks.recordPass(checkNumber);
           }
         });
   }

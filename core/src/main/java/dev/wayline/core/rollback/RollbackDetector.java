@@ -12,6 +12,7 @@ import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,15 @@ public final class RollbackDetector implements StoreGuard {
   /** Commits need no reads, so an unreadable alarm must not hold them up. */
   private static final long ALARM_READ_TIMEOUT_MILLIS = 300;
 
+  /** A server that starts after a rollback has no evidence, so an idle one must look for it. */
+  private static final long POLL_MILLIS = 400;
+
+  /** A running server whose store answers promptly has stored its alarm within this time. */
+  public static final long DETECTION_MILLIS = 1000;
+
   private volatile List<CommitBarrier> barriers = List.of();
   private volatile boolean isAlarmed;
+  private volatile Runnable raiseAlarm = () -> {};
 
   /** No stored alarm applies until the generation is known. */
   private int generation = Integer.MAX_VALUE;
@@ -48,16 +56,36 @@ public final class RollbackDetector implements StoreGuard {
   public void start(Storage storage, ObjectStore store, Runnable onAlarm) {
     List<CommitBarrier> created = new ArrayList<>();
     for (int index = 0; index < store.getEndpointCount(); index++) {
-      String name = ObjectNames.getWitnessName(index, storage.processClocks().getLocalProcessId());
+      long processId = storage.processClocks().getLocalProcessId();
+      String name = ObjectNames.getWitnessName(index, processId);
       Witness witness = new Witness(storage.store(), name, storage.config().hasMd5Tags());
+      Sentinel sentinel =
+          new Sentinel(storage.store(), ObjectNames.getSentinelName(index, processId));
+      Checker checker = new Checker(storage, witness, sentinel, onAlarm);
       created.add(
           new CommitBarrier(
               storage.loop(),
               store.getMinRestartMillis(),
-              new Checker(storage, witness, onAlarm)::runCheck,
+              checker::runCheck,
+              checker::runReadCheck,
               witness::pingEndpoint));
     }
+    raiseAlarm = () -> storage.loop().execute(() -> stopServing(storage, onAlarm));
     barriers = List.copyOf(created);
+  }
+
+  /**
+   * Checks each endpoint periodically until there is an alarm. Call it on the loop of the start.
+   */
+  public void startPolling(Loop loop) {
+    loop.schedule(
+        POLL_MILLIS,
+        () -> {
+          if (!isAlarmed) {
+            barriers.forEach(CommitBarrier::pollWitness);
+            startPolling(loop);
+          }
+        });
   }
 
   /** Sets the generation that each later check compares with the stored alarm. */
@@ -90,6 +118,11 @@ public final class RollbackDetector implements StoreGuard {
   }
 
   @Override
+  public void recordRollback() {
+    raiseAlarm.run();
+  }
+
+  @Override
   public @Nullable Barrier findBarrier(String name) {
     List<CommitBarrier> current = barriers;
     return current.isEmpty()
@@ -103,19 +136,32 @@ public final class RollbackDetector implements StoreGuard {
         barriers,
         (CommitBarrier barrier, Consumer<Boolean> onChecked, Consumer<Failure> _) -> {
           barrier.checkSilence(loop.getMonotonicMillis());
-          barrier.awaitCheck(loop, () -> onChecked.accept(true));
+          Runnable onVerdict = Join.afterTwoCalls(() -> onChecked.accept(true));
+          barrier.awaitVerdict(barrier.requestCheck(), loop, onVerdict);
+          barrier.awaitCheck(loop, onVerdict);
         },
         _ -> task.run(),
         _ -> {});
+  }
+
+  private void stopServing(Storage storage, Runnable onAlarm) {
+    if (!isAlarmed) {
+      isAlarmed = true;
+      storage.counters().incrementCounter(Counter.ROLLBACK_ALARMS);
+      onAlarm.run();
+    }
   }
 
   private final class Checker {
     private final Storage storage;
     private final StoredAlarm alarm;
     private final Witness witness;
+    private final Sentinel sentinel;
     private final Runnable onAlarm;
+    private long verifiedSequence;
 
-    Checker(Storage storage, Witness witness, Runnable onAlarm) {
+    Checker(Storage storage, Witness witness, Sentinel sentinel, Runnable onAlarm) {
+      this.sentinel = sentinel;
       this.storage = storage;
       this.alarm = new StoredAlarm(storage.store());
       this.witness = witness;
@@ -126,36 +172,85 @@ public final class RollbackDetector implements StoreGuard {
       Runnable onStep = Join.afterTwoCalls(() -> onVerdict.accept(Witness.Verdict.INTACT));
       StoreRequest<?> read = readAlarm(onStep);
       read.setTimeout(ALARM_READ_TIMEOUT_MILLIS, onStep);
-      witness.runCheck(
+      checkObjects(
           verdict -> {
             if (verdict == Witness.Verdict.INTACT) {
+              // Spares the later read checks their read of the sentinel.
+              verifyVersion(witness.getConfirmedSequence(), _ -> {});
               onStep.run();
               return;
             }
             read.cancel();
             if (verdict == Witness.Verdict.ROLLED_BACK) {
-              stopServing();
+              stopServing(storage, onAlarm);
             }
             onVerdict.accept(verdict);
           });
+    }
+
+    void runReadCheck(Consumer<Witness.Verdict> onVerdict) {
+      if (!sentinel.isCreated()) {
+        storage.loop().execute(() -> onVerdict.accept(Witness.Verdict.INCONCLUSIVE));
+      } else if (witness.getMaxSentSequence() <= verifiedSequence) {
+        witness.runReadCheck(sequence -> verifyVersion(sequence, onVerdict), onVerdict);
+      } else {
+        Consumer<Witness.Verdict> addVerdict = joinTwoVerdicts(onVerdict);
+        witness.runReadCheck(_ -> addVerdict.accept(Witness.Verdict.INTACT), addVerdict);
+        sentinel.runReadCheck(addVerdict);
+      }
+    }
+
+    /** A CAS may have written a new version to a store that had lost the witness. */
+    private void verifyVersion(long sequence, Consumer<Witness.Verdict> onVerdict) {
+      if (sequence <= verifiedSequence) {
+        onVerdict.accept(Witness.Verdict.INTACT);
+        return;
+      }
+      sentinel.runReadCheck(
+          verdict -> {
+            if (verdict == Witness.Verdict.INTACT) {
+              verifiedSequence = Math.max(verifiedSequence, sequence);
+            }
+            onVerdict.accept(verdict);
+          });
+    }
+
+    private void checkObjects(Consumer<Witness.Verdict> onVerdict) {
+      if (sentinel.isCreated()) {
+        Consumer<Witness.Verdict> addVerdict = joinTwoVerdicts(onVerdict);
+        witness.runCheck(addVerdict);
+        sentinel.runCheck(addVerdict);
+        return;
+      }
+      // In this order, a state of the store that lacks the witness also lacks the sentinel.
+      witness.runCheck(
+          verdict -> {
+            if (verdict == Witness.Verdict.INTACT) {
+              sentinel.createSentinel(onVerdict);
+            } else {
+              onVerdict.accept(verdict);
+            }
+          });
+    }
+
+    private static Consumer<Witness.Verdict> joinTwoVerdicts(Consumer<Witness.Verdict> onWorst) {
+      List<Witness.Verdict> verdicts = new ArrayList<>();
+      return verdict -> {
+        verdicts.add(verdict);
+        if (verdicts.size() == 2) {
+          onWorst.accept(Collections.max(verdicts));
+        }
+      };
     }
 
     private StoreRequest<?> readAlarm(Runnable onRead) {
       return alarm.readAlarm(
           minGeneration -> {
             if (generation < minGeneration) {
-              stopServing();
+              stopServing(storage, onAlarm);
             }
             onRead.run();
           });
-    }
-
-    private void stopServing() {
-      if (!isAlarmed) {
-        isAlarmed = true;
-        storage.counters().incrementCounter(Counter.ROLLBACK_ALARMS);
-        onAlarm.run();
-      }
     }
   }
 }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stops running servers that stale reads keep from seeing an alarm. It overwrites every {@link
- * Witness} that the member list or a listing reveals, so that the next CAS on it fails.
+ * Witness} of a process in the {@link ProcessLog}, so that the next CAS on it fails. Servers of
+ * release 0.3.0 and earlier are only in the member list and in listings, which may omit them.
  */
 public final class ServerFence {
   /** Within this time a server that commits has checked its witness. */
@@ -47,7 +48,7 @@ public final class ServerFence {
     Runnable onSourceRead =
         Join.afterTwoCalls(
             () -> Pipeline.runSteps(witnessNames, CONCURRENCY, this::writeMarker, awaitEffect));
-    readMembers(onSourceRead);
+    new ProcessLog(store).readEntries(this::addMembers, () -> readMembers(onSourceRead));
     Pipeline.runSteps(
         endpointIndexes,
         CONCURRENCY,
@@ -64,14 +65,14 @@ public final class ServerFence {
             return false;
           }
           if (result instanceof Found found) {
-            addMembers(found);
+            addMembers(ObjectNames.MEMBERS, found);
           }
           onRead.run();
           return true;
         });
   }
 
-  private void addMembers(Found found) {
+  private void addMembers(String name, Found found) {
     try {
       Members members =
           Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser());
@@ -80,7 +81,7 @@ public final class ServerFence {
             index -> witnessNames.add(ObjectNames.getWitnessName(index, member.getProcessId())));
       }
     } catch (CorruptObjectException e) {
-      store.reportCorruption(ObjectNames.MEMBERS, e.getMessage());
+      store.reportCorruption(name, e.getMessage());
     }
   }
 

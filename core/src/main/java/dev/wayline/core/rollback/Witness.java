@@ -16,6 +16,7 @@ import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.WitnessVersion;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * An object that only this process writes, as a chain of numbered versions. Extending the chain
@@ -41,12 +42,13 @@ final class Witness {
   private long maxSentSequence = PROBE_SEQUENCE;
   private boolean createsOnIfMatch;
 
+  /** In order of severity. */
   enum Verdict {
     INTACT,
-    ROLLED_BACK,
-    /** A CAS was rejected, and no read has shown yet whether an earlier attempt was the cause. */
+    INCONCLUSIVE,
+    /** A CAS was rejected or a read was not the newest, which need not mean a rollback. */
     CONFLICT,
-    INCONCLUSIVE
+    ROLLED_BACK
   }
 
   /** {@code precondition} holds while this version is the newest. */
@@ -61,6 +63,47 @@ final class Witness {
   /** Only one check may run at a time. The first creates the object. */
   void runCheck(Consumer<Verdict> onVerdict) {
     new Check(onVerdict).start();
+  }
+
+  /**
+   * Passes the sequence to {@code onNewest} if a read shows the newest version. Otherwise {@code
+   * onOther} gets {@code CONFLICT}, although the read may be stale, or {@code INCONCLUSIVE}.
+   */
+  void runReadCheck(LongConsumer onNewest, Consumer<Verdict> onOther) {
+    long minSequence = Math.max(confirmed.sequence, PROBE_SEQUENCE);
+    store.getObject(
+        name,
+        Priority.CONTROL,
+        (result, _) -> {
+          long sequence = result instanceof Found found ? getSequence(found) : 0;
+          if (sequence >= minSequence) {
+            onNewest.accept(sequence);
+          } else {
+            onOther.accept(result instanceof Failed ? Verdict.INCONCLUSIVE : Verdict.CONFLICT);
+          }
+          return true;
+        });
+  }
+
+  long getMaxSentSequence() {
+    return maxSentSequence;
+  }
+
+  long getConfirmedSequence() {
+    return confirmed.sequence;
+  }
+
+  /** Returns 0 for the marker, and for a damaged object, which the write check reports. */
+  private static long getSequence(Found found) {
+    try {
+      return decodeVersion(found).getSequence();
+    } catch (CorruptObjectException e) {
+      return 0;
+    }
+  }
+
+  private static WitnessVersion decodeVersion(Found found) throws CorruptObjectException {
+    return Envelope.decodeObject(found.body(), Envelope.Kind.WITNESS, WitnessVersion.parser());
   }
 
   /** Sends the cheapest request that the endpoint answers, and ignores its result. */
@@ -136,8 +179,7 @@ final class Witness {
     private void examineVersion(Found found) {
       WitnessVersion version;
       try {
-        version =
-            Envelope.decodeObject(found.body(), Envelope.Kind.WITNESS, WitnessVersion.parser());
+        version = decodeVersion(found);
       } catch (CorruptObjectException e) {
         store.reportCorruption(name, e.getMessage());
         onVerdict.accept(Verdict.CONFLICT);

@@ -300,7 +300,8 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
             this::onLoadFailure);
     activity = loader;
     stalls.recordLoadStart(loop.getMonotonicMillis());
-    loader.start(knownSequence, minSequence, priority);
+    loader.start(
+        context.knownVersions().getCommittedSequence(id), knownSequence, minSequence, priority);
   }
 
   private void onLoaded(Root loaded, Precondition loadedPrecondition) {
@@ -398,7 +399,8 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
             result -> {
               switch (result) {
                 case Committed(String tag) -> {
-                  recordSequence(commit.sequence());
+                  knownSequence = commit.sequence();
+                  context.knownVersions().recordCommit(id, knownSequence);
                   long endMillis = loop.getMonotonicMillis();
                   stalls.recordCommit(startMillis, endMillis);
                   onCommitted(tag, endMillis - startMillis);
@@ -414,7 +416,9 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     activity = writer;
     // Shared roots are few, and a renewal that arrives during a write must wait for it.
     writer.start(
-        precondition, id.isSingleKey() ? getPriority(commit.waiters().calls) : Priority.RENEWAL);
+        precondition,
+        current.isConfirmed(),
+        id.isSingleKey() ? getPriority(commit.waiters().calls) : Priority.RENEWAL);
     current.getCompactor().onCommit(rootBytes);
   }
 

@@ -10,21 +10,37 @@ import dev.wayline.core.objectstore.RootId;
 final class KnownVersions {
   private final long[] rootHashes;
   private final long[] sequences;
+  private final long[] committedSequences;
 
   KnownVersions(int capacity) {
     rootHashes = new long[capacity];
     sequences = new long[capacity];
+    committedSequences = new long[capacity];
   }
 
   void recordSequence(RootId root, long sequence) {
     int index = getIndex(root);
     sequences[index] = Math.max(sequence, getSequence(root));
+    committedSequences[index] = getCommittedSequence(root);
     rootHashes[index] = root.getStableHash() ^ root.low();
   }
 
+  void recordCommit(RootId root, long sequence) {
+    recordSequence(root, sequence);
+    committedSequences[getIndex(root)] = sequence;
+  }
+
   long getSequence(RootId root) {
-    int index = getIndex(root);
-    return rootHashes[index] == (root.getStableHash() ^ root.low()) ? sequences[index] : 0;
+    return containsRoot(root) ? sequences[getIndex(root)] : 0;
+  }
+
+  /** Omits what was only read, which may be a version that a recovered bucket has lost. */
+  long getCommittedSequence(RootId root) {
+    return containsRoot(root) ? committedSequences[getIndex(root)] : 0;
+  }
+
+  private boolean containsRoot(RootId root) {
+    return rootHashes[getIndex(root)] == (root.getStableHash() ^ root.low());
   }
 
   private int getIndex(RootId root) {

@@ -12,6 +12,7 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.StoreClient;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
@@ -19,6 +20,7 @@ import dev.wayline.core.port.ObjectStore.GetResult;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.RootCodec;
 import java.util.function.BiConsumer;
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class RootLoader implements Cancellable {
   /** After this many reads of a version that lost a CAS, another CAS checks that it is stale. */
   private static final int MAX_STALE_READ_COUNT = 13;
+
+  private static final int READS_PER_ROLLBACK_CHECK = 6;
 
   /** Lets the load end although another server keeps writing the root. */
   private static final int MAX_VERSION_READ_COUNT = 5;
@@ -73,10 +77,11 @@ final class RootLoader implements Cancellable {
   /**
    * Starts the load.
    *
+   * @param committedSequence a version that this process wrote; the root never precedes it again
    * @param knownSequence a version that has existed; an earlier one is never used
    * @param expectedSequence a version that a lost CAS implies
    */
-  void start(long knownSequence, long expectedSequence, Priority priority) {
+  void start(long committedSequence, long knownSequence, long expectedSequence, Priority priority) {
     rootRead =
         storage
             .store()
@@ -92,6 +97,10 @@ final class RootLoader implements Cancellable {
                   if (version == null) {
                     return isFinished;
                   }
+                  if (version.getSequence() < committedSequence
+                      && request.getResultCount() % READS_PER_ROLLBACK_CHECK == 0) {
+                    checkForRollback(result);
+                  }
                   if (version.getSequence() < knownSequence
                       || (version.getSequence() < expectedSequence
                           && request.getResultCount() < MAX_STALE_READ_COUNT)) {
@@ -99,13 +108,11 @@ final class RootLoader implements Cancellable {
                     return false;
                   }
                   if (loadingRoot == null || version.getSequence() >= loadingRoot.getTerm()) {
-                    loadParts(
-                        version,
-                        result instanceof Found found ? new IfMatch(found.tag()) : new IfAbsent());
+                    loadParts(version, getPrecondition(result));
                   }
                   // A stale version would cost a lost CAS, or seconds if its parts are deleted.
                   if (!isFinished && ++versionReadCount < MAX_VERSION_READ_COUNT) {
-                    start(0, 0, priority);
+                    start(0, 0, 0, priority);
                   }
                   return true;
                 });
@@ -116,6 +123,26 @@ final class RootLoader implements Cancellable {
     isFinished = true;
     rootRead.cancel();
     discardRoot();
+  }
+
+  /** Rewrites a version that was replaced, which succeeds only if the root has gone back to it. */
+  private void checkForRollback(GetResult oldVersion) {
+    StoreClient store = storage.store();
+    store.putObject(
+        ObjectNames.getRootName(id),
+        oldVersion instanceof Found found ? found.body() : RootCodec.EMPTY_ROOT,
+        getPrecondition(oldVersion),
+        Priority.NORMAL,
+        (result, _) -> {
+          if (result instanceof Written) {
+            store.getGuard().recordRollback();
+          }
+          return true;
+        });
+  }
+
+  private static Precondition getPrecondition(GetResult result) {
+    return result instanceof Found found ? new IfMatch(found.tag()) : new IfAbsent();
   }
 
   /** Returns null if the read must be repeated, or after it has failed the load. */

@@ -67,9 +67,13 @@ final class RootWriter implements Cancellable {
     this.callback = callback;
   }
 
-  void start(Precondition precondition, Priority priority) {
+  /** {@code isConfirmed} is false if {@code precondition} comes from a read. */
+  void start(Precondition precondition, boolean isConfirmed, Priority priority) {
     write =
         storage.store().putObject(name, commit.body(), precondition, priority, this::handleWrite);
+    if (!isConfirmed) {
+      write.requireCheckAfterResult();
+    }
   }
 
   void raisePriority(Priority priority) {

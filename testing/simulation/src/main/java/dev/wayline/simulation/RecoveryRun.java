@@ -142,6 +142,8 @@ final class RecoveryRun {
 
   private void acquireNewKey(long tokenFloor) {
     sendRequest(
+        scheduler,
+        cluster,
         createAcquire("k" + keyCount++),
         response ->
             verify(
@@ -172,7 +174,7 @@ final class RecoveryRun {
   Response awaitResult(Request.Builder request) {
     for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
       List<Response> responses = new ArrayList<>();
-      sendRequest(request, responses::add);
+      sendRequest(scheduler, cluster, request, responses::add);
       scheduler.runUntil(() -> !responses.isEmpty(), 60_000);
       if (!Failures.isRetryable(responses.getFirst().getFailure().getCode())) {
         return responses.getFirst();
@@ -183,7 +185,11 @@ final class RecoveryRun {
   }
 
   /** Bypasses the history checker, because the rollback itself breaks the promises. */
-  private void sendRequest(Request.Builder request, Consumer<Response> onResponse) {
+  static void sendRequest(
+      VirtualScheduler scheduler,
+      Cluster cluster,
+      Request.Builder request,
+      Consumer<Response> onResponse) {
     new ClientConnection(
             scheduler,
             cluster,

@@ -64,7 +64,7 @@ final class JobCycleModelTest {
   @ParameterizedTest
   @CsvSource({
     "OBJECTS, '', 500",
-    "OBJECTS, --fan-out, 700",
+    "OBJECTS, --fan-out, 850",
     "PACKED, '', 400",
     "PACKED, --fan-out, 600"
   })

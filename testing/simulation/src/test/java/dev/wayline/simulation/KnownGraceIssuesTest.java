@@ -44,7 +44,7 @@ final class KnownGraceIssuesTest {
     new OutageRun(script.simulation).injectOutage(Outage.STORE, 1_400);
     script.scheduler.runForMillis(1_000);
 
-    expectFencedRenewal();
+    assertThat(renewLease()).isEqualTo(FailureCode.FAILURE_CODE_UNSPECIFIED);
   }
 
   @Test
@@ -62,8 +62,20 @@ final class KnownGraceIssuesTest {
     expectFencedRenewal();
   }
 
+  /** Whether the bug shows depends on the phases of the servers' timers. */
   @Test
   void renewalThatIsLostBetweenServersKeepsTheLease() {
+    expectFailure(
+        () -> {
+          for (int phaseMillis = 0; phaseMillis < 400; phaseMillis += 10) {
+            assertThat(new KnownGraceIssuesTest().renewOverBlockedLink(phaseMillis))
+                .isNotEqualTo(FailureCode.FENCED);
+          }
+        });
+  }
+
+  private FailureCode renewOverBlockedLink(int phaseMillis) {
+    script.scheduler.runForMillis(phaseMillis);
     // The grace period after one slow write could otherwise outlast the blocked link.
     script.cluster.getStore().setProfile(Profile.S3_EXPRESS);
     acquireKey(700);
@@ -78,7 +90,7 @@ final class KnownGraceIssuesTest {
 
     script.cluster.getNetwork().blockLink(new Network.Link(entryAddress, owner.getAddress()), 370);
 
-    expectFencedRenewal();
+    return renewLease();
   }
 
   @Test
@@ -106,13 +118,16 @@ final class KnownGraceIssuesTest {
   }
 
   private void expectFencedRenewal() {
-    FailureCode code =
-        script
-            .clients
-            .createCall(RenewRequest.newBuilder().setKey(KEY).setToken(1))
-            .awaitResponse()
-            .getFailure()
-            .getCode();
+    FailureCode code = renewLease();
     expectFailure(() -> assertThat(code).isNotEqualTo(FailureCode.FENCED));
+  }
+
+  private FailureCode renewLease() {
+    return script
+        .clients
+        .createCall(RenewRequest.newBuilder().setKey(KEY).setToken(1))
+        .awaitResponse()
+        .getFailure()
+        .getCode();
   }
 }

@@ -39,7 +39,7 @@ final class MatchingStabilityTest {
   private final Traffic traffic;
 
   enum Traffic {
-    BUSY_CONSUMERS(800, 10, 280, 18_000, 100),
+    BUSY_CONSUMERS(800, 10, 220, 18_000, 100),
     LARGE_BATCHES(7500, 1, 2200, 2000, 500);
 
     final int consumerCount;

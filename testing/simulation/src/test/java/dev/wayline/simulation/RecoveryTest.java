@@ -3,12 +3,14 @@ package dev.wayline.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.queue.Receipts;
+import dev.wayline.simulator.model.Faults;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RecoveryTest {
   private static final String QUEUE = "retries";
 
-  private final RecoveryRun run = new RecoveryRun(Simulations.createSimulation(1));
+  private final Simulation simulation = Simulations.createSimulation(1);
+  private final RecoveryRun run = new RecoveryRun(simulation);
 
   @BeforeEach
   void restoreOldDisk() {
@@ -38,6 +41,58 @@ final class RecoveryTest {
     run.restartServers();
     run.recoverBucket(RollbackRun.HEALTHY.withFixedReadLag(15_000));
     run.verifyNewTokens();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverThatListingsAndTheMemberListOmitRepeatsNoToken(boolean areListingsDenied) {
+    Faults faults =
+        RollbackRun.HEALTHY
+            .withFixedReadLag(60_000)
+            .withListLag(60_000)
+            .withListingsDisabled(areListingsDenied);
+    simulation.scheduler.runForMillis(60_000);
+    simulation.cluster.getStore().setFaults(faults);
+    simulation.cluster.startAllServers();
+    simulation.scheduler.runForMillis(8_000);
+    assertThat(simulation.cluster.getProcesses()).allMatch(server -> server.getNode().isReady());
+
+    run.recoverBucket(faults);
+    run.verifyNewTokens();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"acquire", "renew", "dequeue"})
+  void retryAfterRecoveryReportsNoValidityOfAFencedLease(String operation) {
+    run.restartServers();
+    Request.Builder request = Request.newBuilder();
+    if (operation.equals("dequeue")) {
+      request.getEnqueueBuilder().setQueue(QUEUE).addMessagesBuilder().setKey("k");
+      run.awaitResult(request);
+      request.setDequeue(ScriptedCluster.newDequeue(QUEUE).setRequestId("retried"));
+    } else {
+      request
+          .getAcquireBuilder()
+          .setKey("k")
+          .setTtlMs(ScriptedCluster.LONG_TTL_MILLIS)
+          .setRequestId("retried");
+    }
+    if (operation.equals("renew")) {
+      long token = run.awaitResult(request).getAcquire().getToken();
+      request.getRenewBuilder().setKey("k").setToken(token).setRequestId("renewal");
+    }
+    assertThat(getValidMillis(run.awaitResult(request))).isPositive();
+
+    run.recoverBucket(RollbackRun.HEALTHY);
+    run.restartServers();
+
+    assertThat(getValidMillis(run.awaitResult(request))).isZero();
+  }
+
+  private static int getValidMillis(Response response) {
+    return response.getAcquire().getValidForMs()
+        + response.getRenew().getValidForMs()
+        + response.getDequeue().getMessagesList().stream().mapToInt(Delivery::getValidForMs).sum();
   }
 
   @Test

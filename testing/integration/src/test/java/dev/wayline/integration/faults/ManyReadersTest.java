@@ -12,7 +12,6 @@ import dev.wayline.api.v1.RequestBatch;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.core.port.Layout;
-import dev.wayline.core.port.NodeConfig;
 import dev.wayline.integration.support.Waits;
 import java.io.InputStream;
 import java.net.URI;
@@ -34,7 +33,7 @@ class ManyReadersTest extends ClusterFixture {
   @Test
   void slowReadersShareChunksAndBlockNoWrite() throws Exception {
     ByteString value = writeValue(KEY, 50_000_000);
-    long startReadCount = getStoreReadCount();
+    long startReadBytes = getStoreReadBytes();
     URI uri = URI.create("http://" + cluster.getEndpoint(0) + "/v1/state?key=" + KEY);
     try (Closer closer = Closer.create()) {
       List<InputStream> downloads = new ArrayList<>();
@@ -46,8 +45,8 @@ class ManyReadersTest extends ClusterFixture {
         assertThat(ByteString.readFrom(download).equals(value)).isTrue();
       }
     }
-    int chunkCount = Math.ceilDiv(value.size(), NodeConfig.DEFAULT_CHUNK_BYTES);
-    assertThat(getStoreReadCount() - startReadCount).isBetween((long) chunkCount, 3L * chunkCount);
+    assertThat(getStoreReadBytes() - startReadBytes)
+        .isBetween((long) value.size(), 3L * value.size());
   }
 
   @Test
@@ -91,11 +90,11 @@ class ManyReadersTest extends ClusterFixture {
     return value;
   }
 
-  private long getStoreReadCount() {
+  private long getStoreReadBytes() {
     return client
         .runRequest(createGetClusterStatus())
         .getGetClusterStatus()
         .getServers(0)
-        .getCountersOrThrow("store_reads");
+        .getCountersOrThrow("store_read_bytes");
   }
 }

@@ -1,0 +1,145 @@
+package dev.wayline.core.rollback;
+
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Numbers one endpoint's checks, so that a request can wait for one that started after it. A store
+ * can go back without an interruption, so an earlier check proves nothing about that request.
+ *
+ * <p>A read of the newest {@link Witness} version passes. Any other result may be stale, so a write
+ * check decides. Every loop may request a check; the rest belongs to {@code mainLoop}.
+ */
+final class CheckSequence {
+  /** The requests of this time share a read, unless no read is in flight. */
+  private static final long READ_INTERVAL_MILLIS = 25;
+
+  /** Commits need no reads, so after this time a write check runs beside the read. */
+  static final long SLOW_READ_MILLIS = 300;
+
+  private static final int MAX_READ_COUNT = 16;
+
+  private final Loop mainLoop;
+  private final Consumer<Consumer<Witness.Verdict>> readChecker;
+  private final Runnable startWriteCheck;
+  private final AtomicLong requestedNumber = new AtomicLong();
+  private volatile long startedNumber;
+  private volatile long passedNumber;
+
+  private List<Waiter> waiters = new ArrayList<>();
+  private Cancellable readTimer = Cancellable.NONE;
+  private long startedReadNumber;
+  private long passedReadNumber;
+  private long failedReadNumber;
+  private long readStartMillis;
+  private int readCount;
+
+  private record Waiter(long checkNumber, Loop loop, Runnable task) {}
+
+  /** {@code startWriteCheck} does nothing while such a check runs. */
+  CheckSequence(
+      Loop mainLoop, Consumer<Consumer<Witness.Verdict>> readChecker, Runnable startWriteCheck) {
+    this.mainLoop = mainLoop;
+    this.readChecker = readChecker;
+    this.startWriteCheck = startWriteCheck;
+  }
+
+  /** Returns the number of a check that starts after this call. */
+  long requestCheck() {
+    long checkNumber = startedNumber + 1;
+    if (requestedNumber.get() < checkNumber
+        && requestedNumber.getAndAccumulate(checkNumber, Math::max) < checkNumber) {
+      mainLoop.execute(this::startDueChecks);
+    }
+    return checkNumber;
+  }
+
+  boolean hasPassed(long checkNumber) {
+    return checkNumber <= passedNumber;
+  }
+
+  void awaitCheck(long checkNumber, Loop loop, Runnable task) {
+    mainLoop.execute(() -> releaseOrAddWaiter(new Waiter(checkNumber, loop, task)));
+  }
+
+  /** Returns the number of a check that is about to send its first request. */
+  long allocateNumber() {
+    long checkNumber = startedNumber + 1;
+    startedNumber = checkNumber;
+    return checkNumber;
+  }
+
+  void recordPass(long checkNumber) {
+    passedNumber = Math.max(passedNumber, checkNumber);
+    List<Waiter> earlierWaiters = waiters;
+    waiters = new ArrayList<>();
+    earlierWaiters.forEach(this::releaseOrAddWaiter);
+    startDueChecks();
+  }
+
+  /** Starts a read that no request waits for, unless one is in flight. */
+  void pollWitness() {
+    if (readCount == 0) {
+      startRead();
+    }
+  }
+
+  private void releaseOrAddWaiter(Waiter waiter) {
+    if (hasPassed(waiter.checkNumber)) {
+      waiter.loop.execute(waiter.task);
+    } else {
+      waiters.add(waiter);
+    }
+  }
+
+  private void startDueChecks() {
+    readTimer.cancel();
+    long checkNumber = requestedNumber.get();
+    if (hasPassed(checkNumber)) {
+      return;
+    }
+    if (failedReadNumber > passedReadNumber) {
+      startWriteCheck.run();
+    }
+    if (checkNumber > startedReadNumber && readCount < MAX_READ_COUNT) {
+      long delayMillis = readStartMillis + READ_INTERVAL_MILLIS - mainLoop.getMonotonicMillis();
+      if (readCount == 0 || delayMillis <= 0) {
+        startRead();
+      } else {
+        readTimer = mainLoop.schedule(delayMillis, this::startDueChecks);
+      }
+    }
+  }
+
+  private void startRead() {
+    long checkNumber = allocateNumber();
+    startedReadNumber = checkNumber;
+    readStartMillis = mainLoop.getMonotonicMillis();
+    readCount++;
+    Cancellable slowTimer =
+        mainLoop.schedule(SLOW_READ_MILLIS, () -> recordFailedRead(checkNumber));
+    readChecker.accept(
+        verdict -> {
+          slowTimer.cancel();
+          readCount--;
+          if (verdict == Witness.Verdict.INTACT) {
+            passedReadNumber = Math.max(passedReadNumber, checkNumber);
+            recordPass(checkNumber);
+            return;
+          }
+          if (verdict != Witness.Verdict.INCONCLUSIVE && !hasPassed(checkNumber)) {
+            startWriteCheck.run();
+          }
+          recordFailedRead(checkNumber);
+        });
+  }
+
+  private void recordFailedRead(long checkNumber) {
+    failedReadNumber = Math.max(failedReadNumber, checkNumber);
+    startDueChecks();
+  }
+}

@@ -1,0 +1,232 @@
+package dev.wayline.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.simulator.model.SimulatedStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The store goes back in ways that no outage announces. */
+final class RollbackDetectionTest {
+  private static final String KEY = "held";
+  private static final long BEFORE_FORMAT_MICROS = -1;
+
+  private final Simulation simulation =
+      Simulations.createSimulation(
+          Layout.OBJECTS, 1, prepared -> prepared.getStore().setFaults(RollbackRun.HEALTHY));
+  private final VirtualScheduler scheduler = simulation.scheduler;
+  private final Cluster cluster = simulation.cluster;
+  private final SimulatedStore store = cluster.getStore();
+  private final String rootName = ObjectNames.getRootName(RootId.forKey(cluster.getFormat(), KEY));
+  private int loadKeyCount;
+
+  @BeforeEach
+  void acquireKey() {
+    cluster.getBucket().disableChecks();
+    scheduler.runForMillis(10_000);
+    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void busyServerGrantsNoHeldKeyOnAnEmptiedStore(boolean createsOnIfMatch) {
+    cluster.setCreatesOnIfMatch(createsOnIfMatch);
+    restartServer();
+    runLoad(3_000);
+    rollBack(BEFORE_FORMAT_MICROS);
+
+    assertRefusedWithAlarm(createAcquire());
+  }
+
+  @Test
+  void busyServerAcknowledgesNoCallOnARootThatLostNothing() {
+    long backupMicros = scheduler.getMicros();
+    runLoad(3_000);
+    rollBack(backupMicros);
+
+    assertRefusedWithAlarm(
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(1)));
+  }
+
+  /** At some phases a periodic check happens to follow the commit. */
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 3_500, 4_000, 4_500})
+  void rollbackToAStaleReadDuringItsCommitGrantsNoHeldKey(int loadMillis) {
+    releaseKey();
+    long backupMicros = scheduler.getMicros();
+    scheduler.runForMillis(10_000);
+    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isEqualTo(2);
+    restartServer();
+    runLoad(loadMillis);
+    long lagMillis = scheduler.getMillis() - backupMicros / 1000 - 1_000;
+    cluster.setWriteDelayMillis(200);
+    cluster.setStoreRequestFilter(
+        (_, request) -> {
+          boolean isRoot = request.names().getFirst().equals(rootName);
+          if (isRoot && request.isWrite()) {
+            cluster.setStoreRequestFilter((_, _) -> true);
+            scheduler.scheduleMillis(190, () -> rollBack(backupMicros));
+          } else if (isRoot) {
+            store.setFaults(RollbackRun.HEALTHY.withFixedReadLag(lagMillis));
+            scheduler.scheduleMillis(50, () -> store.setFaults(RollbackRun.HEALTHY));
+          }
+          return true;
+        });
+
+    assertRefusedWithAlarm(createAcquire());
+  }
+
+  @Test
+  void writeThatRevealsARollbackIsNotStored() {
+    long backupMicros = scheduler.getMicros();
+    assertThat(awaitResponse(createWrite()).getPutState().getVersion()).isOne();
+    restartServer();
+    runLoad(3_000);
+    rollBack(backupMicros);
+    byte[] restoredRoot = store.readObject(rootName);
+
+    assertRefusedWithAlarm(createWrite());
+    assertThat(store.readObject(rootName)).isEqualTo(restoredRoot);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 1})
+  void emptyStoreWhoseIfMatchCreatesObjectsIsDetected(double repeatedWriteFraction) {
+    restartServer();
+    cluster.setCreatesOnIfMatch(true);
+    store.setFaults(RollbackRun.HEALTHY.withRepeatedWrites(repeatedWriteFraction));
+    rollBack(BEFORE_FORMAT_MICROS);
+    scheduler.runForMillis(8_000);
+
+    assertRefusedWithAlarm(createAcquire());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300})
+  void serverThatStartsBesideAnIdleOneRefusesTheBucket(int pollPhaseMillis) {
+    restartServer();
+    scheduler.runForMillis(pollPhaseMillis);
+    // The member list of that time does not name the running server.
+    rollBack(0);
+    Scenario scenario = cluster.getScenario();
+    cluster.setScenario(
+        new Scenario(
+            scenario.layout(),
+            scenario.serverCount(),
+            scenario.shardCount(),
+            scenario.storeProfile(),
+            scenario.tagKind(),
+            scenario.hasMd5Tags(),
+            /* hasSeedAddresses= */ false,
+            scenario.cacheBytes(),
+            scenario.cleanupIntervalMillis(),
+            scenario.rootFlushBytes(),
+            scenario.chunkBytes(),
+            scenario.limits()));
+    cluster.startServer("new:1");
+
+    assertThat(scheduler.runUntil(cluster.getProcess("new:1").getNode()::isReady, 20_000))
+        .isFalse();
+  }
+
+  @Test
+  void rootThatAloneWentBackRaisesTheAlarmOfItsOwner() {
+    rollBackRootAfterSecondGrant();
+
+    assertRefusedWithAlarm(createAcquire());
+  }
+
+  @Test
+  void rootThatAloneWentBackBeforeARestartIsNotGrantedAgain() {
+    rollBackRootAfterSecondGrant();
+    restartServer();
+    Response response = awaitResponse(createAcquire());
+
+    KnownIssue.expectFailure(() -> assertThat(response.hasAcquire()).isFalse());
+  }
+
+  private void releaseKey() {
+    var release = ReleaseRequest.newBuilder().setKey(KEY).setToken(1);
+    assertThat(awaitResponse(Request.newBuilder().setRelease(release)).hasRelease()).isTrue();
+  }
+
+  private void rollBackRootAfterSecondGrant() {
+    releaseKey();
+    byte[] body = requireNonNull(store.readObject(rootName));
+    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isEqualTo(2);
+    // Marks the alarm as expected.
+    rollBack(scheduler.getMicros());
+    String tag = Digests.computeMd5Hex(ByteString.copyFrom(body));
+    store.restoreObject(
+        new ObjectSummary(rootName, body.length, tag, 0), Body.of(body), scheduler.getMicros());
+  }
+
+  /** Empties the cache of roots, as a failover does. */
+  private void restartServer() {
+    cluster.killAllServers();
+    cluster.startAllServers();
+    scheduler.runForMillis(10_000);
+  }
+
+  /** Leaves no silence that would count as an interruption. */
+  private void runLoad(int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis += 50) {
+      var read = GetLeaseRequest.newBuilder().setKey("load" + loadKeyCount++);
+      sendRequest(Request.newBuilder().setGetLease(read), _ -> {});
+      scheduler.runForMillis(50);
+    }
+  }
+
+  private void rollBack(long backupMicros) {
+    RollbackRun.restoreBucket(scheduler, cluster, backupMicros);
+  }
+
+  private void assertRefusedWithAlarm(Request.Builder request) {
+    Response response = awaitResponse(request);
+    assertThat(response.hasFailure()).as("a refusal in %s", response).isTrue();
+    assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isOne();
+  }
+
+  private static Request.Builder createAcquire() {
+    return Request.newBuilder()
+        .setAcquire(AcquireRequest.newBuilder().setKey(KEY).setTtlMs(Limits.MAX_TTL_MILLIS));
+  }
+
+  private Request.Builder createWrite() {
+    var put = PutStateRequest.newBuilder().setKey(KEY).setToken(1).setSequence(1);
+    return Request.newBuilder().setPutState(put.setData(simulation.clients.createPayload(100)));
+  }
+
+  private Response awaitResponse(Request.Builder request) {
+    List<Response> responses = new ArrayList<>();
+    sendRequest(request, responses::add);
+    scheduler.runUntil(() -> !responses.isEmpty(), 60_000);
+    return responses.getFirst();
+  }
+
+  private void sendRequest(Request.Builder request, Consumer<Response> onResponse) {
+    RecoveryRun.sendRequest(scheduler, cluster, request, onResponse);
+  }
+}
