@@ -24,6 +24,7 @@ import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -121,6 +122,26 @@ public final class StoreClient {
       Priority priority,
       Handler<PutResult> handler) {
     return startRequest(createWrite(name, body, precondition), priority, handler);
+  }
+
+  /**
+   * Writes the next version of a root.
+   *
+   * @param baseWriteMillis when this process started to write the version that {@code precondition}
+   *     names, or an earlier one; empty if it has only read the root
+   */
+  public StoreRequest<PutResult> putRoot(
+      String name,
+      ByteString body,
+      Precondition precondition,
+      OptionalLong baseWriteMillis,
+      Priority priority,
+      Handler<PutResult> handler) {
+    var request =
+        new StoreRequest<>(context, createWrite(name, body, precondition), priority, handler);
+    request.setBaseWriteMillis(baseWriteMillis);
+    request.submitAttempt();
+    return request;
   }
 
   public void listObjects(String prefix, @Nullable String pageToken, Handler<ListResult> handler) {

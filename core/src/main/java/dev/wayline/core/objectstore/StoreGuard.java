@@ -51,6 +51,9 @@ public interface StoreGuard {
     /** Returns whether every interruption has had its verdict. */
     boolean isOpen();
 
+    /** Returns whether a CAS on a version that this process wrote so long ago replaces a check. */
+    boolean isCheckedByCas(long baseAgeMillis);
+
     /** Returns the number of a check that starts after this call. */
     long requestCheck();
 

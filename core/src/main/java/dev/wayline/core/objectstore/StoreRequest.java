@@ -9,6 +9,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   private boolean hasUnknownAttempt;
   private boolean hasHeldSuccess;
   private boolean checksAfterResult;
+  private OptionalLong baseWriteMillis = OptionalLong.empty();
   private boolean isFinished;
 
   /** Receives the result of each attempt. */
@@ -88,11 +90,12 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   }
 
   /**
-   * Makes a commit's result wait for a check that starts after it. A precondition from a stale read
-   * holds again if the store goes back while the commit is in flight.
+   * Without {@code baseWriteMillis}, the result waits for a check that starts after it: the
+   * precondition from a stale read holds again if the store goes back during the commit.
    */
-  public void requireCheckAfterResult() {
-    checksAfterResult = true;
+  void setBaseWriteMillis(OptionalLong baseWriteMillis) {
+    this.baseWriteMillis = baseWriteMillis;
+    checksAfterResult = baseWriteMillis.isEmpty();
   }
 
   /** Lets the request inherit the priority of work that waits for it. */
@@ -132,13 +135,24 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     if (operation.isCommit && barrier != null) {
       barrier.prepareCommit(startMillis);
     }
-    // A root that was read from a store that has gone back must not be changed either.
-    long checkNumber =
-        barrier != null && ObjectNames.isRootName(operation.name) && operation.latency != null
-            ? barrier.requestCheck()
-            : 0;
+    long checkNumber = requestCheck(startMillis);
     operation.sender.accept(result -> handleResult(result, startMillis, checkNumber));
     scheduleHedge();
+  }
+
+  /**
+   * Returns 0 if the attempt needs no check. A root that has gone back must not be loaded either.
+   */
+  private long requestCheck(long nowMillis) {
+    if (barrier == null
+        || operation.latency == null
+        || checksAfterResult
+        || !ObjectNames.isRootName(operation.name)
+        || (baseWriteMillis.isPresent()
+            && barrier.isCheckedByCas(nowMillis - baseWriteMillis.getAsLong()))) {
+      return 0;
+    }
+    return barrier.requestCheck();
   }
 
   private void scheduleHedge() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -37,6 +38,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
   private final long maxSilenceMillis;
   private final Consumer<Consumer<Witness.Verdict>> checker;
   private final LongConsumer pinger;
+  private final BooleanSupplier createsOnIfMatch;
   private final CheckSequence checks;
   private final AtomicInteger sentCommitCount = new AtomicInteger();
   private final AtomicBoolean isWatchingSilence = new AtomicBoolean();
@@ -60,18 +62,26 @@ final class CommitBarrier implements StoreGuard.Barrier {
       long maxSilenceMillis,
       Consumer<Consumer<Witness.Verdict>> checker,
       Consumer<Consumer<Witness.Verdict>> readChecker,
-      LongConsumer pinger) {
+      LongConsumer pinger,
+      BooleanSupplier createsOnIfMatch) {
     this.checks = new CheckSequence(mainLoop, readChecker, this::startCheck);
     this.maxSilenceMillis = maxSilenceMillis;
     this.mainLoop = mainLoop;
     this.checker = checker;
     this.pinger = pinger;
+    this.createsOnIfMatch = createsOnIfMatch;
     this.silenceStartMillis = mainLoop.getMonotonicMillis();
   }
 
   @Override
   public boolean isOpen() {
     return checkedInterruptionCount == interruptionCount.get();
+  }
+
+  /** The witness's newest version can be as old, so a read of it would prove no more. */
+  @Override
+  public boolean isCheckedByCas(long baseAgeMillis) {
+    return baseAgeMillis <= CHECK_DELAY_MILLIS && !createsOnIfMatch.getAsBoolean();
   }
 
   @Override

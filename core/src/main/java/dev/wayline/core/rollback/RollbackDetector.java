@@ -68,7 +68,8 @@ public final class RollbackDetector implements StoreGuard {
               store.getMinRestartMillis(),
               checker::runCheck,
               checker::runReadCheck,
-              witness::pingEndpoint));
+              witness::pingEndpoint,
+              witness::createsOnIfMatch));
     }
     raiseAlarm = () -> storage.loop().execute(() -> stopServing(storage, onAlarm));
     barriers = List.copyOf(created);

@@ -40,7 +40,7 @@ final class Witness {
   private final boolean hasMd5Tags;
   private Version confirmed = new Version(0, new IfAbsent());
   private long maxSentSequence = PROBE_SEQUENCE;
-  private boolean createsOnIfMatch;
+  private volatile boolean createsOnIfMatch;
 
   /** In order of severity. */
   enum Verdict {
@@ -83,6 +83,11 @@ final class Witness {
           }
           return true;
         });
+  }
+
+  /** Every loop may call it. */
+  boolean createsOnIfMatch() {
+    return createsOnIfMatch;
   }
 
   long getMaxSentSequence() {
@@ -199,7 +204,9 @@ final class Witness {
     }
 
     private void confirmVersion(long sequence, String tag, Verdict verdict) {
-      createsOnIfMatch |= sequence == PROBE_SEQUENCE;
+      if (sequence == PROBE_SEQUENCE) {
+        createsOnIfMatch = true;
+      }
       confirmed = new Version(sequence, new IfMatch(tag));
       onVerdict.accept(verdict);
     }

@@ -78,6 +78,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private boolean isLoadingForDeadline;
 
   private long knownSequence;
+  private long commitStartMillis;
   private long minSequence;
   private int failureCount;
   private long uncommittedBytes;
@@ -400,6 +401,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
               switch (result) {
                 case Committed(String tag) -> {
                   knownSequence = commit.sequence();
+                  commitStartMillis = startMillis;
                   context.knownVersions().recordCommit(id, knownSequence);
                   long endMillis = loop.getMonotonicMillis();
                   stalls.recordCommit(startMillis, endMillis);
@@ -417,7 +419,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     // Shared roots are few, and a renewal that arrives during a write must wait for it.
     writer.start(
         precondition,
-        current.isConfirmed(),
+        current.isConfirmed() ? OptionalLong.of(commitStartMillis) : OptionalLong.empty(),
         id.isSingleKey() ? getPriority(commit.waiters().calls) : Priority.RENEWAL);
     current.getCompactor().onCommit(rootBytes);
   }

@@ -17,6 +17,7 @@ import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.RootVersion;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,13 +68,13 @@ final class RootWriter implements Cancellable {
     this.callback = callback;
   }
 
-  /** {@code isConfirmed} is false if {@code precondition} comes from a read. */
-  void start(Precondition precondition, boolean isConfirmed, Priority priority) {
+  /** {@code baseWriteMillis} is empty if {@code precondition} comes from a read. */
+  void start(Precondition precondition, OptionalLong baseWriteMillis, Priority priority) {
     write =
-        storage.store().putObject(name, commit.body(), precondition, priority, this::handleWrite);
-    if (!isConfirmed) {
-      write.requireCheckAfterResult();
-    }
+        storage
+            .store()
+            .putRoot(
+                name, commit.body(), precondition, baseWriteMillis, priority, this::handleWrite);
   }
 
   void raisePriority(Priority priority) {

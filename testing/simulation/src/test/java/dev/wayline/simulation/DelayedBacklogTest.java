@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
-import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -29,19 +28,12 @@ final class DelayedBacklogTest {
   void drainNeedsNoReadForEachMessage(Layout layout) {
     ScriptedCluster script = new ScriptedCluster(layout);
     Set<ByteString> bodies = enqueueMessages(script);
-    AtomicInteger readCount = new AtomicInteger();
-    // The reads of the witnesses follow the elapsed time, not the messages.
-    script.cluster.setStoreRequestFilter(
-        (_, request) -> {
-          if (request instanceof StoreRequest.Get get && !get.name().contains("/witness/")) {
-            readCount.incrementAndGet();
-          }
-          return true;
-        });
+    long previousReadCount = script.cluster.sumCounter(Counter.STORE_READS);
 
     drainMessages(script, bodies, 20, 100);
 
-    assertThat(readCount.get()).isLessThan(MESSAGE_COUNT / 10);
+    assertThat(script.cluster.sumCounter(Counter.STORE_READS) - previousReadCount)
+        .isLessThan(MESSAGE_COUNT / 10);
   }
 
   /** The queue grows meanwhile, so most messages move to other partitions before they are due. */

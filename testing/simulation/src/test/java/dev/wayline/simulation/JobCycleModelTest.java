@@ -64,7 +64,7 @@ final class JobCycleModelTest {
   @ParameterizedTest
   @CsvSource({
     "OBJECTS, '', 500",
-    "OBJECTS, --fan-out, 850",
+    "OBJECTS, --fan-out, 800",
     "PACKED, '', 400",
     "PACKED, --fan-out, 600"
   })

@@ -17,6 +17,7 @@ import dev.wayline.api.v1.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,19 +28,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnumSource(MatchingStabilityTest.Traffic.class)
 final class MatchingStabilityTest {
   private static final int PARTITION_COUNT = 8;
-
-  private final Simulation simulation =
-      new JobCycleModel(
-              ModelOptions.parseArguments(
-                  "--layout=packed", "--rate=0", "--rate-factor=0", "--slowdown=0"))
-          .simulation;
-  private final ModelClient client = new ModelClient(simulation);
-  private final List<Long> delays = new ArrayList<>();
+  private static final int SEED_COUNT = 5;
 
   private final Traffic traffic;
 
   enum Traffic {
-    BUSY_CONSUMERS(800, 10, 220, 18_000, 100),
+    BUSY_CONSUMERS(800, 10, 280, 18_000, 100),
     LARGE_BATCHES(7500, 1, 2200, 2000, 500);
 
     final int consumerCount;
@@ -66,77 +60,110 @@ final class MatchingStabilityTest {
     this.traffic = traffic;
   }
 
-  /** The partitions in the first half get {@code skew} times the messages of the others. */
+  /**
+   * The partitions in the first half get {@code skew} times the messages of the others. Near
+   * saturation, a seed's 99th percentile is 0.5 to 1.7 s; consumers that oscillate make it over 2
+   * s.
+   */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void deliveryDelayStaysShort(int skew) {
-    var configure = ConfigureQueueRequest.newBuilder().setQueue(QUEUE);
-    configure.getSettingsBuilder().setPartitions(PARTITION_COUNT);
-    simulation.clients.createCall(configure).awaitSuccess();
-    for (int count = 0; count < traffic.consumerCount; count++) {
-      client.scheduler.scheduleMillis(count / 5, () -> dequeueMessages(0));
-    }
-    client.scheduler.scheduleMillis(1000, () -> enqueueMessages(skew));
-    client.scheduler.runForMillis(8_000);
-    delays.clear();
+    List<Double> delays =
+        IntStream.rangeClosed(1, SEED_COUNT)
+            .mapToObj(seed -> new Run(seed).measureDelayMillis(skew))
+            .toList();
 
-    client.scheduler.runForMillis(8_000);
-
-    // Only about 32 large batches arrive, so their count varies more.
-    int minSecondCount = traffic == Traffic.LARGE_BATCHES ? 5 : 7;
-    assertThat(delays).hasSizeGreaterThan(minSecondCount * traffic.messagesPerSecond);
-    assertThat(Quantiles.percentiles().index(99).compute(delays)).isLessThan(1000);
+    assertThat(Collections.min(delays)).isLessThan(1000);
+    assertThat(Quantiles.median().compute(delays)).isLessThan(1500);
   }
 
-  private void enqueueMessages(int skew) {
-    RandomSource random = client.random;
-    client.scheduler.schedule(
-        (long) (1e6 * traffic.enqueueSize / traffic.messagesPerSecond * random.nextExponential()),
-        () -> enqueueMessages(skew));
-    int halfCount = PARTITION_COUNT / 2;
-    NewMessage message =
-        NewMessage.newBuilder()
-            .setBody(ByteString.copyFrom(Longs.toByteArray(client.scheduler.getMillis())))
-            .build();
-    var enqueue =
-        EnqueueRequest.newBuilder()
-            .setQueue(QUEUE)
-            .setRequestId(client.generateId())
-            .setPartition(
-                random.nextInt(halfCount) + (random.nextInt(skew + 1) == 0 ? halfCount : 0))
-            .addAllMessages(Collections.nCopies(traffic.enqueueSize, message));
-    client.sendCall(
-        isFirst -> Request.newBuilder().setEnqueue(enqueue.setFirstAttempt(isFirst)), _ -> {});
-  }
+  private final class Run {
+    private final Simulation simulation;
+    private final ModelClient client;
+    private final List<Long> delays = new ArrayList<>();
 
-  private void dequeueMessages(int partition) {
-    var dequeue =
-        newDequeue(QUEUE)
-            .setMaxMessages(traffic.maxMessages)
-            .setPartition(partition)
-            .setRequestId(client.generateId());
-    client.sendCall(
-        isFirst -> Request.newBuilder().setDequeue(dequeue.setFirstAttempt(isFirst)),
-        response -> handleMessages(partition, response.getDequeue()));
-  }
+    Run(int seed) {
+      simulation =
+          new JobCycleModel(
+                  ModelOptions.parseArguments(
+                      "--layout=packed",
+                      "--rate=0",
+                      "--rate-factor=0",
+                      "--slowdown=0",
+                      "--seed=" + seed))
+              .simulation;
+      client = new ModelClient(simulation);
+    }
 
-  private void handleMessages(int partition, DequeueResponse response) {
-    if (response.getMessagesCount() == 0) {
-      dequeueMessages(response.hasHintPartition() ? response.getHintPartition() : partition);
-      return;
+    double measureDelayMillis(int skew) {
+      var configure = ConfigureQueueRequest.newBuilder().setQueue(QUEUE);
+      configure.getSettingsBuilder().setPartitions(PARTITION_COUNT);
+      simulation.clients.createCall(configure).awaitSuccess();
+      for (int count = 0; count < traffic.consumerCount; count++) {
+        client.scheduler.scheduleMillis(count / 5, () -> dequeueMessages(0));
+      }
+      client.scheduler.scheduleMillis(1000, () -> enqueueMessages(skew));
+      client.scheduler.runForMillis(8_000);
+      delays.clear();
+
+      client.scheduler.runForMillis(8_000);
+
+      // Only about 32 large batches arrive, so their count varies more.
+      int minSecondCount = traffic == Traffic.LARGE_BATCHES ? 5 : 7;
+      assertThat(delays).hasSizeGreaterThan(minSecondCount * traffic.messagesPerSecond);
+      return Quantiles.percentiles().index(99).compute(delays);
     }
-    var ack = AckRequest.newBuilder().setQueue(QUEUE);
-    ack.getNextBuilder().setMaxMessages(traffic.maxMessages);
-    for (Delivery delivery : response.getMessagesList()) {
-      delays.add(client.scheduler.getMillis() - ModelClient.readCreationMillis(delivery));
-      ack.addReceipts(delivery.getReceipt());
+
+    private void enqueueMessages(int skew) {
+      RandomSource random = client.random;
+      client.scheduler.schedule(
+          (long) (1e6 * traffic.enqueueSize / traffic.messagesPerSecond * random.nextExponential()),
+          () -> enqueueMessages(skew));
+      int halfCount = PARTITION_COUNT / 2;
+      NewMessage message =
+          NewMessage.newBuilder()
+              .setBody(ByteString.copyFrom(Longs.toByteArray(client.scheduler.getMillis())))
+              .build();
+      var enqueue =
+          EnqueueRequest.newBuilder()
+              .setQueue(QUEUE)
+              .setRequestId(client.generateId())
+              .setPartition(
+                  random.nextInt(halfCount) + (random.nextInt(skew + 1) == 0 ? halfCount : 0))
+              .addAllMessages(Collections.nCopies(traffic.enqueueSize, message));
+      client.sendCall(
+          isFirst -> Request.newBuilder().setEnqueue(enqueue.setFirstAttempt(isFirst)), _ -> {});
     }
-    ack.setRequestId(client.generateId());
-    client.scheduler.scheduleMillis(
-        client.random.nextInt(traffic.workMillis / 2, 3 * traffic.workMillis / 2),
-        () ->
-            client.sendCall(
-                isFirst -> Request.newBuilder().setAck(ack.setFirstAttempt(isFirst)),
-                result -> handleMessages(partition, result.getAck().getNext())));
+
+    private void dequeueMessages(int partition) {
+      var dequeue =
+          newDequeue(QUEUE)
+              .setMaxMessages(traffic.maxMessages)
+              .setPartition(partition)
+              .setRequestId(client.generateId());
+      client.sendCall(
+          isFirst -> Request.newBuilder().setDequeue(dequeue.setFirstAttempt(isFirst)),
+          response -> handleMessages(partition, response.getDequeue()));
+    }
+
+    private void handleMessages(int partition, DequeueResponse response) {
+      if (response.getMessagesCount() == 0) {
+        dequeueMessages(response.hasHintPartition() ? response.getHintPartition() : partition);
+        return;
+      }
+      var ack = AckRequest.newBuilder().setQueue(QUEUE);
+      ack.getNextBuilder().setMaxMessages(traffic.maxMessages);
+      for (Delivery delivery : response.getMessagesList()) {
+        delays.add(client.scheduler.getMillis() - ModelClient.readCreationMillis(delivery));
+        ack.addReceipts(delivery.getReceipt());
+      }
+      ack.setRequestId(client.generateId());
+      client.scheduler.scheduleMillis(
+          client.random.nextInt(traffic.workMillis / 2, 3 * traffic.workMillis / 2),
+          () ->
+              client.sendCall(
+                  isFirst -> Request.newBuilder().setAck(ack.setFirstAttempt(isFirst)),
+                  result -> handleMessages(partition, result.getAck().getNext())));
+    }
   }
 }

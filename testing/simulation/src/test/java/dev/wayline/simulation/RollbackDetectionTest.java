@@ -70,6 +70,21 @@ final class RollbackDetectionTest {
         Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(1)));
   }
 
+  /** On any other store, the CAS of a root that was just written is itself the check. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rootThatWasJustWrittenAcceptsNoCallOnAnEmptiedStore(boolean createsOnIfMatch) {
+    cluster.setCreatesOnIfMatch(createsOnIfMatch);
+    restartServer();
+    runLoad(3_000);
+    Request.Builder renew =
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(1));
+    assertThat(awaitResponse(renew).hasRenew()).isTrue();
+    rollBack(BEFORE_FORMAT_MICROS);
+
+    assertRefusedWithAlarm(renew);
+  }
+
   /** At some phases a periodic check happens to follow the commit. */
   @ParameterizedTest
   @ValueSource(ints = {3_000, 3_500, 4_000, 4_500})

@@ -12,7 +12,6 @@ import dev.wayline.client.ExchangeClient;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.Profile;
-import dev.wayline.simulator.model.StoreCounters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,9 +28,6 @@ final class OutageScenarioTest {
   /** Two writes for each of 100 cycles, and at most 15 hand-offs of the hot key. */
   private static final double REQUIRED_WRITES_PER_SECOND = 2 * 100 + 15;
 
-  /** Each of the three servers reads its witness about 35 times a second. */
-  private static final double WITNESS_READS_PER_SECOND = 3 * 35;
-
   private final Grants hotGrants = new Grants();
   private final Grants otherGrants = new Grants();
   private final List<Counts> timeline = new ArrayList<>();
@@ -43,20 +39,13 @@ final class OutageScenarioTest {
   }
 
   private record Counts(
-      long nanos,
-      long storeRequests,
-      long storeReads,
-      long hotCycles,
-      long otherCycles,
-      long otherLatencyNanos) {
+      long nanos, long storeRequests, long hotCycles, long otherCycles, long otherLatencyNanos) {
     double getMeanOtherLatencyNanos() {
       return (double) otherLatencyNanos / otherCycles;
     }
 
-    /** Omits the reads, up to the number that the checks for a rollback need at any load. */
     double getStoreRequestsPerSecond() {
-      return storeRequests * 1e9 / nanos
-          - Math.min(storeReads * 1e9 / nanos, WITNESS_READS_PER_SECOND);
+      return storeRequests * 1e9 / nanos;
     }
   }
 
@@ -147,12 +136,10 @@ final class OutageScenarioTest {
   private Counts recordTimeline(Scenario scenario, int sampleCount) throws InterruptedException {
     for (int index = 0; index < sampleCount; index++) {
       Thread.sleep(1_000);
-      StoreCounters counters = scenario.store.getCounters();
       timeline.add(
           new Counts(
               System.nanoTime(),
-              counters.getRequestCount(),
-              counters.reads(),
+              scenario.store.getCounters().getRequestCount(),
               hotGrants.count.get(),
               otherGrants.count.get(),
               otherGrants.latencyNanos.get()));
@@ -166,7 +153,6 @@ final class OutageScenarioTest {
     return new Counts(
         end.nanos() - start.nanos(),
         end.storeRequests() - start.storeRequests(),
-        end.storeReads() - start.storeReads(),
         end.hotCycles() - start.hotCycles(),
         end.otherCycles() - start.otherCycles(),
         end.otherLatencyNanos() - start.otherLatencyNanos());
