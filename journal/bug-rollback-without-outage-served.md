@@ -16,12 +16,18 @@ The earlier design held that a read proves nothing. That is true of an old versi
 and deletion now waits for a check that started after it (`CheckSequence`). If that read is stale, slow or fails, the witness's CAS decides. A root's first commit after its
 load waits for a check that starts after its *answer*, because the store can go back, while it is in flight, to the version that a stale read returned. After an interruption the check is still a write.
 
+## A recent CAS is a check
+
+At first every commit waited for a read. Three busy servers then sent about 90 more requests a second, which broke the budget of `OutageScenarioTest`. But a successful CAS on a version that the server wrote
+within 2 s shows that the store has not gone back further, and the witness can be as old. Such a commit now needs no read, unless `If-Match` creates missing objects.
+
 ## Cost
 
-Requests share the reads: one for each 25 ms, or back to back on a faster store, for each server and endpoint. A commit on a cached root waits for the slower of its write and that read.
-A cold root takes one more read latency. In the simulated fan-out on `objects`, the median cycle rose from under 700 ms to about 780 ms. Where reads always lag, each check is a write.
-Three busy servers sent about 90 reads a second in `OutageScenarioTest`, whose budget now omits up to 105 reads. `DelayedBacklogTest` and `ManyReadersTest` no longer count these reads either.
-`MatchingStabilityTest` runs near saturation, and its 99th percentile rose from a mean of 1.1 s to 1.4 s over five seeds; its consumers now work for 220 ms, not 280, under the same bound.
+Requests share the reads: at most one for each 25 ms, or back to back on a faster store, for each server and endpoint. A commit on a root that was idle for 2 s waits for the slower of its write and that read.
+A cold root takes one more read latency. In the simulated fan-out on `objects`, the median cycle rose from under 700 ms to 748 ms, so the bound of `JobCycleModelTest` is now 800 ms. Where reads always lag, each check is a write.
+`ManyReadersTest` bounds the bytes that are read, since a count of reads now follows the time.
+
+`MatchingStabilityTest` had passed by its seed: without this change 15 of 32 runs exceeded its bound, and with it 11. It now runs five seeds.
 
 The slower cold calls made `LastServerShutdownTest` fail in 13 of 24 runs, against 3 before. Its leases had survived only by their grace period: a server that had left kept recording
 its clock, so the next one counted that outage against them. It now stops, and none of the 24 fails.
@@ -29,6 +35,7 @@ its clock, so the next one counted that outage against them. It now stops, and n
 ## What remains
 
 A store that fails over with no interruption, and still answers the witness's read with the lost version, passes until the next write check, 2 s later. A cached root that another server has
-changed can also go back during one commit. Only the rejected write after each commit would cover those.
+changed can also go back during one commit. Only the rejected write after each commit would cover those. If an empty MinIO replaces another kind of store with no interruption, busy roots are
+written to it, with their correct tokens, until the next poll.
 
 `RollbackDetectionTest` has the emptied store, the root that lost nothing, and the stale read. The first two failed before; the third fails without the check after the answer.
