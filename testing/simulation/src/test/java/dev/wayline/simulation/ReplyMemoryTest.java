@@ -31,6 +31,8 @@ final class ReplyMemoryTest {
     script.cluster.killAllServers();
     script.cluster.startAllServers();
     script.scheduler.runForMillis(20_000);
+    // Other servers would first look up the queue, and send their replays after these have ended.
+    script.cluster.restrictClientsTo("s0:1");
     assertThat(script.getStatistics().getInFlightCount()).isEqualTo(MESSAGE_COUNT);
 
     List<FailureCode> codes = new ArrayList<>();
