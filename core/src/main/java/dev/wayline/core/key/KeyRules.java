@@ -96,6 +96,11 @@ public final class KeyRules {
         : Long.compareUnsigned(key.getVersion(), afterVersion) > 0;
   }
 
+  /** Returns whether {@code version} is from before a recovery, and the key has not reached it. */
+  static boolean isLostVersion(KeyState key, long version, long floor) {
+    return key.getVersion() < version && version <= floor;
+  }
+
   /** Throws unless each new lease has a higher token, and each new value a higher version. */
   static void checkSuccessor(KeyState previous, KeyState next) {
     boolean isNewLease = next.hasLease() && !previous.hasLease();

@@ -38,6 +38,9 @@ final class StateReader {
       readVersion(key, call, read.getVersion());
     } else if (!read.hasAfterVersion() || isModified(key, call)) {
       KeyReplies.confirmRead(root, key, call);
+    } else if (KeyRules.isLostVersion(
+        key.getState(), read.getAfterVersion(), root.getNumberFloor())) {
+      confirmLostVersion(key, call, read.getAfterVersion());
     } else if (call.getRemainingWaitMillis() > 0) {
       awaitChange(key.getRowKey(), call);
     } else {
@@ -87,6 +90,19 @@ final class StateReader {
       }
     }
     confirmFailure(call, FailureCode.NOT_FOUND, "has no stored version", version);
+  }
+
+  /** The reader's state is not the key's, but clients reject a state that is not newer. */
+  private void confirmLostVersion(KeyRow key, Call call, long version) {
+    if (key.getState().hasValue()) {
+      confirmFailure(
+          call,
+          FailureCode.VERSION_MISMATCH,
+          "must be read again without after_version, because a restore or recovery has lost version",
+          version);
+    } else {
+      KeyReplies.confirmRead(root, key, call);
+    }
   }
 
   private void awaitPolicies(RowKey rowKey, Call call, BiConsumer<KeyRow, Call> retry) {
