@@ -11,6 +11,9 @@ import software.amazon.awssdk.regions.Region;
  * @param bucketPath {@code /bucket} in path style, and empty in virtual-host style
  */
 record Endpoint(boolean usesTls, String host, int port, String hostHeader, String bucketPath) {
+  /** As an encoded key, this addresses the server, and not an object. */
+  static final String MINIO_HEALTH_PATH = "/minio/health/cluster";
+
   static List<Endpoint> listEndpoints(StoreConfig config) {
     String bucketPath = "/" + config.bucket();
     if (!config.endpoints().isEmpty()) {
@@ -36,6 +39,9 @@ record Endpoint(boolean usesTls, String host, int port, String hostHeader, Strin
 
   /** Returns the path of an object, or of the bucket when {@code encodedKey} is empty. */
   String getPath(String encodedKey) {
+    if (encodedKey.equals(MINIO_HEALTH_PATH)) {
+      return encodedKey;
+    }
     return encodedKey.isEmpty() && !bucketPath.isEmpty()
         ? bucketPath
         : bucketPath + "/" + encodedKey;

@@ -9,6 +9,7 @@ import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -42,6 +43,13 @@ public final class FutureStore {
 
   public CompletableFuture<ListResult> list(String prefix, @Nullable String pageToken) {
     return callOnLoop(callback -> store.list(prefix, pageToken, callback));
+  }
+
+  /** As {@link S3ObjectStore#fetchMinioWriteQuorum}. */
+  CompletableFuture<OptionalInt> fetchMinioWriteQuorum(String name) {
+    return store instanceof S3ObjectStore s3Store
+        ? callOnLoop(callback -> s3Store.fetchMinioWriteQuorum(name, callback))
+        : CompletableFuture.completedFuture(OptionalInt.of(0));
   }
 
   private <T> CompletableFuture<T> callOnLoop(Consumer<Consumer<T>> call) {

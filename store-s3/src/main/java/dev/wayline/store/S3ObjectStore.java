@@ -36,6 +36,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +120,10 @@ final class S3ObjectStore implements ObjectStore {
     List<Header> headers = new ArrayList<>(encryptionHeaders);
     headers.add(
         createBase64Header("x-amz-checksum-crc32c", Ints.toByteArray(Digests.computeCrc32c(body))));
+    if (hasCustomEndpoint) {
+      // SeaweedFS verifies only this checksum, which is ten times slower.
+      headers.add(createMd5Header(body));
+    }
     switch (precondition) {
       case Unconditional _ -> {}
       case IfAbsent _ -> headers.add(new Header("if-none-match", "*"));
@@ -141,6 +146,42 @@ final class S3ObjectStore implements ObjectStore {
         new S3Request("PUT", encodeKey(name), "", encryptionHeaders, ByteString.EMPTY, 0),
         response -> callback.accept(response.headers()),
         _ -> callback.accept(EmptyHttpHeaders.INSTANCE));
+  }
+
+  /**
+   * Reports how many drives a write needs if MinIO serves the unused {@code name}, otherwise 0. The
+   * result is empty after a failure.
+   */
+  void fetchMinioWriteQuorum(String name, Consumer<OptionalInt> callback) {
+    if (!hasCustomEndpoint) {
+      callback.accept(OptionalInt.of(0));
+      return;
+    }
+    Consumer<Failed> onFailure = _ -> callback.accept(OptionalInt.empty());
+    List<Header> headers = new ArrayList<>(encryptionHeaders);
+    headers.add(new Header("if-match", '"' + "0".repeat(32) + '"'));
+    sendRequest(
+        name,
+        new S3Request("PUT", encodeKey(name), "", headers, ByteString.EMPTY, 0),
+        write -> {
+          // A proxy can replace the header, but not hide that MinIO's If-Match creates the object.
+          if (write.status() == 200 || "MinIO".equals(write.headers().get("server"))) {
+            sendRequest(
+                name,
+                new S3Request(
+                    "GET", Endpoint.MINIO_HEALTH_PATH, "", List.of(), ByteString.EMPTY, 0),
+                health -> callback.accept(decodeWriteQuorum(health)),
+                onFailure);
+          } else {
+            callback.accept(decodeWriteQuorum(write));
+          }
+        },
+        onFailure);
+  }
+
+  private static OptionalInt decodeWriteQuorum(S3Response response) {
+    int quorum = response.headers().getInt("x-minio-write-quorum", 0);
+    return quorum == 0 && response.status() >= 500 ? OptionalInt.empty() : OptionalInt.of(quorum);
   }
 
   private static PutResult decodePutResponse(S3Response response, Precondition precondition) {
@@ -192,8 +233,7 @@ final class S3ObjectStore implements ObjectStore {
   private void deleteAtEndpoint(List<String> names, Consumer<DeleteResult> callback) {
     ByteString body = S3Xml.encodeDeleteRequest(storePrefix, names);
     // DeleteObjects requires a checksum, and older stores accept only this one.
-    Header checksum =
-        createBase64Header("content-md5", HexFormat.of().parseHex(Digests.computeMd5Hex(body)));
+    Header checksum = createMd5Header(body);
     sendRequest(
         names.getFirst(),
         new S3Request("POST", "", "delete=", List.of(checksum), body, names.size()),
@@ -259,6 +299,10 @@ final class S3ObjectStore implements ObjectStore {
 
   private static boolean isValidTag(String tag) {
     return !tag.isEmpty() && TAG_CHARACTERS.matchesAllOf(tag);
+  }
+
+  private static Header createMd5Header(ByteString body) {
+    return createBase64Header("content-md5", HexFormat.of().parseHex(Digests.computeMd5Hex(body)));
   }
 
   private static Header createBase64Header(String name, byte[] value) {

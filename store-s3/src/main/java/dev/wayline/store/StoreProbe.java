@@ -9,6 +9,7 @@ import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -32,6 +33,7 @@ public final class StoreProbe {
   /** For each endpoint, since the passes of one prove nothing about another. */
   private static final int WORKER_COUNT = 16;
 
+  private static final int MAX_DRIVE_CHECK_COUNT = 20;
   private static final long HEDGE_DELAY_MILLIS = 500;
   private static final long MIN_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 1000;
@@ -101,7 +103,16 @@ public final class StoreProbe {
 
   private void probeEndpoint(int endpointIndex, Executor workers) {
     CompletableFuture<ProbeResult> endpointResult = new CompletableFuture<>();
-    var _ = endpointResult.thenAccept(outcome -> recordResult(endpointIndex, outcome));
+    workers.execute(
+        () -> {
+          // Null if it was cancelled.
+          ProbeResult outcome = endpointResult.exceptionally(_ -> null).join();
+          if (outcome != null) {
+            recordResult(
+                endpointIndex,
+                outcome instanceof Safe safe ? checkDrives(endpointIndex, safe) : outcome);
+          }
+        });
     // Another endpoint's failure also ends this one's trials.
     var _ = result.whenComplete((_, _) -> endpointResult.cancel(false));
     ProbeEvidence evidence = new ProbeEvidence(endpointResult);
@@ -109,6 +120,22 @@ public final class StoreProbe {
       int shardIndex = objects.selectShard(endpointIndex, index);
       workers.execute(() -> repeatTrials(shardIndex, evidence));
     }
+  }
+
+  /** No trial shows this defect, which needs an object whose drives disagree. */
+  private ProbeResult checkDrives(int endpointIndex, Safe trialResult) {
+    for (int attemptCount = 0; attemptCount < MAX_DRIVE_CHECK_COUNT; attemptCount++) {
+      String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
+      OptionalInt quorum = store.fetchMinioWriteQuorum(name).join();
+      if (quorum.isPresent()) {
+        return quorum.getAsInt() <= 1
+            ? trialResult
+            : new Unsafe(
+                "the store is MinIO with several drives, which accepts a write with a false"
+                    + " condition when a crash has left an object without a read quorum");
+      }
+    }
+    return new Unreachable("the check for MinIO with several drives got no answer");
   }
 
   private synchronized void recordResult(int endpointIndex, ProbeResult endpointResult) {

@@ -51,6 +51,15 @@ final class DoctorTest {
     }
   }
 
+  @Test
+  void rejectsMinioWithSeveralDrives(@TempDir Path directory) throws Exception {
+    try (StoreProcess process =
+        StoreProcess.start(StoreProcess.Kind.MINIO_FOUR_DRIVES, directory)) {
+      assertThat(runDoctor("s3://wayline", process.getEndpointUrl(), 1))
+          .startsWith("s3://wayline/ is unsafe: the store is MinIO with several drives");
+    }
+  }
+
   private static String runDoctor(Faults faults, int expectedExitCode) {
     cluster.getStore().setFaults(faults);
     StoreAccess store = cluster.getStoreAccess();

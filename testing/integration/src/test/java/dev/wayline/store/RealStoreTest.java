@@ -1,6 +1,7 @@
 package dev.wayline.store;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -25,6 +26,10 @@ import dev.wayline.core.port.ObjectStore.Written;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -118,6 +123,30 @@ final class RealStoreTest {
   }
 
   @Test
+  void uploadThatIsDamagedInTransitIsNotStored() throws Exception {
+    String tag = writeObject("a/key", copyFromUtf8("1"), new IfAbsent());
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket listener = new ServerSocket(0, 1, loopback);
+        TestClient proxied =
+            new TestClient(storeUrl, "http://127.0.0.1:" + listener.getLocalPort())) {
+      var write = proxied.store.put("a/key", copyFromUtf8("\1"), new IfMatch(tag));
+      try (Socket downstream = listener.accept();
+          Socket upstream = new Socket(loopback, URI.create(process.getEndpointUrl()).getPort())) {
+        // Only the body has the byte 1.
+        for (int value; (value = downstream.getInputStream().read()) > 1; ) {
+          upstream.getOutputStream().write(value);
+        }
+        upstream.getOutputStream().write(2);
+        assertThat(new String(upstream.getInputStream().readNBytes(12), US_ASCII))
+            .isEqualTo("HTTP/1.1 400");
+      }
+      assertThat(write.join()).isInstanceOf(Failed.class);
+    }
+
+    assertThat(store.get("a/key", null).join()).isEqualTo(new Found(copyFromUtf8("1"), tag));
+  }
+
+  @Test
   void readsRanges() {
     ByteString body = TestClient.createRope(1000);
     String tag = writeObject("c/blob", body, new IfAbsent());
@@ -127,7 +156,7 @@ final class RealStoreTest {
         .isEqualTo(new Found(body.substring(7, 8), tag));
     assertThat(store.get("c/blob", new Range(900, 500)).join())
         .isEqualTo(new Found(body.substring(900), tag));
-    assertThat(store.get("c/blob", new Range(2000, 1)).join()).isInstanceOf(Failed.class);
+    assertThat(store.get("c/blob", new Range(2000, 1)).join()).isEqualTo(Found.EMPTY_RANGE);
     assertThat(store.get("c/missing", new Range(0, 1)).join()).isEqualTo(new NotFound());
   }
 

@@ -24,7 +24,8 @@ public final class StoreProcess implements AutoCloseable {
   public enum Kind {
     SEAWEEDFS_4_18("seaweedfs-4.18/bin/weed"),
     SEAWEEDFS_4_09("seaweedfs-4.09/bin/weed"),
-    MINIO("minio/bin/minio");
+    MINIO("minio/bin/minio"),
+    MINIO_FOUR_DRIVES("minio/bin/minio");
 
     private final String executable;
 
@@ -67,9 +68,11 @@ public final class StoreProcess implements AutoCloseable {
     List<Integer> ports =
         Stream.generate(Ports::reservePort).limit(SEAWEEDFS_PORT_FLAGS.size()).toList();
     ProcessBuilder builder =
-        kind == Kind.MINIO
-            ? configureMinio(executable, ports.getFirst())
-            : configureSeaweedFs(executable, directory, ports);
+        switch (kind) {
+          case MINIO -> configureMinio(executable, ports.getFirst(), "data");
+          case MINIO_FOUR_DRIVES -> configureMinio(executable, ports.getFirst(), "data/{1...4}");
+          case SEAWEEDFS_4_18, SEAWEEDFS_4_09 -> configureSeaweedFs(executable, directory, ports);
+        };
     Path log = directory.resolve("store.log");
     builder.directory(directory.toFile()).redirectErrorStream(true).redirectOutput(log.toFile());
     StoreProcess store = new StoreProcess(builder, ports.getFirst());
@@ -102,7 +105,7 @@ public final class StoreProcess implements AutoCloseable {
     return "http://127.0.0.1:" + port;
   }
 
-  private static ProcessBuilder configureMinio(Path executable, int port) {
+  private static ProcessBuilder configureMinio(Path executable, int port, String drives) {
     ProcessBuilder builder =
         new ProcessBuilder(
             executable.toString(),
@@ -110,13 +113,15 @@ public final class StoreProcess implements AutoCloseable {
             "--quiet",
             "--certs-dir=certs",
             "--address=127.0.0.1:" + port,
-            "data");
+            drives);
     builder
         .environment()
         .putAll(
             Map.of(
                 "MINIO_ROOT_USER", CREDENTIALS.accessKeyId(),
                 "MINIO_ROOT_PASSWORD", CREDENTIALS.secretAccessKey(),
+                // Lets several drives be directories of the root file system.
+                "MINIO_CI_CD", "on",
                 "MINIO_UPDATE", "off",
                 "MINIO_BROWSER", "off",
                 "MINIO_CALLHOME_ENABLE", "off"));
