@@ -8,8 +8,10 @@ repeated tokens. If it wrote the later version itself, then on every sixth such 
 an outage, once a call uses the root. It costs a rejected write for six stale reads in a row. `RollbackDetectionTest.rootThatAloneWentBackRaisesTheAlarmOfItsOwner` shows it.
 My first version also trusted versions that were only read, and raised a false alarm in 22 of 200 recovery seeds, where stale reads returned what the recovered bucket had lost.
 
-**No fix while no server ran.** The bucket is the only durable storage. After such a rollback it is byte for byte a state that it once had, and in that state a new server must serve.
+**No fix once no process remembers the lost write.** The bucket is the only durable storage. After a rollback of all objects it is byte for byte a state that it once had. A server that starts on it cannot tell that from
+a crash at that moment, after which it must serve. This covers a rollback while no server ran, and one whose servers all stop before they reach the store again. Clients know higher tokens, but a new client knows none.
+`RollbackDetectionTest.rollbackWhileNoServerRanRepeatsNoToken` is marked as expected to fail.
 
-**Open for a single root, or the last 2 s, that no running server remembers.** Detection needs a second object that is written between each commit and its reply. For the last 2 s that is the witness. I built that, and
-[fourteen tests failed](bug-rollback-without-outage-served.md). For a single root, the second object must hold every root's version. I did not build that, and a rollback of both objects would pass again.
-`RollbackDetectionTest.rootThatAloneWentBackBeforeARestartIsNotGrantedAgain` is marked as expected to fail.
+**Open for a single root, or the last 2 s, that its writer does not use again.** Detection needs a second object that is written between each commit and its reply. For the last 2 s that is the witness. I built that, and
+[fourteen tests failed](bug-rollback-without-outage-served.md). For a single root, the second object must hold every root's version, so all commits of the cluster would share one key, which takes about 15 writes a second.
+A rollback of both objects would pass again, so no number of objects covers every case. `rootThatAloneWentBackBeforeARestartIsNotGrantedAgain` and `rollbackOfTheLastCommitBeforeARestartRepeatsNoToken` are marked as expected to fail.

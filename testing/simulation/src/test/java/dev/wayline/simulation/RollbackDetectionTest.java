@@ -176,10 +176,58 @@ final class RollbackDetectionTest {
   @Test
   void rootThatAloneWentBackBeforeARestartIsNotGrantedAgain() {
     rollBackRootAfterSecondGrant();
-    restartServer();
-    Response response = awaitResponse(createAcquire());
 
-    KnownIssue.expectFailure(() -> assertThat(response.hasAcquire()).isFalse());
+    expectRepeatedTokenAfterRestart();
+  }
+
+  @Test
+  void rollbackWhileNoServerRanRepeatsNoToken() {
+    releaseKey();
+    long backupMicros = scheduler.getMicros();
+    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isEqualTo(2);
+    runLoad(5_000);
+    cluster.killAllServers();
+    scheduler.runForMillis(5_000);
+    rollBack(backupMicros);
+
+    expectRepeatedTokenAfterRestart();
+  }
+
+  @Test
+  void rollbackOfTheLastCommitBeforeARestartRepeatsNoToken() {
+    releaseKey();
+    scheduler.runForMillis(5_000);
+    // Its check precedes the backup, and the next commit follows too soon to have its own.
+    awaitResponse(Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(KEY)));
+    long backupMicros = scheduler.getMicros();
+    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isEqualTo(2);
+    rollBack(backupMicros);
+    scheduler.runForMillis(5_000);
+
+    expectRepeatedTokenAfterRestart();
+  }
+
+  /** As on SeaweedFS, the acknowledged writes of the last seconds were only in the page cache. */
+  @Test
+  void messageSurvivesAPowerLossOfAStoreThatDoesNotSync() {
+    long syncMicros = scheduler.getMicros();
+    Request.Builder request = Request.newBuilder();
+    request.getEnqueueBuilder().setQueue(ScriptedCluster.QUEUE).addMessagesBuilder();
+    assertThat(awaitResponse(request).hasEnqueue()).isTrue();
+    cluster.killAllServers();
+    store.dropPendingWrites();
+    rollBack(syncMicros);
+    restartServer();
+    Response response =
+        awaitResponse(request.setDequeue(ScriptedCluster.newDequeue(ScriptedCluster.QUEUE)));
+
+    KnownIssue.expectFailure(() -> assertThat(response.getDequeue().getMessagesCount()).isOne());
+  }
+
+  private void expectRepeatedTokenAfterRestart() {
+    restartServer();
+    long token = awaitResponse(createAcquire()).getAcquire().getToken();
+    KnownIssue.expectFailure(() -> assertThat(token).isNotEqualTo(2));
   }
 
   private void releaseKey() {
