@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.node.BucketRecovery;
 import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -21,6 +22,7 @@ import dev.wayline.core.proto.RootVersion;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.ObjectSummary;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +51,25 @@ final class UpgradeTest {
     assertThat(scheduler.runUntil(this::isAnyServerReady, 10_000)).isTrue();
     assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT)))
         .isEqualTo(legacyFormat.toBuilder().setStorageVersion(2).build());
+  }
+
+  @Test
+  void recoveryLeavesTheUpgradeToAServer() throws Exception {
+    storeLegacyBucket();
+    // Marks the alarm as expected.
+    RollbackRun.restoreBucket(scheduler, cluster, scheduler.getMicros());
+
+    assertThat(recoverBucket()).contains("0.1.0");
+    cluster.startAllServers();
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 30_000)).isFalse();
+    assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT))).isEqualTo(legacyFormat);
+    isLegacyServerRunning = false;
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 30_000)).isFalse();
+
+    assertThat(recoverBucket()).isEqualTo("generation 1");
+    cluster.killAllServers();
+    cluster.startAllServers();
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 30_000)).isTrue();
   }
 
   /** A paused legacy server could otherwise apply a retry in another partition of its queue. */
@@ -84,6 +105,21 @@ final class UpgradeTest {
     assertThat(members.getMembersList()).hasSize(3);
     assertThat(members.getLegacyAddressesList()).containsExactly(LEGACY_ADDRESS);
     assertThat(envelope.formatVersion()).isEqualTo(1);
+  }
+
+  /** Returns the new generation, or the reason for the refusal. */
+  private String recoverBucket() {
+    LoopResources operator = cluster.createOperatorResources();
+    List<String> results = new ArrayList<>();
+    BucketRecovery recovery = new BucketRecovery(operator.loop(), operator.store(), results::add);
+    operator
+        .loop()
+        .execute(
+            () ->
+                recovery.recoverBucket(
+                    1, 0, format -> results.add("generation " + format.getGeneration())));
+    scheduler.runUntil(() -> !results.isEmpty(), 60_000);
+    return results.getFirst();
   }
 
   private void storeLegacyBucket() {
