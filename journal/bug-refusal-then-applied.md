@@ -8,6 +8,7 @@ A `next` that fails without a record, for example because its partition is unrea
 The history checker treats every refusal as final again, and the audit replays refusals and empty replies again.
 
 A refusal already waited for a commit, so it takes no further write. It adds a record of about 22 bytes for 370 s, within the memory budget that admits acquisitions.
+3,000 clients that poll one held key could fill that budget, so a root now spaces such refusals 1 ms apart after a burst of 1,000, with a delay of at most 2 s. That is about 1,500 a second, or 12 MB of records (calculated).
 [Empty dequeues](bug-unconfirmed-empty-dequeue.md) do cost a write. So does an empty `next` whose completion is in another root.
 
 Two answers are still not recorded, because they exist to spare a root that cannot take the call. `OVERLOADED` and `UNAVAILABLE` describe one attempt only. And a server that has over a thousand polls open on

@@ -1,5 +1,7 @@
 package dev.wayline.core.key;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
@@ -29,6 +31,7 @@ public final class KeyMachine {
   private final KeyWriter writer;
   private final TaskLeaseListener taskLeases;
   private final Map<RowKey, WaiterQueue> waiterQueues = new HashMap<>(0);
+  private final RefusalPacer refusals = new RefusalPacer();
   private final List<EndedWait> endedWaits = new ArrayList<>(0);
 
   /** Created by the first read, which most keys' own roots never get. */
@@ -297,12 +300,14 @@ public final class KeyMachine {
 
   /**
    * Rate-limits the refusals of a contended key's pollers. Otherwise the same commit's grant would
-   * queue behind them, and its release behind their next calls. See journal/hot-lease.md.
+   * queue behind them, and its release behind their next calls. See journal/hot-lease.md. Without
+   * waiters, the limit only bounds the growth of the request records.
    */
   private void confirmRefusal(KeyRow key, Call call, Reply refusal) {
     WaiterQueue waiters = findWaiters(key.getRowKey());
     boolean isPoll = call.getCommand().hasAcquire() && call.getCommand().getWaitMs() == 0;
-    if (isPoll && waiters != null && waiters.getWaiterCount() > 0) {
+    boolean hasWaiters = waiters != null && waiters.getWaiterCount() > 0;
+    if (isPoll) {
       root.confirmReply(
           call,
           () -> {
@@ -313,7 +318,11 @@ public final class KeyMachine {
                 Math.clamp(
                     remainingMillis / 2,
                     0,
-                    waiters.refusals.allocateDelayMillis(root.getClockMillis()));
+                    hasWaiters
+                        ? requireNonNull(waiters)
+                            .refusals
+                            .allocateDelayMillis(root.getClockMillis())
+                        : refusals.allocateDelayAfterBurst(root.getClockMillis()));
             root.getLoop().schedule(delayMillis, () -> call.sendReply(refusal));
           });
     } else {

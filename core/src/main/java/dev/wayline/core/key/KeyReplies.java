@@ -29,6 +29,13 @@ public final class KeyReplies {
   static Reply describeRefusal(FailureCode code, Call call, KeyState key) {
     Command command = call.getCommand();
     String subject = call.describeSubject();
+    if ((code == FailureCode.LEASE_HELD && !key.hasLease())
+        || (code == FailureCode.VERSION_MISMATCH
+            && !KeyRules.hasVersionMismatch(key, command.getWriteState()))) {
+      return Outcomes.createFailureReply(
+          code,
+          "This request_id was refused, and " + subject + " has changed since; use a new one");
+    }
     String message =
         switch (code) {
           case LEASE_HELD ->

@@ -207,11 +207,7 @@ public final class KeyRules {
     if (write.getSequence() != 0 && write.getSequence() <= key.getLease().getWriteSequence()) {
       return refuseCommand(entry, FailureCode.SUPERSEDED);
     }
-    boolean isExpected =
-        write.getExpectedVersion() == 0
-            ? !key.hasValue()
-            : write.getExpectedVersion() == key.getVersion();
-    if ((write.hasExpectedVersion() && !isExpected) || exceedsMaxVersion(key, write)) {
+    if (hasVersionMismatch(key, write)) {
       return refuseCommand(entry, FailureCode.VERSION_MISMATCH);
     }
     Entry written =
@@ -224,6 +220,14 @@ public final class KeyRules {
             : withLease(
                 written,
                 key.getLease().toBuilder().setWriteSequence(writeSequence).setHasWritten(true)));
+  }
+
+  static boolean hasVersionMismatch(KeyState key, Command.WriteState write) {
+    boolean isExpected =
+        write.getExpectedVersion() == 0
+            ? !key.hasValue()
+            : write.getExpectedVersion() == key.getVersion();
+    return (write.hasExpectedVersion() && !isExpected) || exceedsMaxVersion(key, write);
   }
 
   static boolean exceedsMaxVersion(KeyState key, Command.WriteState write) {

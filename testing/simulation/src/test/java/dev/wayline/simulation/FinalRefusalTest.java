@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.port.Layout;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -35,7 +37,35 @@ final class FinalRefusalTest {
     assertThat(acquire.awaitResponse().getFailure().getCode()).isEqualTo(FailureCode.LEASE_HELD);
     script.createRelease("key", 1).awaitSuccess();
 
-    assertThat(acquire.awaitResponse().getFailure().getCode()).isEqualTo(FailureCode.LEASE_HELD);
+    Failure replay = acquire.awaitResponse().getFailure();
+    assertThat(replay.getCode()).isEqualTo(FailureCode.LEASE_HELD);
+    assertThat(replay.getMessage()).contains("has changed since");
+  }
+
+  /** Each refusal adds a record, so their rate bounds the memory. */
+  @Test
+  void pollersOfAHeldKeyAreSlowedToAFewThousandRefusalsASecond() {
+    script.acquireKeys(List.of("key"));
+    AtomicInteger refusalCount = new AtomicInteger();
+    for (int index = 0; index < 3_000; index++) {
+      pollKey(refusalCount);
+    }
+    script.scheduler.runForMillis(3_000);
+
+    assertThat(refusalCount).hasValueBetween(3_000, 9_000);
+    assertThat(script.listFailures()).containsExactly("ACQUIRE LEASE_HELD");
+  }
+
+  private void pollKey(AtomicInteger refusalCount) {
+    script
+        .clients
+        .createCall(AcquireRequest.newBuilder().setKey("key"))
+        .start(
+            _ -> {
+              if (refusalCount.incrementAndGet() <= 9_000) {
+                pollKey(refusalCount);
+              }
+            });
   }
 
   @Test
