@@ -129,7 +129,7 @@ final class CompleteOperation {
             reply -> {
               if (reply.hasFailure()) {
                 onFailure.handleFailure(
-                    reply.getFailure(), failure -> NextDequeue.failAttempt(attempt, next, failure));
+                    reply.getFailure(), failure -> attempt.sendFailure(failure));
               } else {
                 sendResponse(attempt, reply, next);
               }

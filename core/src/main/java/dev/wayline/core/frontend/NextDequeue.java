@@ -1,10 +1,7 @@
 package dev.wayline.core.frontend;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.util.concurrent.Runnables;
 import dev.wayline.api.v1.DequeueResponse;
-import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.core.catalog.QueueRoutes;
@@ -26,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@code next} of a completion or an acknowledgement. If that call goes to the partition's own
  * root, the dequeue travels behind it and shares its commit. If it completes a task on another
- * root, its first attempt sends the dequeue at the same time, and the partition holds the reply
+ * root, its first attempt sends the dequeue at the same time, and the partition holds the dequeue
  * until the completion has reached it. Any other dequeue follows the call's success.
  *
  * <p>A dequeue that the partition cannot tie to its call is refused with {@code NOT_FOUND}, and is
@@ -48,9 +45,6 @@ final class NextDequeue {
   private final RootId partitionRoot;
   private final Command.Dequeue.Builder dequeue;
   private boolean isOpen;
-
-  /** Whether the request's first attempt, which need not be this one, claims speculatively. */
-  private boolean maySpeculate;
 
   private @Nullable Reply reply;
   private Runnable replyListener = Runnables.doNothing();
@@ -76,11 +70,9 @@ final class NextDequeue {
       sendDequeue(dequeue.clone().setAfterRequest(request));
       return;
     }
-    // The record of a chosen ID expires silently, so FENCED would not prove that nothing was sent.
-    maySpeculate =
-        !attempt.hasChosenId()
-            && attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3);
-    if (maySpeculate && attempt.isFirstAttempt()) {
+    // A partition on 0.3.0 would claim messages before the completion is accepted.
+    if (attempt.isFirstAttempt()
+        && attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
       Command.ConcurrentCompletion.Builder completion =
           Command.ConcurrentCompletion.newBuilder()
               .setSequence(receipt.getSequence())
@@ -109,34 +101,6 @@ final class NextDequeue {
     }
   }
 
-  /** Ends {@code attempt} with its call's failure, once a speculative claim is withdrawn. */
-  static void failAttempt(Attempt attempt, @Nullable NextDequeue next, Failure failure) {
-    if (next == null || !next.maySpeculate || failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
-      attempt.sendFailure(failure);
-    } else {
-      next.failAfterSpeculation(failure);
-    }
-  }
-
-  private void failAfterSpeculation(Failure failure) {
-    if (isOpen) {
-      replyListener = () -> failAfterSpeculation(failure);
-      return;
-    }
-    boolean mayHaveClaimed =
-        reply != null && (reply.getDeliveries().getMessagesCount() > 0 || mayHideDeliveries(reply));
-    if (failure.getCode() == FailureCode.FENCED && (mayHaveClaimed || !attempt.isFirstAttempt())) {
-      // A partition that was reloaded does not know that it never sent the claimed deliveries.
-      replyListener =
-          () ->
-              attempt.sendFailure(
-                  requireNonNull(reply).hasFailure() ? Outcomes.toUnknown(failure) : failure);
-      sendDequeue(dequeue.clone().setIsWithdrawal(true));
-    } else {
-      attempt.sendFailure(mayHaveClaimed ? Outcomes.toUnknown(failure) : failure);
-    }
-  }
-
   /**
    * Chooses where the consumer waits if the partition has no message. A random choice spreads idle
    * consumers without feedback, so it cannot oscillate.
@@ -155,12 +119,6 @@ final class NextDequeue {
 
   private static boolean isRefusedAsEarly(Reply result) {
     return result.getFailure().getCode() == FailureCode.NOT_FOUND;
-  }
-
-  /** The failure of a retry says nothing about what an earlier attempt has taken. */
-  private boolean mayHideDeliveries(Reply result) {
-    return result.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN
-        || (result.hasFailure() && !attempt.isFirstAttempt());
   }
 
   private void sendDequeue(Command.Dequeue.Builder operation) {

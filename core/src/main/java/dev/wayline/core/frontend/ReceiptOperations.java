@@ -275,9 +275,7 @@ final class ReceiptOperations {
                         setter.apply(Response.newBuilder(), result.setNext(messages).build())));
           }
         },
-        failure ->
-            NextDequeue.failAttempt(
-                attempt, next, groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
+        failure -> attempt.sendFailure(groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
   }
 
   private static void sendReceipts(

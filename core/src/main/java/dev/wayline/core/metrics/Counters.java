@@ -70,10 +70,6 @@ public final class Counters {
     PREFETCHED_LEASES,
     /** Times that a saturated partition began to reserve prefetched tasks for {@code next}. */
     STARTED_RESERVES,
-    /** Claims of a {@code next} that did not wait for its completion on another root. */
-    SPECULATIVE_CLAIMS,
-    /** Speculative claims that were undone, because the completion was refused or late. */
-    WITHDRAWN_CLAIMS,
     FINISHED_GROUPS,
     /** Messages that were not added because of their unique IDs. */
     DUPLICATE_MESSAGES,

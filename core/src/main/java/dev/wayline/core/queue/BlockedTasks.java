@@ -124,11 +124,6 @@ final class BlockedTasks {
     return lockingSequences.containsKey(key) || cursors.containsKey(key);
   }
 
-  /** Returns whether tasks wait in the lane of {@code key}. */
-  boolean hasTasks(String key) {
-    return cursors.containsKey(key);
-  }
-
   void lockKey(Entry task) {
     lockingSequences.putIfAbsent(task.getMessage().getKey(), task.getMessage().getSequence());
   }

@@ -187,9 +187,6 @@ final class Claimer {
         && root.getDeduplicator().isNew(call)
         && root.getDeduplicator().applyOnce(call, () -> claimMessages(call, claimable, reply))
             != null) {
-      if (call.getCommand().getDequeue().hasConcurrentCompletion()) {
-        speculations.holdReply(call.getCommand().getDequeue().getConcurrentCompletion(), reply);
-      }
       reply.sendAfterCommit();
       listener.onClaimed(call);
       return;

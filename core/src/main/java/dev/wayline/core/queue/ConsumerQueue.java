@@ -162,7 +162,9 @@ final class ConsumerQueue implements Claimer.Listener {
     Command.Dequeue dequeue = call.getCommand().getDequeue();
     if (dequeue.getIsWithdrawal()) {
       speculations.withdrawRecordedClaim(call);
-    } else if (!dequeue.hasConcurrentCompletion() || speculations.tryStartSpeculation(call)) {
+    } else if (dequeue.hasConcurrentCompletion()) {
+      speculations.awaitCompletion(call, () -> queueOrAnswerCall(call));
+    } else {
       queueOrAnswerCall(call);
     }
   }
@@ -436,9 +438,6 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   private void endNext(Call call, boolean mayDeliver) {
-    if (speculations.tryDeferCall(call, backlog, () -> queueOrAnswerCall(call))) {
-      return;
-    }
     if (mayDeliver || partition.getQueue().getPartitionCount() <= 1) {
       responder.replyOnce(call, Outcomes.ACCEPTED);
     } else {

@@ -50,7 +50,7 @@ final class DequeueReply {
   private @Nullable Failure failure;
   private boolean tasksSkipNext;
 
-  /** The commit, each read, and the completion that a speculative claim awaits. */
+  /** The commit and each read. */
   private int pendingCount = 1;
 
   DequeueReply(Partition partition, KeyClient keys, Call call) {
@@ -115,10 +115,6 @@ final class DequeueReply {
   /** Marks the receipts of the tasks added afterwards, so that their {@code next} is skipped. */
   void setTasksSkipNext(boolean tasksSkipNext) {
     this.tasksSkipNext = tasksSkipNext;
-  }
-
-  List<ClaimRules.DeliveryId> listDeliveryIds() {
-    return ClaimRules.decodeDeliveries(ClaimRules.encodeDeliveries(entries));
   }
 
   void sendAfterCommit() {
@@ -253,26 +249,7 @@ final class DequeueReply {
     call.addReplyBytes(partition.root.getStorage().stateMemory().getReplyPool(), byteCount);
   }
 
-  /** Holds the reply until one more step has finished or failed. */
-  void addPendingStep() {
-    pendingCount++;
-  }
-
-  /** Finishes a step that has ended all deliveries as unsent. */
-  void finishStepAsEmpty() {
-    deliveries.clear();
-    entries.clear();
-    unreadable.clear();
-    validityEndMillis = Long.MAX_VALUE;
-    finishStep();
-  }
-
-  void failStep(Failure stepFailure) {
-    failure = stepFailure;
-    finishStep();
-  }
-
-  void finishStep() {
+  private void finishStep() {
     if (--pendingCount > 0) {
       return;
     }

@@ -101,7 +101,7 @@ final class Simulation {
         cluster.getMaxFeatureLevel(cluster.getScenario().getAddresses().getFirst())
             < FeatureLevel.RELEASE_0_3);
     workload.start();
-    // A hand-over that is later than its completion's reply makes a partition withdraw a claim.
+    // A hand-over that is later than its completion's reply makes a partition refuse its `next`.
     cluster
         .getNetwork()
         .setHandOverDelayMillis(random.drawBoolean(0.25) ? random.nextInt(800, 2_000) : 0);

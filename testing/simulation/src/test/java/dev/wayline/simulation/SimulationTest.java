@@ -28,8 +28,6 @@ final class SimulationTest {
           Counter.DEQUEUE_REDIRECTS,
           Counter.MOVED_MESSAGES,
           Counter.SPREAD_RUNS,
-          Counter.SPECULATIVE_CLAIMS,
-          Counter.WITHDRAWN_CLAIMS,
           Counter.SAME_ROOT_TASKS);
 
   @Test

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A {@code next} claims its task while the completion is committed on the key's own root. */
+/** A {@code next} travels with its completion, but claims only once the key has accepted that. */
 final class SpeculativeNextTest {
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
 
@@ -35,7 +35,6 @@ final class SpeculativeNextTest {
     Response response = completeWithNext(receiveFirstTask("a", "b")).awaitSuccess();
 
     assertThat(response.getComplete().getNext().getMessages(0).getKey()).isEqualTo("b");
-    assertThat(script.cluster.sumCounter(Counter.SPECULATIVE_CLAIMS)).isEqualTo(1);
     assertThat(script.listFailures()).isEmpty();
   }
 
@@ -60,7 +59,6 @@ final class SpeculativeNextTest {
     Response response = completeWithNext(task).awaitResponse();
 
     assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.FENCED);
-    assertThat(script.cluster.sumCounter(Counter.WITHDRAWN_CLAIMS)).isEqualTo(1);
     assertFirstAttemptIsReady(nextKey);
   }
 
@@ -72,13 +70,27 @@ final class SpeculativeNextTest {
     List<Response> responses = new ArrayList<>();
     completeWithNext(task).start(responses::add);
     script.scheduler.runForMillis(700);
-    assertThat(script.cluster.sumCounter(Counter.SPECULATIVE_CLAIMS)).isEqualTo(1);
 
     script.cluster.killAllServers();
     script.cluster.startAllServers();
     script.measureMillisUntil(() -> !responses.isEmpty());
 
     assertThat(responses.getFirst().getFailure().getCode()).isEqualTo(FailureCode.FENCED);
+    assertFirstAttemptIsReady(nextKey);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", ""})
+  void refusedCompletionUsesNoAttemptIfNobodyRetriesAfterACrash(String nextKey) {
+    Delivery task = receiveFirstTask("a", nextKey);
+    revokeLease(task);
+    completeWithNext(task, /* visibilityMillis= */ 2_000).withRetries(false).start(_ -> {});
+    script.scheduler.runForMillis(700);
+
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(20_000);
+
     assertFirstAttemptIsReady(nextKey);
   }
 
@@ -150,8 +162,12 @@ final class SpeculativeNextTest {
   }
 
   private ClientCall completeWithNext(Delivery task) {
+    return completeWithNext(task, ScriptedCluster.LONG_TTL_MILLIS);
+  }
+
+  private ClientCall completeWithNext(Delivery task, int visibilityMillis) {
     var complete = CompleteRequest.newBuilder().setQueue(QUEUE).setReceipt(task.getReceipt());
-    complete.getNextBuilder().setVisibilityMs(ScriptedCluster.LONG_TTL_MILLIS);
+    complete.getNextBuilder().setVisibilityMs(visibilityMillis);
     return script
         .clients
         .createCall(complete)
