@@ -22,6 +22,7 @@ import dev.wayline.core.proto.RecordLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +83,32 @@ final class RequestIdTest {
             FailureCode.VERSION_MISMATCH,
             FailureCode.REQUEST_ID_CONFLICT,
             FailureCode.VERSION_MISMATCH);
+  }
+
+  @Test
+  void enqueueWithAReusedGeneratedIdConflictsWhateverItsPartitionCount() {
+    ScriptedCluster script = createCluster(Layout.OBJECTS);
+    String requestId =
+        RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
+    for (int index = 0; index < 4 * PARTITION_COUNT; index++) {
+      var enqueue = newEnqueue("key" + index).setRequestId(requestId);
+      sendEnqueue(script, enqueue.setPartitionCount(PARTITION_COUNT));
+    }
+    long readyCount = script.getStatistics().getReadyCount();
+
+    KnownIssue.expectFailure(() -> assertThat(readyCount).isEqualTo(1));
+  }
+
+  @Test
+  void dequeueWithAReusedIdTakesNothingFromAnotherPartition() {
+    ScriptedCluster script = createCluster(Layout.OBJECTS);
+    for (int index = 0; index < 2; index++) {
+      sendEnqueue(script, newEnqueue("").setRequestId("enqueue" + index).setPartition(index));
+      listDequeuedIds(script, newDequeue(QUEUE).setRequestId("dequeue").setPartition(index));
+    }
+    long inFlightCount = script.getStatistics().getInFlightCount();
+
+    KnownIssue.expectFailure(() -> assertThat(inFlightCount).isEqualTo(1));
   }
 
   // Format 1 took `partition` modulo the count, so it stored the records of 6 in partition 2.

@@ -42,6 +42,17 @@ final class SlowUploadTest {
   @ParameterizedTest
   @CsvSource({"false, 5", "true, 0"})
   void onlyAttemptCreatesTheState(boolean hasId, long maxVersion) {
+    assertThat(createStateSlowly(hasId, maxVersion).getPutState().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyAttemptWithAGeneratedIdCreatesTheStateBelowAHigherMaxVersion() {
+    Response response = createStateSlowly(/* hasId= */ true, /* maxVersion= */ 5);
+
+    KnownIssue.expectFailure(() -> assertThat(response.getPutState().getVersion()).isEqualTo(1));
+  }
+
+  private static Response createStateSlowly(boolean hasId, long maxVersion) {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     script.acquireKeys(List.of("k"));
     String requestId =
@@ -69,8 +80,7 @@ final class SlowUploadTest {
     }
     loop.execute(uploads.getFirst()::finish);
     script.scheduler.runForMillis(10_000);
-
-    assertThat(responses.getFirst().getPutState().getVersion()).isEqualTo(1);
+    return responses.getFirst();
   }
 
   @ParameterizedTest
