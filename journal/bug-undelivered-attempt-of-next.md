@@ -10,9 +10,10 @@ Now the `next` still travels with the completion, but the partition claims only 
 Sending the `next` after the completion's reply is simpler, but races with the hand-over, and so often misses the next task of the same key. That is what servers do until feature level 3, because a 0.3.0 partition would claim at once.
 
 The cost is the gain of [the overlap](overlapping-next.md): across roots, a completion with `next` takes two commits in a row again. That page measured a median gap of 153 ms, against 98 ms, on the virtual clock.
+The gap in `JobCycleModelTest` rose to 171 ms, so its range of 60 to 125 ms moved up by one write.
 The metrics `wayline_speculative_claims_total` and `wayline_withdrawn_claims_total` are gone.
 
 A dequeue with an unknown outcome can still use an attempt: a partition that is loaded again cannot know whether its predecessor's reply left, and storing that before the reply would not tell either.
-So the audit still excuses unseen attempts up to the `max_messages` of such dequeues.
+So both checkers excuse an unseen attempt, but only if they can match it to such a dequeue at that time.
 
 `SpeculativeNextTest.refusedCompletionUsesNoAttemptIfNobodyRetriesAfterACrash` shows it.

@@ -128,8 +128,7 @@ final class CompleteOperation {
             0,
             reply -> {
               if (reply.hasFailure()) {
-                onFailure.handleFailure(
-                    reply.getFailure(), failure -> attempt.sendFailure(failure));
+                onFailure.handleFailure(reply.getFailure(), attempt::sendFailure);
               } else {
                 sendResponse(attempt, reply, next);
               }

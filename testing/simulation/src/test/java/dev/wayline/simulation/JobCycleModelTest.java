@@ -53,12 +53,13 @@ final class JobCycleModelTest {
   }
 
   @Test
-  void workersOfABacklogWaitOnlyForTheirNextClaim() {
+  void workersOfABacklogWaitOnlyForTheirCompletionAndTheirNextClaim() {
     JobCycleModel model =
         startModel(Layout.OBJECTS, "--rate 80 --initial-tasks 3000 --rate-factor 0");
     model.measureFigures(5);
 
-    assertThat(model.measureFigures(5).get("gap_p50")).isBetween(60.0, 125.0);
+    // Two commits of about 62 ms, and the wait for the partition's commit in progress.
+    assertThat(model.measureFigures(5).get("gap_p50")).isBetween(122.0, 187.0);
   }
 
   @ParameterizedTest
