@@ -11,7 +11,6 @@ A refusal already waited for a commit, so it takes no further write. It adds a r
 3,000 clients that poll one held key could fill that budget, so a root now spaces such refusals 1 ms apart after a burst of 1,000, with a delay of at most 2 s. That is about 1,500 a second, or 12 MB of records (calculated).
 [Empty dequeues](bug-unconfirmed-empty-dequeue.md) do cost a write. So does an empty `next` whose completion is in another root.
 
-Two answers are still not recorded, because they exist to spare a root that cannot take the call. `OVERLOADED` and `UNAVAILABLE` describe one attempt only. And a server that has over a thousand polls open on
-one partition answers further first attempts with a hint by itself, so a copy of such a dequeue can take a message.
+`OVERLOADED` and `UNAVAILABLE` are still not recorded, because they come from a root that cannot take the call. They describe one attempt only. [The hints of a full partition](bug-unrecorded-hint.md) were fixed later.
 
 `FinalRefusalTest` shows the three cases, and `SimulationTest` duplicates requests under the stricter checker.

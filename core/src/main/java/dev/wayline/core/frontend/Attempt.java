@@ -1,5 +1,7 @@
 package dev.wayline.core.frontend;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.RequestIds;
@@ -171,6 +173,7 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
 
   /** Runs {@code onEnd} when the wait ends or is cancelled, unless a command is sent before. */
   void awaitWaitEnd(Runnable onEnd) {
+    timer.cancel();
     openWait =
         () -> {
           if (!isFinished) {
@@ -217,8 +220,7 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
       int reservationFingerprint =
           command.hasReserveIdForPartition() ? ~command.getReserveIdForPartition() : 0;
       command.setRequest(
-          requestKey.toBuilder()
-              .setHigh(requestKey.getHigh() ^ salt)
+          createRecordKey(salt)
               .setFingerprint(
                   requestKey.getFingerprint() ^ valueFingerprint ^ reservationFingerprint));
     }
@@ -229,6 +231,10 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
       openWait = sender.sendCommand(command.build(), arrivalMillis, onReply);
     }
     return command.getRequest();
+  }
+
+  RequestKey.Builder createRecordKey(long salt) {
+    return requireNonNull(requestKey).toBuilder().setHigh(requestKey.getHigh() ^ salt);
   }
 
   /** Returns a callback that ends the attempt on a failure, and passes other replies on. */

@@ -1,8 +1,7 @@
 package dev.wayline.core.frontend;
 
+import com.google.common.util.concurrent.Runnables;
 import dev.wayline.api.v1.DequeueRequest;
-import dev.wayline.api.v1.DequeueResponse;
-import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.proto.Command;
@@ -15,9 +14,11 @@ final class DequeueOperation {
   private final QueueDirectory directory;
   private final PartitionCaller caller;
   private final PartitionWindows windows;
+  private final RedirectRecorder redirects;
   private final NamedPartitions namedPartitions = new NamedPartitions();
 
-  DequeueOperation(QueueDirectory directory, PartitionWindows windows) {
+  DequeueOperation(QueueDirectory directory, PartitionWindows windows, RedirectRecorder redirects) {
+    this.redirects = redirects;
     this.directory = directory;
     this.caller = new PartitionCaller(directory);
     this.windows = windows;
@@ -84,12 +85,9 @@ final class DequeueOperation {
             (index == 0 || count != queue.entry().getPartitionCount())
                 && targetIndex != index
                 && !command.getDequeue().getFollowsRedirects();
-        if (isRedirected) {
-          attempt.sendResponse(
-              Response.newBuilder()
-                  .setDequeue(DequeueResponse.newBuilder().setHintPartition(targetIndex)));
-        }
-        return isRedirected;
+        return isRedirected
+            && redirects.tryRedirect(
+                attempt, queue, index, targetIndex, () -> sendCommand(Runnables.doNothing()));
       }
     };
   }

@@ -57,7 +57,7 @@ public final class Frontend {
     this.keyListing = new KeyListing(format);
     PartitionWindows windows = new PartitionWindows(storage, sender);
     this.enqueue = new EnqueueOperation(directory, windows);
-    this.dequeue = new DequeueOperation(directory, windows);
+    this.dequeue = new DequeueOperation(directory, windows, new RedirectRecorder(storage, sender));
     this.groups = new GroupOperations(directory);
     this.complete = new CompleteOperation(directory, state);
     this.receipts = new ReceiptOperations(directory, storage.featureLevel());

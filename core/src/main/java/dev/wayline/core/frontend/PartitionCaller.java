@@ -124,10 +124,11 @@ final class PartitionCaller {
       int stepIndex,
       Consumer<Reply> onReply) {
     RootId root = RootId.forPartition(queue.format(), partition);
-    long salt =
-        (root.kind() == RootRef.Kind.SHARD ? SHARD_SALT : 0)
-            + (command.getDequeue().getIsNext() ? NEXT_SALT : 0)
-            + stepIndex;
+    long salt = getRootSalt(root) + (command.getDequeue().getIsNext() ? NEXT_SALT : 0) + stepIndex;
     return attempt.sendCommand(root, command.setQueue(queue.entry()), salt, onReply);
+  }
+
+  static long getRootSalt(RootId root) {
+    return root.kind() == RootRef.Kind.SHARD ? SHARD_SALT : 0;
   }
 }

@@ -31,7 +31,7 @@ final class PartitionWindows {
     /** Sends the call, and runs {@code onEnd} when it has its reply. */
     void sendCommand(Runnable onEnd);
 
-    /** Returns whether it has told the client to use another partition. */
+    /** Returns whether it will tell the client to use another partition. */
     boolean tryRedirect();
   }
 

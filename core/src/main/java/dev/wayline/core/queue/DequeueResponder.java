@@ -4,7 +4,9 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
@@ -29,6 +31,17 @@ final class DequeueResponder {
   static void refuseAsEarly(Call call) {
     call.sendReply(
         Outcomes.createFailureReply(FailureCode.NOT_FOUND, "The preceding request has no record"));
+  }
+
+  /** Records the hints with which another server answers dequeues that it has held back. */
+  static void recordRedirects(Root root, Call call) {
+    Reply.Builder reply = Reply.newBuilder();
+    for (Command.Redirect redirect : call.getCommand().getRecordRedirects().getRedirectsList()) {
+      Outcome hint =
+          Outcome.newBuilder().setRedirectPartition(redirect.getTargetPartition()).build();
+      reply.addRecordedOutcomes(root.getDeduplicator().recordOutcome(redirect.getRequest(), hint));
+    }
+    root.confirmReply(call, reply.build());
   }
 
   void refuseCall(Call call, String limit) {

@@ -164,6 +164,7 @@ final class PartitionMachine {
         coordinator.wakeFor(command.getWakeCoordinator());
         call.sendReply(Reply.getDefaultInstance());
       }
+      case RECORD_REDIRECTS -> DequeueResponder.recordRedirects(root, call);
       case REPORT_HELD_POLLS -> {
         heldPolls.recordReport(command.getReportHeldPolls(), root.getClockMillis());
         call.sendReply(Reply.getDefaultInstance());

@@ -82,6 +82,22 @@ public final class Deduplicator {
     return outcome;
   }
 
+  /**
+   * Records {@code outcome}, which has no effect, for a request that is not here. Returns the
+   * request's recorded outcome, or the default one if its time permits no record.
+   */
+  public Outcome recordOutcome(RequestKey request, Outcome outcome) {
+    Outcome recorded = records.findOutcome(request);
+    if (recorded != null) {
+      return recorded;
+    }
+    if (hasFutureTime(request) || records.isBelowHorizon(request)) {
+      return Outcome.getDefaultInstance();
+    }
+    records.addRecord(request, outcome, clock.getMillis());
+    return outcome;
+  }
+
   /** A refusal for a write's conditions would be false for the same write with other conditions. */
   private static Outcome addCondition(Outcome outcome, Command command) {
     boolean dependsOnCondition =
@@ -134,11 +150,15 @@ public final class Deduplicator {
   private @Nullable Failure findTimeFailure(Call call) {
     RequestKey request = call.getCommand().getRequest();
     // The verdict stays, because the clock can pass the limit between isNew and applyOnce.
-    call.hasFutureId |= request.getTimeMs() > getClusterTimeMillis() + RequestIds.MAX_LEAD_MILLIS;
+    call.hasFutureId |= hasFutureTime(request);
     if (call.hasFutureId) {
       return createTimeFailure(FailureCode.UNAVAILABLE, "is ahead of the cluster time");
     }
     return records.isBelowHorizon(request) && !call.isSelfOrdering() ? createLateFailure() : null;
+  }
+
+  private boolean hasFutureTime(RequestKey request) {
+    return request.getTimeMs() > getClusterTimeMillis() + RequestIds.MAX_LEAD_MILLIS;
   }
 
   private Failure createLateFailure() {

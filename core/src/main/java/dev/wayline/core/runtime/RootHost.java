@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters.Counter;
@@ -229,6 +230,7 @@ public final class RootHost {
       case ENQUEUE -> memory.tryAdmitMessages(nowMillis);
       case ACQUIRE_TASK, STAGE_STATE ->
           memory.tryAdmitGrowth(command.getNewState().getData().size(), nowMillis);
+      case RECORD_REDIRECTS -> memory.tryAdmitRecord(Priority.NORMAL, nowMillis);
       default -> !command.hasRequest() || memory.tryAdmitRecord(call.getPriority(), nowMillis);
     };
   }

@@ -113,16 +113,20 @@ final class ScriptedCluster {
   /** Sends one attempt that the history checker does not see, such as an invalid request. */
   Response sendUnrecorded(Request.Builder request) {
     List<Response> responses = new ArrayList<>();
+    startUnrecorded(request, responses::add);
+    measureMillisUntil(() -> !responses.isEmpty());
+    return responses.getFirst();
+  }
+
+  void startUnrecorded(Request.Builder request, Consumer<Response> onResponse) {
     new ClientConnection(
             scheduler,
             cluster,
             request.build(),
             /* isStreamed= */ false,
             /* isCancelled= */ false,
-            (response, _) -> responses.add(response))
+            (response, _) -> onResponse.accept(response))
         .sendRequest("unrecorded", Network.Traffic.OTHER);
-    measureMillisUntil(() -> !responses.isEmpty());
-    return responses.getFirst();
   }
 
   /** Acquires unused keys, each with token 1. */

@@ -3,9 +3,11 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
@@ -41,6 +43,36 @@ final class SuddenLoadTest {
     assertThat(
             responses.stream().mapToInt(response -> response.getDequeue().getMessagesCount()).sum())
         .isEqualTo(25_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Layout.class)
+  void retryOfAPollThatAFullPartitionHasRedirectedTakesNoMessage(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(2));
+    List<DequeueRequest.Builder> redirectedPolls = new ArrayList<>();
+    for (int index = 0; index < CALL_COUNT; index++) {
+      var poll = ScriptedCluster.newDequeue(QUEUE).setPartition(0).setRequestId("poll" + index);
+      script.startUnrecorded(
+          Request.newBuilder().setDequeue(poll.clone().setFirstAttempt(true)),
+          response -> {
+            if (response.getDequeue().hasHintPartition()) {
+              redirectedPolls.add(poll);
+            }
+          });
+    }
+    script.scheduler.runForMillis(1000);
+    assertThat(redirectedPolls).hasSizeGreaterThan(CALL_COUNT / 4);
+    assertThat(script.cluster.sumCounter(Counter.COMMANDS)).isLessThan(CALL_COUNT / 2);
+    script.scheduler.runForMillis(30_000);
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(0);
+    script.clients.createCall(enqueue.addMessages(script.createMessage(""))).awaitSuccess();
+
+    Response retry =
+        script.sendUnrecorded(Request.newBuilder().setDequeue(redirectedPolls.getFirst()));
+
+    assertThat(retry.getDequeue().getMessagesList()).isEmpty();
+    assertThat(retry.getDequeue().getHintPartition()).isEqualTo(1);
   }
 
   @ParameterizedTest
