@@ -93,6 +93,15 @@ def handle_task(task):
 sys.setswitchinterval(60)
 wayline.Client().get_queue("jobs").run_worker(handle_task, visibility=1, concurrency=2)
 """
+BRIEFLY_STALLING_WORKER = """
+import ctypes, wayline
+
+def handle_task(task):
+    while True:
+        ctypes.PyDLL(None).usleep(100_000)
+
+wayline.Client().get_queue("jobs").run_worker(handle_task, visibility=6, concurrency=2)
+"""
 EXECUTING_WORKER = """
 import os, sys, wayline
 
@@ -152,6 +161,20 @@ def test_delivery_to_another_loop_is_refunded_while_the_gil_is_held(fake, operat
         assert fake.requests["nack"][0].fields["receipts"] == ["r2"]
         assert fake.requests["nack"][0].fields["refund_attempt"]
         assert len(set(fake.get_values(operation, "request_id")[-2:])) == 1
+
+
+def test_short_stalls_add_up_to_the_refund_of_a_delivery_to_another_loop(fake):
+    is_repeated = threading.Event()
+
+    def reply_once_repeated():
+        if None in fake.get_values("dequeue", "wait_ms"):  # Only a repeat does not wait.
+            is_repeated.set()
+        return is_repeated.wait(60) and {"messages": [OTHER_DELIVERY]}
+
+    fake.set_replies("dequeue", {"messages": [DELIVERY]}, reply_once_repeated)
+    with start_program(fake, BRIEFLY_STALLING_WORKER):
+        wait_until(lambda: fake.requests["nack"], timeout=40)
+    assert fake.requests["nack"][0].fields["receipts"] == ["r2"]
 
 
 def test_worker_does_not_handle_a_task_that_the_backup_process_has_claimed(

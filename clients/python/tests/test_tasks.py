@@ -7,6 +7,7 @@ import hashlib
 import io
 import logging
 import os
+import shelve
 import signal
 import sys
 import threading
@@ -217,6 +218,21 @@ def return_failed_future():
     return future
 
 
+def return_closed_shelf():
+    with shelve.Shelf({}) as shelf:
+        return shelf
+
+
+@pytest.mark.parametrize(
+    "create_result",
+    [return_closed_shelf, lambda: {return_failed_future(): 1}, lambda: {"format": [str.upper]}],
+)
+def test_mapping_without_running_work_completes_the_task(fake, queue, create_result):
+    stop = threading.Event()
+    queue.run_worker(lambda task: stop.set() or create_result(), stop=stop)
+    assert len(fake.requests["complete"]) == 1
+
+
 def raise_cancellation():
     raise asyncio.CancelledError
 
@@ -372,3 +388,35 @@ def test_task_timeout_leaves_no_lock_of_logging_held(fake, queue, monkeypatch):
     queue.run_worker(handle_task, stop=stop, task_timeout=0.3, concurrency=2)
     lock, log_handler.lock = log_handler.lock, None  # The shutdown of logging would wait for it.
     assert lock.acquire(timeout=20)
+
+
+def test_message_without_a_key_has_no_state(fake, queue, tmp_path):
+    fake.set_replies("dequeue", {"messages": [{**DELIVERY, "key": ""}]})
+    fake.set_replies("state", create_failure("INVALID_ARGUMENT"))
+    task = queue.receive_task()
+    assert task.read_state() is None
+    assert task.download_state(tmp_path / "state") is None
+
+
+def test_unknown_staging_ends_the_extension_of_its_task(fake, queue):
+    fake.set_replies("state", DISCONNECT, create_failure("UNAUTHENTICATED"))
+    task = queue.receive_task()
+    with pytest.raises(wayline.OutcomeUnknownError):
+        task.complete(bytes(1 << 17))
+    assert not task.is_valid
+
+
+def test_idle_worker_polls_again_after_no_thread_could_start(fake, queue, monkeypatch):
+    start_thread, stop, refusal_counts = threading.Thread.start, threading.Event(), iter(range(2))
+
+    def start_or_refuse(thread):
+        if thread.name == "wayline-call" and next(refusal_counts, None) is not None:
+            raise RuntimeError("can't start new thread")
+        start_thread(thread)
+
+    monkeypatch.setattr(threading.Thread, "start", start_or_refuse)
+    monkeypatch.setattr(wayline._worker.jitter, "uniform", min)
+    threading.Thread(
+        target=queue.run_worker, args=[lambda task: stop.set()], kwargs={"stop": stop}, daemon=True
+    ).start()
+    wait_until(lambda: fake.requests["complete"], timeout=20)

@@ -13,6 +13,10 @@ REFUND_TIMEOUT = 3.0
 _T = TypeVar("_T")
 
 
+class ThreadStartError(RuntimeError):
+    """The process is at its limit of threads, or is shutting down."""
+
+
 def start_thread(function: Callable[[], _T], result: Future[_T] | None = None) -> Future[_T]:
     """Uses no pool, because long polls would fill one and delay the completions behind them.
 
@@ -27,7 +31,11 @@ def start_thread(function: Callable[[], _T], result: Future[_T] | None = None) -
         except BaseException as error:
             result.set_exception(error)
 
-    threading.Thread(target=run_function, name="wayline-call", daemon=True).start()
+    try:
+        threading.Thread(target=run_function, name="wayline-call", daemon=True).start()
+    except RuntimeError as error:
+        result.set_exception(error)
+        raise ThreadStartError(str(error)) from error
     return result
 
 
@@ -45,6 +53,6 @@ def run_cleanup(function: Callable[[], object], exit_delay: float = REFUND_TIMEO
     """Runs `function` in the background, and ignores its exception."""
     try:
         delay_exit(start_thread(function), exit_delay)
-    except RuntimeError:  # No thread can start.
+    except ThreadStartError:
         with contextlib.suppress(Exception):
             function()

@@ -73,6 +73,11 @@ def _read_record(memory: mmap.mmap, index: int) -> Json | None:
     return json.loads(data) if zlib.crc32(data) == checksum else {}
 
 
+def _sum_stall_durations(heartbeat: Json, now: float) -> float:
+    """Returns the total time by which the heartbeats up to `now` have been late."""
+    return float(heartbeat["stall_duration"] + max(now - heartbeat["time"] - _POLL_INTERVAL, 0))
+
+
 @dataclass
 class Slot:
     memory: mmap.mmap
@@ -182,8 +187,11 @@ class _BackupProcess:
             )
 
     def _supervise(self) -> None:
+        heartbeat = {"time": read_clock(), "stall_duration": 0.0}
         while not self._is_closed:
-            _write_record(self.memory, _HEARTBEAT_INDEX, {"time": read_clock()})
+            now = read_clock()
+            heartbeat = {"time": now, "stall_duration": _sum_stall_durations(heartbeat, now)}
+            _write_record(self.memory, _HEARTBEAT_INDEX, heartbeat)
             with self._lock:
                 is_due = read_clock() >= self._started_at + _MIN_RESTART_INTERVAL
                 if is_due and not self._is_closed and (status := self.process.poll()) is not None:
@@ -270,18 +278,25 @@ class _CallRefunder:
     def __init__(self, caller: Caller, memory: mmap.mmap) -> None:
         self._caller = caller
         self._memory = memory
+        # Each slot's call, with the total stall duration when it was first seen.
+        self._seen_calls: dict[int, tuple[Json, float]] = {}
         self._claimed_calls: dict[int, Json] = {}
         self._refunded_calls: dict[int, Json] = {}
 
     def refund_stalled_calls(self) -> None:
         now = read_clock()
-        heartbeat = _read_record(self._memory, _HEARTBEAT_INDEX)
-        stall_duration = now - heartbeat["time"] if heartbeat else 0
-        if stall_duration < _MIN_STALL_DURATION:
+        if not (heartbeat := _read_record(self._memory, _HEARTBEAT_INDEX)):
             return
+        total_duration = _sum_stall_durations(heartbeat, now)
         for slot in _list_slots(self._memory):
-            call = slot.read_call()
-            if not call or now < call["wait_end"] or stall_duration < call["visibility"] / 3:
+            if not (call := slot.read_call()):
+                continue
+            if slot.index not in self._seen_calls or self._seen_calls[slot.index][0] != call:
+                self._seen_calls[slot.index] = call, total_duration
+            # Short stalls add up, because a reply needs the GIL many times to reach its handler.
+            stall_duration = total_duration - self._seen_calls[slot.index][1]
+            min_duration = max(call["visibility"] / 3, _MIN_STALL_DURATION)
+            if now < call["wait_end"] or stall_duration < min_duration:
                 continue
             if self._claimed_calls.get(slot.index) != call:
                 slot.claim_call(call)

@@ -86,6 +86,8 @@ class LeaseHandle:
         """Returns the key's newest state, or None. Any program with the token can write it."""
         try:
             with self._renewer.guard_call():
+                if not self.key:
+                    return None
                 return _state.read_state(self._caller, self.key, is_resumable=True)
         except AccessDeniedError as error:
             return self._get_granted_state(error)
@@ -94,6 +96,8 @@ class LeaseHandle:
         """Like `Client.download_state`, for this key."""
         try:
             with self._renewer.guard_call():
+                if not self.key:
+                    return None
                 return _state.download_state(self._caller, self.key, path, is_resumable=True)
         except AccessDeniedError as error:
             if (state := self._get_granted_state(error)) is not None:

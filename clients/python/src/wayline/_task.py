@@ -10,7 +10,7 @@ from types import TracebackType
 from . import _state
 from ._caller import Caller, Request, compute_attempt_timeout
 from ._clock import jitter
-from ._errors import WaylineError
+from ._errors import OutcomeUnknownError, WaylineError
 from ._lease import LeaseHandle
 from ._models import Completion, FollowUp, encode_message, parse_message
 from ._protocol import (
@@ -183,9 +183,13 @@ class Task(LeaseHandle):
             if upload.size <= MAX_INLINE_STATE_BYTES:
                 data = b"".join(upload.read_chunks())
                 return {"state": encode_bytes(data), "sha256": hashlib.sha256(data).hexdigest()}
-            with self._renewer.guard_call():
-                fields = {"key": self.key, "token": self.token, "stage": True}
-                response = _state.put_state(self._caller, upload, fields)
+            fields = {"key": self.key, "token": self.token, "stage": True}
+            try:
+                with self._renewer.guard_call():
+                    response = _state.put_state(self._caller, upload, fields)
+            except OutcomeUnknownError:
+                self._renewer.stop()  # After this error, the caller relies on a redelivery.
+                raise
             return {"staged_state": response["staged_state"]}
 
 

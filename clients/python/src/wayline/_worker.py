@@ -12,13 +12,13 @@ import subprocess
 import threading
 import traceback
 from collections import UserList, deque
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Set, ValuesView
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
 from multiprocessing.pool import AsyncResult
 from multiprocessing.process import BaseProcess
 
-from ._background import REFUND_TIMEOUT, run_cleanup, start_thread
+from ._background import REFUND_TIMEOUT, ThreadStartError, run_cleanup, start_thread
 from ._backup import Slot
 from ._clock import jitter
 from ._consumer import Consumer
@@ -33,6 +33,15 @@ from ._worker_group import WorkerGroup
 # An idle worker notices its stop event after at most this many seconds.
 _POLL_DURATION = 5.0
 _STOP_POLL_INTERVAL = 0.1
+_REPORT_TYPES: tuple[type[Iterable[object]], ...] = (
+    dict,
+    set,
+    frozenset,
+    deque,
+    UserList,
+    type({}.keys()),
+    type({}.values()),
+)
 
 
 class _DeferredWorkError(TypeError):
@@ -90,7 +99,12 @@ class Worker:
     def _poll_task(self) -> Task | None:
         try:
             return self._receive_task()
-        except (DataCorruptedError, OutcomeUnknownError, UnavailableError) as error:
+        except (
+            DataCorruptedError,
+            OutcomeUnknownError,
+            ThreadStartError,
+            UnavailableError,
+        ) as error:
             # A damaged object holds only some of the messages; the others are delivered.
             logger.warning("dequeue from queue %r failed: %s", self.queue_name, error)
             self.group.pause_loop(jitter.uniform(0, _POLL_DURATION))
@@ -168,47 +182,58 @@ class Worker:
 
 
 def _is_deferred_work(result: object) -> bool:
-    """Returns whether `result` has work that has not ended. Raises the error of a failed future."""
-    remaining = [result]
+    """Returns whether `result` has work that has not ended. Raises the error of a failed future.
+
+    A dict, set or deque is usually a report, so in one only work that is running counts.
+    """
+    remaining = [(result, False)]
     # A container can contain itself. Its reference here keeps its ID from being reused.
-    visited: dict[int, object] = {}
+    visited: dict[tuple[int, bool], object] = {}
     while remaining:
-        value = remaining.pop()
-        if id(value) in visited:
+        value, is_in_report = remaining.pop()
+        if (id(value), is_in_report) in visited:
             continue
-        if (members := _list_members(value)) is not None:
-            visited[id(value)] = value
-            remaining.extend(members)
-        elif _is_pending(value):
+        if (members := _list_members(value, ignores_failure=is_in_report)) is not None:
+            visited[id(value), is_in_report] = value
+            is_in_report |= isinstance(value, _REPORT_TYPES)
+            remaining.extend((member, is_in_report) for member in members)
+        elif _is_running(value) or (not is_in_report and _is_unstarted(value)):
             return True
     return False
 
 
-def _list_members(value: object) -> Iterable[object] | None:
+def _list_members(value: object, *, ignores_failure: bool) -> Iterable[object] | None:
     """Returns the members of a container or the result of a finished future, else None."""
     match value:
         case Future() | asyncio.Future() if value.done():
-            return [value.result()]
+            is_ignored = ignores_failure and (value.cancelled() or value.exception() is not None)
+            return [] if is_ignored else [value.result()]
         case AsyncResult() if value.ready():
-            return [value.get()]
-        case Mapping():
-            return [*value, *value.values()]
-        case list() | tuple() | deque() | UserList() | Set() | ValuesView():
+            return [] if ignores_failure and not value.successful() else [value.get()]
+        case dict():  # Another mapping, or an overridden method, can do I/O.
+            return [*dict.keys(value), *dict.values(value)]
+        case list() | tuple():
             return value
-    return None
+    return value if isinstance(value, _REPORT_TYPES) else None
 
 
-def _is_pending(value: object) -> bool:
+def _is_running(value: object) -> bool:
     match value:
-        case None | Completion() | io.IOBase():
-            return False
         case threading.Thread() | BaseProcess():
-            return value.ident is None or value.is_alive()
+            return value.is_alive()
         case subprocess.Popen():
             return value.returncode is None
-        case Future() | AsyncResult() | Iterator() | AsyncIterator() | functools.partial():
-            return True
-    return inspect.isawaitable(value) or inspect.isroutine(value)
+    return isinstance(value, Future | AsyncResult) or inspect.isawaitable(value)
+
+
+def _is_unstarted(value: object) -> bool:
+    match value:
+        case io.IOBase():
+            return False
+        case threading.Thread() | BaseProcess():
+            return value.ident is None
+    is_lazy = isinstance(value, Iterator | AsyncIterator | functools.partial)
+    return is_lazy or inspect.isroutine(value)
 
 
 def _ends_worker(error: BaseException) -> bool:
