@@ -15,6 +15,8 @@ or null `key`, `group` or `unique_id`, as the options do. A follow-up may have a
 A model, as tester, then saw that `group create --follow-ups` accepted an empty pipe, which fixes the group without follow-ups. It refuses
 one too. `queue complete --follow-ups` does not, because a task may well have none.
 
-**Cost.** `state put --file /dev/null` needs `--allow-empty`, and a message file has to omit a field that it does not use.
+The first fix also refused `/dev/null`, which 0.3.0 accepted. A model found that as a tester. That name is explicit, so it is accepted again.
+
+**Cost.** A message file has to omit a field that it does not use.
 
 **Tests.** `EmptyInputTest`, and `MessageFileTest`.

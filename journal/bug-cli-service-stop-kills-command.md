@@ -9,10 +9,10 @@ SIGTERM ends counted as a failure too.
 failure like any other.
 
 **Fix.** The watchdog ignores SIGHUP, SIGINT and SIGTERM; it ends with its input. If it is killed anyway, the attempt is refunded. So is that of a command
-which ends with 129, 130 or 143 when `wayline` is being stopped. The two signals can be handled in either order, so `work` waits up to 1 s for its own.
-A command that handles the signal and exits with another status has failed: that cannot be told from a real failure in the grace period.
+which fails when `wayline` is being stopped. The two signals can be handled in either order, so `work` waits for its own: up to 1 s after status 129, 130 or 143,
+and 100 ms after any other. The first fix refunded only those three statuses, so a command that handled the signal and exited with 1 still used its attempt.
 
-**Cost.** A command that ends with one of those statuses for another reason is returned to the queue 1 s later.
+**Cost.** A failed command is returned to the queue that much later. A real failure during a stop cannot be told from a handled signal, so it gets one more attempt.
 
 **Tests.** `WorkCommandTest.completesACommandWhoseWatchdogGetsAStopSignal` and `refundsACommandWhoseWatchdogIsKilled`;
 `CliJobsTest.refundsACommandThatEndsByTheSigtermOfItsWorker`.

@@ -6,7 +6,7 @@
 
 **Cause.** The command sent four requests at once, so a small one, or one that needed no retry, overtook the others.
 
-**Fix.** It sends one request at a time. Rounds and their request IDs are unchanged, so the `--resume-after` of an older release still works.
+**Fix.** It sends one request at a time. A given request ID still covers a round of four, so the `--resume-after` of an older release still works.
 
 **Cost.** A split input takes up to four times as long. This was not measured.
 

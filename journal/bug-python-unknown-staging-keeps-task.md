@@ -5,6 +5,6 @@ neither completed nor delivered again, and its key stayed held.
 
 The error came from the call that stages a large state, and only the completion itself ended the extension after an unknown outcome.
 
-Both now end it, so the delivery expires. It costs nothing.
+Both now end it, so the delivery expires. It costs nothing. The Java client had the same bug, and has the same fix.
 
-Test: `test_unknown_staging_ends_the_extension_of_its_task`.
+Tests: `test_unknown_staging_ends_the_extension_of_its_task`, `StateTransferTest.unknownStagingEndsTheRenewalOfItsTask`.

@@ -21,7 +21,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -132,8 +134,10 @@ final class BatchEnqueuer {
     String roundId = requestId;
     try (Progress progress = new Progress(command.getErrors())) {
       while (enqueuedCount < messageCount) {
+        // A given ID can be that of an earlier release's round, whose requests were concurrent.
+        int maxRequestCount = roundId.isEmpty() ? 1 : REQUESTS_PER_ROUND;
         roundId = roundId.isEmpty() ? generateRoundId() : roundId;
-        sendRound(requests, roundId);
+        sendRound(requests, roundId, maxRequestCount);
         progress.showText(enqueuedCount + " of " + messageCount + " messages enqueued");
         // A generated ID serves one round only, because servers refuse it after some minutes.
         roundId = resumeCount == null ? requestId : "";
@@ -155,21 +159,30 @@ final class BatchEnqueuer {
     return RequestIds.generateId(time.getGetClusterTime().getTimeMs(), new SecureRandom());
   }
 
-  private void sendRound(InputStream requests, String roundId)
+  private void sendRound(InputStream requests, String roundId, int maxRequestCount)
       throws IOException, InterruptedException {
-    // One at a time: the order of enqueues decides that of a key's tasks, and which of two messages
-    // with one unique ID stays.
-    for (int index = 0; index < REQUESTS_PER_ROUND && enqueuedCount < messageCount; index++) {
-      EnqueueRequest messages = EnqueueRequest.parseDelimitedFrom(requests);
-      Request request = createRequest(messages, roundId + "." + enqueuedCount).build();
-      Response response = command.getClient().call(request).getOrThrow();
-      enqueuedCount += messages.getMessagesCount();
-      try {
-        printIds(response);
-      } catch (IOException e) {
-        // Its message says that the operation succeeded, so it waits for the last round.
-        outputFailure = e;
+    List<Response> responses = new ArrayList<>();
+    try {
+      // One at a time: the order of enqueues decides that of a key's tasks, and which of two
+      // messages with one unique ID stays.
+      while (responses.size() < maxRequestCount && enqueuedCount < messageCount) {
+        EnqueueRequest messages = EnqueueRequest.parseDelimitedFrom(requests);
+        Request request = createRequest(messages, roundId + "." + enqueuedCount).build();
+        responses.add(command.getClient().call(request).getOrThrow());
+        enqueuedCount += messages.getMessagesCount();
       }
+    } finally {
+      // Not earlier, because a slow reader can block the output until `roundId` is too old.
+      responses.forEach(this::printIdsOrRecordFailure);
+    }
+  }
+
+  private void printIdsOrRecordFailure(Response response) {
+    try {
+      printIds(response);
+    } catch (IOException e) {
+      // Its message says that the operation succeeded, so it waits for the last round.
+      outputFailure = e;
     }
   }
 

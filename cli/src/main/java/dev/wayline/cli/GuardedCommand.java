@@ -50,17 +50,19 @@ final class GuardedCommand implements AutoCloseable {
   private static final int POLLS_PER_GROUP_SCAN = 4;
 
   /**
-   * Its arguments are the directory, this process's ID and the command. The trap runs only if
-   * {@code exec} fails, which the exit status cannot tell from a failure inside the command.
+   * Its arguments are the directory, this process's ID, SHELLOPTS, BASHOPTS and the command. The
+   * trap runs only if {@code exec} fails, which the exit status cannot tell from a failure inside
+   * the command. Bash rewrites those two variables, so it takes on their options before {@code
+   * exec}.
    */
   private static final String START_SCRIPT =
       """
       wayline_directory=$1
       trap ': >"$wayline_directory/not-started"' EXIT
-      shopt -s execfail
       echo $$ >"$1/session" || exit
       until test -e "$1/guarded" && test -s "$1/permit"; do kill -0 "$2" && sleep 0.01 || exit; done
-      shift 2
+      if test "$4"; then shopt -s ${4//:/ } 2>/dev/null; else shopt -s execfail; fi
+      set +p ${3:+-o ${3//:/ -o }} -- "${@:5}"
       exec -- "$@"
       """;
 
@@ -122,6 +124,8 @@ final class GuardedCommand implements AutoCloseable {
                 "wayline",
                 directory.toString()));
     command.add(Long.toString(ProcessHandle.current().pid()));
+    command.add(builder.environment().getOrDefault("SHELLOPTS", ""));
+    command.add(builder.environment().getOrDefault("BASHOPTS", ""));
     command.addAll(builder.command());
     // Not earlier, because the download of a large checkpoint can take longer than the TTL.
     extendDeadline();

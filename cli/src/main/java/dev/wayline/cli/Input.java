@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Input {
   static final Path STANDARD_INPUT = Path.of("-");
   private static final Path STDIN_DEVICE = Path.of("/dev/stdin");
+  private static final Path NULL_DEVICE = Path.of("/dev/null");
 
   private Input() {}
 
@@ -88,7 +89,9 @@ final class Input {
 
   /** Refuses an empty stream, which is what a failed producer leaves in its pipe. */
   static void checkStreamNotEmpty(Path file, long size, String remedy) {
-    if (size == 0 && (isStream(file) || file.startsWith("/dev/fd") || file.equals(STDIN_DEVICE))) {
+    if (size == 0
+        && !file.equals(NULL_DEVICE)
+        && (isStream(file) || file.startsWith("/dev/fd") || file.equals(STDIN_DEVICE))) {
       throw new IllegalArgumentException(describeFile(file) + " is empty; " + remedy);
     }
   }

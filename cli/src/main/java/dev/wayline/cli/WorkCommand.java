@@ -69,6 +69,9 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   /** How long after its command this process may handle a signal that was sent to both. */
   private static final int MAX_SIGNAL_DELAY_MILLIS = 1_000;
 
+  /** The same for a status that no signal explains. It is short, because every failure waits. */
+  private static final int MAX_HANDLED_SIGNAL_DELAY_MILLIS = 100;
+
   @Mixin Job.Options options;
 
   @Option(
@@ -375,9 +378,12 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
         return new JobResult(Ending.COMPLETED, 0, "");
       }
       // SIGINT and SIGHUP interrupt the wait instead, which also refunds the attempt.
-      if (Signals.isStopStatus(status)
-          && sigterm.await(MAX_SIGNAL_DELAY_MILLIS, TimeUnit.MILLISECONDS)) {
-        return new JobResult(Ending.INTERRUPTED, status, "the worker was stopped");
+      // A command that handles the signal can exit with any status.
+      int delayMillis =
+          Signals.isStopStatus(status) ? MAX_SIGNAL_DELAY_MILLIS : MAX_HANDLED_SIGNAL_DELAY_MILLIS;
+      if (sigterm.await(delayMillis, TimeUnit.MILLISECONDS)) {
+        return new JobResult(
+            Ending.INTERRUPTED, status, "the worker was stopped; exit status " + status);
       }
       return job.hasStarted()
           ? new JobResult(Ending.FAILED, status, "exit status " + status)

@@ -6,16 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchEnqueuerTest extends CommandTestBase {
   private static final String LINE = "{\"body_text\": \"\"}\n";
@@ -41,6 +46,27 @@ class BatchEnqueuerTest extends CommandTestBase {
     assertThat(getRequests(ENQUEUE)).hasSize(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--json", "--resume-after=0 --request-id=resumed"})
+  void requestIdIsNotUsedAfterAWriteOfOutputWhichCanBlock(String options) throws IOException {
+    Set<String> expiredIds = ConcurrentHashMap.newKeySet();
+    output =
+        new StringWriter() {
+          @Override
+          public void flush() {
+            getRequests(ENQUEUE).forEach(request -> expiredIds.add(getRoundId(request)));
+          }
+        };
+    handlers.put(
+        ENQUEUE,
+        request ->
+            expiredIds.contains(getRoundId(request))
+                ? createFailure(FailureCode.INVALID_ARGUMENT)
+                : Response.newBuilder().setEnqueue(EnqueueResponse.getDefaultInstance()));
+
+    assertThat(enqueueBatch(LINE.repeat(Limits.MAX_BATCH_COUNT + 1), options.split(" "))).isZero();
+  }
+
   @Test
   void messagesWithoutAGroupDoNotSplitAnInputAtTheGroupLimit() throws IOException {
     String groups =
@@ -62,6 +88,10 @@ class BatchEnqueuerTest extends CommandTestBase {
         .isEqualTo(expectedStatus);
     assertThat(errors.toString()).endsWith(" --resume-after=10000 " + expectedEnd + "\n");
     assertThat(getRequests(ENQUEUE)).hasSize(2);
+  }
+
+  private static String getRoundId(Request request) {
+    return request.getEnqueue().getRequestId().replaceFirst("\\.\\d+$", "");
   }
 
   /** Refuses the attempt with {@code attemptNumber}, which counts from 1. */

@@ -36,6 +36,12 @@ class EmptyInputTest extends CommandTestBase {
     assertThat(requests).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"state put key --token 1 --file", "group create run --follow-ups"})
+  void acceptsTheNullDevice(String command) throws IOException {
+    assertThat(runCommand(command, "/dev/null")).isZero();
+  }
+
   @Test
   void refusesAnEmptyReferenceToAStagedState() throws IOException {
     assertThat(runCommand("queue complete jobs receipt --staged-state", "")).isEqualTo(2);

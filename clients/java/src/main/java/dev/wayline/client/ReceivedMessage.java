@@ -143,6 +143,9 @@ public final class ReceivedMessage extends Grant {
         Outcome<PutStateResponse> staged =
             getCheckpoint()
                 .writeState(PutStateRequest.newBuilder().setStage(true), completion.state);
+        if (staged instanceof Outcome.Unknown) {
+          renewer.stop(); // After this outcome, the caller relies on a redelivery.
+        }
         if (!(staged instanceof Outcome.Applied)) {
           return staged.map(unused -> Request.newBuilder());
         }

@@ -69,6 +69,24 @@ final class StateTransferTest extends ClientTestBase {
   }
 
   @Test
+  void unknownStagingEndsTheRenewalOfItsTask() throws Exception {
+    server.setHandler(DEQUEUE, request -> createDelivery("key", 1, 60_000));
+    server.putHandler =
+        stream -> {
+          stream.onError(Status.UNAVAILABLE.asException());
+          return receiveUpload(stream);
+        };
+    ClientOptions.Builder options =
+        createOptions().setCallTimeout(Duration.ofSeconds(5)).setResumeTimeout(Duration.ZERO);
+    ReceivedMessage task =
+        createClient(options).getQueue("queue").dequeue(1, MINUTE, MINUTE).getOrThrow().get(0);
+
+    assertThat(task.complete(new Completion().setState(StateSource.of(VALUE))))
+        .isInstanceOf(Outcome.Unknown.class);
+    assertThat(task.isValid()).isFalse();
+  }
+
+  @Test
   void checkpointReadsAWriteOfAnotherProgram() throws Exception {
     Checkpoint checkpoint = acquireCheckpoint(createState("old"));
     server.getHandler =

@@ -91,6 +91,17 @@ class CliJobsTest extends CliFixture {
     shell.runScript("flock --timeout 60 lock true");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"export SHELLOPTS BASHOPTS", "set -o pipefail; export SHELLOPTS", "true"})
+  void commandGetsTheShellOptionsOfTheCaller(String setup) throws Exception {
+    shell.runScript(
+        """
+        set +euo pipefail; shopt -s extglob; %s
+        diff <(bash -c 'set +o; shopt') <(wayline lease run options -- bash -c 'set +o; shopt')
+        """
+            .formatted(setup));
+  }
+
   @Test
   void killsBackgroundProcessesWhenTheCommandExits() throws Exception {
     shell.runScript(
@@ -219,18 +230,21 @@ class CliJobsTest extends CliFixture {
     assertThat(shell.runScript("wayline queue dequeue drained --wait 1m")).contains("attempt: 1");
   }
 
-  @Test
-  void refundsACommandThatEndsByTheSigtermOfItsWorker() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"service,-", "handling-service,exit 1"})
+  void refundsACommandThatEndsByTheSigtermOfItsWorker(String queue, String trap) throws Exception {
+    shell.setVariable("NAME", queue);
+    shell.setVariable("TRAP", trap);
     shell.assertFailure(
         """
-        wayline queue configure service --max-attempts 1
-        wayline queue enqueue service body
-        exec wayline work service -- sh -c 'kill $PPID $$'
+        wayline queue configure $NAME --max-attempts 1
+        wayline queue enqueue $NAME body
+        exec wayline work $NAME -- sh -c 'trap "$TRAP" TERM; kill $PPID; test "$TRAP" = - || sleep 3; kill $$'
         """,
         143,
         "");
 
-    assertThat(shell.runScript("wayline queue get service --json | jq -r .dead_count"))
+    assertThat(shell.runScript("wayline queue get $NAME --json | jq -r .dead_count"))
         .isEqualTo("0");
   }
 
