@@ -11,6 +11,7 @@ import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Page;
 import dev.wayline.core.port.ObjectStore.PutResult;
+import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import java.time.Duration;
@@ -32,6 +33,7 @@ final class StoreMeasurement {
   private static final int OBJECTS_PER_WORKER = 16;
   private static final int SMALL_BODY_BYTES = 1 << 10;
   private static final int LARGE_BODY_BYTES = 4 << 20;
+  private static final int RANGE_OFFSET = 1 << 20;
   private static final Duration REREAD_DELAY = Duration.ofMillis(250);
 
   /**
@@ -48,6 +50,9 @@ final class StoreMeasurement {
       @Nullable Double maxMs,
       @Nullable String lastFailure) {}
 
+  /** A read may return any written version. A null {@code tag} is unknown or unused. */
+  private record Version(ByteString body, @Nullable String tag) {}
+
   private final FutureStore store;
   private final ScratchObjects objects;
   private final int endpointIndex;
@@ -59,6 +64,7 @@ final class StoreMeasurement {
   private final Recorder missingReads = new Recorder("read a missing object", NotFound.class);
   private final Recorder largeCreates = new Recorder("plain write 4 MiB", Written.class);
   private final Recorder largeReads = new Recorder("read 4 MiB", Found.class);
+  private final Recorder rangeReads = new Recorder("read a range of 1 KiB", Found.class);
   private final Recorder listings = new Recorder("list", Page.class);
   private final Recorder deletes = new Recorder("delete", Deleted.class);
 
@@ -79,7 +85,15 @@ final class StoreMeasurement {
       }
     }
     return Stream.of(
-            creates, updates, reads, missingReads, largeCreates, largeReads, listings, deletes)
+            creates,
+            updates,
+            reads,
+            missingReads,
+            largeCreates,
+            largeReads,
+            rangeReads,
+            listings,
+            deletes)
         .map(recorder -> recorder.getSummary(store.getEndpointCount() == 1 ? null : endpointIndex))
         .toList();
   }
@@ -95,7 +109,10 @@ final class StoreMeasurement {
       measureSmallObject(objects.createName(objects.selectShard(endpointIndex, i)));
     }
     if (largeWrite instanceof Written) {
-      measureRead(largeReads, largeName, List.of(largeBody));
+      measureRead(largeReads, largeName, null, List.of(new Version(largeBody, null)));
+      ByteString part = largeBody.substring(RANGE_OFFSET, RANGE_OFFSET + SMALL_BODY_BYTES);
+      Range range = new Range(RANGE_OFFSET, part.size());
+      measureRead(rangeReads, largeName, range, List.of(new Version(part, null)));
     }
     missingReads.timeRequest(
         () -> store.get(ScratchObjects.getPrefix(shardIndex) + "missing", null));
@@ -108,15 +125,21 @@ final class StoreMeasurement {
     ByteString secondBody = createRandomBody(SMALL_BODY_BYTES);
     if (creates.timeRequest(() -> store.put(name, firstBody, new IfAbsent()))
         instanceof Written(String tag)) {
-      updates.timeRequest(() -> store.put(name, secondBody, new IfMatch(tag)));
-      measureRead(reads, name, List.of(firstBody, secondBody));
+      PutResult update = updates.timeRequest(() -> store.put(name, secondBody, new IfMatch(tag)));
+      String secondTag = update instanceof Written written ? written.tag() : null;
+      measureRead(
+          reads,
+          name,
+          null,
+          List.of(new Version(firstBody, tag), new Version(secondBody, secondTag)));
     }
   }
 
   /** A 404 may be stale, so the read is repeated unless another one has succeeded. */
-  private void measureRead(Recorder recorder, String name, List<ByteString> writtenBodies) {
+  private void measureRead(
+      Recorder recorder, String name, @Nullable Range range, List<Version> versions) {
     Supplier<CompletableFuture<GetResult>> read =
-        () -> store.get(name, null).thenApply(result -> verifyBody(result, writtenBodies));
+        () -> store.get(name, range).thenApply(result -> verifyRead(result, versions));
     while (recorder.timeRequest(read) instanceof NotFound && !recorder.hasSuccess()) {
       if (System.nanoTime() - startNanos > notFoundTimeout.toNanos()) {
         recorder.recordFailure(
@@ -127,10 +150,18 @@ final class StoreMeasurement {
     }
   }
 
-  private static GetResult verifyBody(GetResult result, List<ByteString> writtenBodies) {
-    return result instanceof Found found && !writtenBodies.contains(found.body())
-        ? new Failed(false, "the body differs from every written version")
-        : result;
+  private static GetResult verifyRead(GetResult result, List<Version> versions) {
+    if (!(result instanceof Found found)) {
+      return result;
+    }
+    for (Version version : versions) {
+      if (version.body().equals(found.body())) {
+        return version.tag() == null || version.tag().equals(found.tag())
+            ? result
+            : new Failed(false, "the ETag differs from that of the write");
+      }
+    }
+    return new Failed(false, "the body differs from every written version");
   }
 
   private static ByteString createRandomBody(int size) {

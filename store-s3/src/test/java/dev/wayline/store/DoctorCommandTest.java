@@ -8,8 +8,10 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import picocli.CommandLine;
@@ -18,11 +20,13 @@ import picocli.CommandLine;
 @Timeout(300)
 final class DoctorCommandTest {
   private static final String NOT_FOUND = MockServer.formatError(404, "NoSuchKey");
+  private static final Pattern RANGE_HEADER = Pattern.compile("range: bytes=(\\d+)-(\\d+)");
   private static final Duration DENIAL_DELAY = Duration.ofMillis(300);
 
   private final Map<String, Integer> tagsByPath = new HashMap<>();
   private final Map<String, String> bodiesByPath = new HashMap<>();
-  private UnaryOperator<String> readResponder = DoctorCommandTest::formatFound;
+  private BiFunction<String, Integer, String> readResponder = DoctorCommandTest::formatFound;
+  private boolean supportsRanges = true;
   private final StringWriter output = new StringWriter();
   private boolean requiresConditions;
   private String writeHeaders = "x-amz-version-id: null";
@@ -49,16 +53,30 @@ final class DoctorCommandTest {
 
   @Test
   void readsThatAreAllDamagedFail() throws Exception {
-    readResponder = body -> formatFound(body.substring(1));
+    readResponder = (body, tag) -> formatFound(body.substring(1), tag);
     assertThat(runDoctor()).isOne();
     assertThat(output.toString()).contains("the body differs from every written version");
   }
 
   @Test
   void readsThatNeverFindAnObjectFail() throws Exception {
-    readResponder = _ -> NOT_FOUND;
+    readResponder = (_, _) -> NOT_FOUND;
     assertThat(runDoctor()).isOne();
     assertThat(output.toString()).contains("HTTP 404 for a written object");
+  }
+
+  @Test
+  void gatewayThatIgnoresRangesFails() throws Exception {
+    supportsRanges = false;
+    assertThat(runDoctor()).isOne();
+    assertThat(output.toString()).contains("does not match the requested range");
+  }
+
+  @Test
+  void readsWithAnotherTagThanTheWriteFail() throws Exception {
+    readResponder = (body, tag) -> formatFound(body, -tag);
+    assertThat(runDoctor()).isOne();
+    assertThat(output.toString()).contains("the ETag differs");
   }
 
   @Test
@@ -107,8 +125,22 @@ final class DoctorCommandTest {
         });
   }
 
-  private static String formatFound(String body) {
-    return MockServer.formatResponse(200, body, "ETag: 1");
+  private static String formatFound(String body, int tag) {
+    return MockServer.formatResponse(200, body, "ETag: " + tag);
+  }
+
+  private String answerRead(String head, String body, int tag) {
+    Matcher range = RANGE_HEADER.matcher(head);
+    if (!supportsRanges || !range.find()) {
+      return readResponder.apply(body, tag);
+    }
+    int firstIndex = Integer.parseInt(range.group(1));
+    int lastIndex = Integer.parseInt(range.group(2));
+    return MockServer.formatResponse(
+        206,
+        body.substring(firstIndex, lastIndex + 1),
+        "ETag: " + tag,
+        "Content-Range: bytes %d-%d/%d".formatted(firstIndex, lastIndex, body.length()));
   }
 
   private synchronized String answerRequest(String head, String body) {
@@ -120,11 +152,11 @@ final class DoctorCommandTest {
           200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>");
     }
     String path = head.substring(head.indexOf(' '), head.indexOf('\r'));
+    int tag = tagsByPath.getOrDefault(path, 0);
     if (head.startsWith("GET")) {
       String storedBody = bodiesByPath.get(path);
-      return storedBody == null ? NOT_FOUND : readResponder.apply(storedBody);
+      return storedBody == null ? NOT_FOUND : answerRead(head, storedBody, tag);
     }
-    int tag = tagsByPath.getOrDefault(path, 0);
     boolean isConditional = head.contains("\nif-");
     if (!isConditional && requiresConditions) {
       return MockServer.formatError(403, "AccessDenied");
