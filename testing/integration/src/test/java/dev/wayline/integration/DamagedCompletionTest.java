@@ -36,7 +36,7 @@ class DamagedCompletionTest extends CliFixture {
         .contains("NOT_FOUND");
   }
 
-  private static void acceptConnections(ServerSocket proxy) {
+  private void acceptConnections(ServerSocket proxy) {
     HostAndPort endpoint = HostAndPort.fromString(cluster.getEndpoints().getFirst());
     try {
       while (true) {
