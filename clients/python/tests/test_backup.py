@@ -256,3 +256,25 @@ def test_plain_lease_is_renewed_while_its_holder_has_the_gil(fake):
         for _ in range(len(fake.requests["renew"]) + 3):
             if not renewals.acquire(timeout=1.5):
                 raise TimeoutError("the lease was not renewed")
+
+
+EXITING_ASYNCIO_WORKER = """
+import asyncio, wayline.aio
+
+loop = asyncio.new_event_loop()
+
+async def handle_task(task):
+    loop.stop()
+    await asyncio.sleep(60)
+
+worker = loop.create_task(wayline.aio.Client().get_queue("jobs").run_worker(handle_task))
+loop.run_forever()
+loop.close()
+"""
+
+
+def test_exit_waits_for_the_refund_of_a_closed_event_loop(fake):
+    fake.set_replies("dequeue", {"messages": [DELIVERY]})
+    with start_program(fake, EXITING_ASYNCIO_WORKER) as worker:
+        worker.wait(60)
+    assert fake.get_values("nack", "refund_attempt")[:1] == [True]

@@ -276,6 +276,20 @@ def test_signal_handler_writes_during_another_write(fake, fake_client):
     assert fake.get_values("state", "sequence")[:2] == ["2", "3"]
 
 
+def test_write_that_is_interrupted_before_it_is_sent_is_superseded(fake, fake_client, tmp_path):
+    class InterruptedPath:
+        def __fspath__(self):
+            lease.write_state(b"final")  # A signal handler runs on the same thread too.
+            return str(tmp_path / "progress")
+
+    (tmp_path / "progress").write_bytes(b"progress")
+    fake.set_replies("acquire", create_grant())
+    fake.set_replies("state", {"version": "1"})
+    with fake_client.lease("key") as lease, pytest.raises(wayline.VersionMismatchError):
+        lease.write_state(InterruptedPath())
+    assert {request.body for request in fake.requests["state"]} == {b"final"}
+
+
 @pytest.mark.parametrize(
     "use_lease",
     [

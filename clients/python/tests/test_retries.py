@@ -252,3 +252,15 @@ def test_error_survives_pickling():
         "FENCED",
         "FENCED: text",
     )
+
+
+def test_certificate_of_one_server_does_not_turn_an_outage_into_a_refusal(fake, monkeypatch):
+    def refuse_certificate(*arguments):
+        error = wayline.AccessDeniedError("verify failed", "CERTIFICATE_REFUSED")
+        raise wayline._transport.AttemptError(error)
+
+    fake.set_replies("leases", create_failure("UNAVAILABLE"))
+    with wayline.Client(fake.endpoints, timeout=1) as client:
+        monkeypatch.setattr(client._caller._endpoints[1], "send_request", refuse_certificate)
+        with pytest.raises(wayline.UnavailableError):
+            client.get_lease("key")

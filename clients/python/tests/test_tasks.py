@@ -12,6 +12,7 @@ import signal
 import sys
 import threading
 import time
+import weakref
 from concurrent.futures import Future
 
 import pytest
@@ -420,3 +421,22 @@ def test_idle_worker_polls_again_after_no_thread_could_start(fake, queue, monkey
         target=queue.run_worker, args=[lambda task: stop.set()], kwargs={"stop": stop}, daemon=True
     ).start()
     wait_until(lambda: fake.requests["complete"], timeout=20)
+
+
+def test_next_task_is_refunded_after_an_interrupt_that_follows_its_reply(fake, queue, monkeypatch):
+    def raise_interrupt(self, response):
+        if response.get("messages") != [DELIVERY]:
+            raise KeyboardInterrupt
+
+    fake.set_replies("complete", {"next": {"messages": [{**DELIVERY, "receipt": "r2"}]}})
+    monkeypatch.setattr(wayline._consumer.Consumer, "_follow_hint", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        queue.run_worker(lambda task: None)
+    wait_until(lambda: fake.get_values("nack", "receipts") == [["r2"]], timeout=20)
+    assert fake.get_values("nack", "refund_attempt") == [True]
+
+
+def test_ended_task_has_no_finalizer_that_could_swallow_an_interrupt(queue):
+    task = queue.receive_task()
+    task.complete()
+    assert not weakref.getweakrefs(task)

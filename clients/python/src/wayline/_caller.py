@@ -213,6 +213,7 @@ class Caller:
         timeout_at = wait_end + self._timeout
         attempt_timeout = request.attempt_timeout
         unknown_since = math.inf
+        refusing_endpoints: set[Endpoint] = set()
         deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
         self._budget.record_call()
 
@@ -257,6 +258,11 @@ class Caller:
             except AttemptError as failure:
                 error, retry_after = failure.error, failure.retry_after
                 may_have_applied = failure.may_have_applied
+                if error.code == "CERTIFICATE_REFUSED":
+                    refusing_endpoints.add(endpoint)
+                    if len(refusing_endpoints) < len(self._endpoints):
+                        # One server may be misconfigured.
+                        error = UnavailableError(error.message, "UNAVAILABLE")
                 if cluster_time_ms := failure.cluster_time_ms:
                     self._cluster_clock.record_sample(cluster_time_ms, sent_at)
                 if failure.partition_count:
@@ -282,7 +288,7 @@ class Caller:
             deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
             if _UNKNOWN_DIGEST_MESSAGE in error.message and fields.pop("sha256", None):
                 continue  # The server runs 0.3.0. A request's fingerprint omits this field.
-            if not self._is_retryable(error, attempt_count):
+            if error.code not in _RETRYABLE_CODES:
                 break
             endpoint.failed_at = read_clock()
             if not self._back_off(request, attempt_count, retry_after, deadline):
@@ -326,11 +332,6 @@ class Caller:
         """Returns the first endpoint without a recent failure, else the least recently failed."""
         cutoff = read_clock() - FAILURE_COOLDOWN
         return min(self._endpoints, key=lambda endpoint: max(endpoint.failed_at, cutoff))
-
-    def _is_retryable(self, error: WaylineError, attempt_count: int) -> bool:
-        if error.code == "CERTIFICATE_REFUSED":
-            return attempt_count < len(self._endpoints)  # One server may be misconfigured.
-        return error.code in _RETRYABLE_CODES
 
     def _back_off(
         self, request: Request, attempt_count: int, retry_after: float, deadline: float

@@ -3,6 +3,7 @@
 import functools
 from collections.abc import Callable, Iterator
 
+from ._background import run_cleanup
 from ._backup import Slot
 from ._caller import Caller, Request, compute_attempt_timeout
 from ._clock import read_clock
@@ -34,6 +35,7 @@ class Consumer:
         self._queue_path = queue_path
         self._get_owner = get_owner
         self._partition = 0
+        self._open_completion: Request | None = None
 
     def poll_deliveries(
         self, max_messages: int, visibility: float, wait: float | None
@@ -75,12 +77,29 @@ class Consumer:
         self, task: Task, completion: Completion, visibility: float
     ) -> Task | None:
         """Completes `task`, and returns the next one if the same call delivered it."""
+        publish_attempt = self._create_recorder(visibility)
+        refund = functools.partial(create_refund, self._queue_path)
+
+        def record_attempt(path: str, fields: Json) -> None:
+            self._open_completion = Request("POST", path, dict(fields), create_refund=refund)
+            if publish_attempt:
+                publish_attempt(path, fields)
+
         response, sent_at = task._send_completion(
-            completion, self._create_fields(1, visibility), self._create_recorder(visibility)
+            completion, self._create_fields(1, visibility), record_attempt
         )
         dequeued = response.get("next") or {}
         self._follow_hint(dequeued)
         return self._create_task(dequeued.get("messages", []), sent_at, visibility)
+
+    def end_completion(self) -> None:
+        """Records that the last completion has left no delivery without an owner."""
+        self._open_completion = None
+
+    def refund_next_task(self) -> None:
+        """Gives back what the last completion has delivered, unless `end_completion` followed."""
+        if request := self._open_completion:
+            run_cleanup(lambda: self._caller.repeat_and_refund(request))
 
     def _create_recorder(self, visibility: float) -> Callable[[str, Json], None] | None:
         slot = self._backup_slot

@@ -13,13 +13,25 @@ from types import TracebackType
 from . import _state
 from ._caller import Caller, Request
 from ._clock import read_clock
-from ._errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, WaylineError
+from ._errors import (
+    AccessDeniedError,
+    OutcomeUnknownError,
+    UnavailableError,
+    VersionMismatchError,
+    WaylineError,
+)
 from ._models import State, StateInfo
 from ._protocol import Json, compute_wait_deadline
 from ._renewer import Renewer, logger
 
 # Left to a first write without a sequence, by a program that was given the token.
 _UNORDERED_SEQUENCE = 1
+
+
+class _LastWrite(threading.local):
+    """A write sees by it that a signal handler has written since the write began."""
+
+    sequence = 0
 
 
 class LeaseHandle:
@@ -35,9 +47,11 @@ class LeaseHandle:
         self._renewer = renewer
         self._write_lock = threading.RLock()  # A signal handler can write during a write.
         self._has_sent_write = False
+        self._last_write = _LastWrite()
         self._sequences = itertools.count(_UNORDERED_SEQUENCE + 1)
         finalizer = weakref.finalize(self, renewer.record_collection)
         finalizer.atexit = False  # type: ignore[misc]
+        renewer.finalizer = finalizer
         try:
             renewer.start()
         except BaseException:
@@ -111,11 +125,12 @@ class LeaseHandle:
         An `expected_version` of 0 requires that the key has no state. A write with an unknown
         outcome cannot replace a later write.
         """
-        return self._put_state(state, expected_version, release=False)
+        return self._put_state(self._last_write.sequence, state, expected_version, release=False)
 
     def delete_state(self, *, expected_version: int | None = None) -> int:
         """Removes the key's state and returns the version of the removal."""
         response = self._send_write(
+            self._last_write.sequence,
             lambda fields: self._caller.call_json(
                 Request("DELETE", "/v1/state", fields, is_resumable=True)
             ),
@@ -132,10 +147,16 @@ class LeaseHandle:
         raise error
 
     def _put_state(
-        self, state: _state.StateSource, expected_version: int | None, *, release: bool
+        self,
+        previous_sequence: int,
+        state: _state.StateSource,
+        expected_version: int | None,
+        *,
+        release: bool,
     ) -> int:
         with _state.open_upload(state) as upload:
             response = self._send_write(
+                previous_sequence,
                 lambda fields: _state.put_state(
                     self._caller, upload, {**fields, "release": release}
                 ),
@@ -146,6 +167,7 @@ class LeaseHandle:
 
     def _send_write(
         self,
+        previous_sequence: int,
         send: Callable[[Json], Json],
         expected_version: int | None,
         *,
@@ -155,10 +177,15 @@ class LeaseHandle:
         self.check_valid()  # A forked child must not wait for the lock.
         with self._write_lock:
             self._has_sent_write = True
+            sequence = next(self._sequences)  # A signal handler after this line gets a higher one.
+            if self._last_write.sequence != previous_sequence:
+                message = f"a signal handler wrote the state of key {self.key!r} during this write"
+                raise VersionMismatchError(message, "SUPERSEDED")
+            self._last_write.sequence = sequence
             fields = {
                 "key": self.key,
                 "token": self.token,
-                "sequence": next(self._sequences),
+                "sequence": sequence,
                 "expected_version": expected_version,
             }
             if ends_lease:
@@ -208,7 +235,7 @@ class Lease(LeaseHandle):
         self, state: _state.StateSource, *, expected_version: int | None = None
     ) -> int:
         """Like `write_state` followed by `release`, in one commit."""
-        return self._put_state(state, expected_version, release=True)
+        return self._put_state(self._last_write.sequence, state, expected_version, release=True)
 
     def __enter__(self) -> "Lease":
         return self

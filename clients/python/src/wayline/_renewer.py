@@ -6,9 +6,10 @@ import logging
 import math
 import os
 import threading
+import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import replace
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from ._backup import Slot
 from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeout
@@ -96,6 +97,7 @@ class Renewer:
         self._is_suspended = False
         self._past_suspended_duration = 0.0
         self.expires_at = expires_at
+        self.finalizer: weakref.finalize[[], Any] | None = None
 
     def start(self) -> None:
         """Starts renewing. Raises `LeaseLostError` if the grant ended before it arrived."""
@@ -131,6 +133,8 @@ class Renewer:
                 self._notifier.notify_all()
                 if self._backup:
                     self._backup.clear_renewal()
+                if self.finalizer:
+                    self.finalizer.detach()  # A KeyboardInterrupt inside it would be ignored.
 
     def record_collection(self) -> None:
         """Ends the lease as a loss. It takes no lock, because a finalizer runs on any thread."""

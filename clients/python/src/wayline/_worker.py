@@ -73,6 +73,15 @@ class Worker:
         ):
             raise _DeferredWorkError("is a coroutine or generator function")
         process_id = os.getpid()  # A child that the handler forks must not become a second worker.
+        try:
+            self._process_tasks(process_id)
+        except BaseException:
+            # An interrupt can come anywhere between a completion's reply and its task's `with`.
+            if os.getpid() == process_id:
+                self.consumer.refund_next_task()
+            raise
+
+    def _process_tasks(self, process_id: int) -> None:
         task = None
         while (task or self.group.is_active()) and os.getpid() == process_id:
             if task is None:
@@ -97,6 +106,7 @@ class Worker:
                 task = None
 
     def _poll_task(self) -> Task | None:
+        self.consumer.end_completion()
         try:
             return self._receive_task()
         except (
@@ -144,6 +154,7 @@ class Worker:
     def _process_task(self, task: Task) -> Task | None:
         """Returns the next task, if it came with the completion of `task`."""
         with task:
+            self.consumer.end_completion()
             task._renewer.set_backup(self.backup_slot, self.task_timeout or math.inf)
             is_claimed = self.backup_slot and not self.backup_slot.end_call()
             # After a stop, its handler could outlast the grace period.

@@ -12,7 +12,7 @@ from .._clock import read_clock
 from .._models import KeyInfo, Message
 from .._protocol import DEFAULT_TTL
 from ._lease import Lease, Task
-from ._threads import Wrapper, run_call, wrap_method
+from ._threads import Wrapper, delay_exit_after_close, run_call, wrap_method
 from ._worker import HandlerCall
 
 # A cancelled worker waits this long, after its handlers, for its open calls and refunds.
@@ -103,6 +103,7 @@ class Queue(Wrapper[_queue.Queue]):
             )
         )
         try:
+            delay_exit_after_close(loop, result)
             await asyncio.wrap_future(result)
         except asyncio.CancelledError:
             cancelled.set()

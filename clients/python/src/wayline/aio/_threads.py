@@ -1,8 +1,12 @@
 """Runs the blocking client's calls on threads. See journal/python-client.md."""
 
 import asyncio
+import concurrent.futures
+import contextlib
 import functools
+import threading
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from .._background import REFUND_TIMEOUT, delay_exit, run_cleanup, start_thread
@@ -10,6 +14,7 @@ from .._cancellation import Cancellation, current_cancellation
 from .._protocol import MAX_POLL_DURATION
 
 _LATE_GRANT_TIMEOUT = MAX_POLL_DURATION + REFUND_TIMEOUT
+_CLOSE_POLL_INTERVAL = 0.25
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -60,3 +65,20 @@ async def run_ending_call(call: Callable[[], _T]) -> _T:
     except asyncio.CancelledError:
         delay_exit(result, REFUND_TIMEOUT)
         raise
+
+
+def delay_exit_after_close(loop: asyncio.AbstractEventLoop, result: Future[Any]) -> None:
+    """Like `delay_exit`, from the time at which `loop` is closed.
+
+    An interrupt can close the loop without resuming the coroutine that awaits `result`.
+    """
+
+    def wait_for_result() -> None:
+        while not loop.is_closed() and threading.main_thread().is_alive():
+            if concurrent.futures.wait([result], _CLOSE_POLL_INTERVAL).done:
+                return
+        if loop.is_closed():
+            concurrent.futures.wait([result], REFUND_TIMEOUT)
+
+    with contextlib.suppress(RuntimeError):  # No thread can start.
+        threading.Thread(target=wait_for_result, name="wayline-exit", daemon=False).start()
