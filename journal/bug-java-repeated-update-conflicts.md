@@ -10,4 +10,8 @@ between an unknown call and its repeat, the repeat was a different request under
 **What remains.** The conflict stays if the update is not in effect: it was overwritten as well, or it is relative, such as adding 1. The
 client cannot tell that from an ID that was reused for another update. Reporting `Unknown` was rejected, because no repeat could ever settle it.
 
+A fix needs a request that has only the given settings. `max_attempts` and `max_messages_per_item` have no presence, and their omission resets them, so that needs a new field
+in the API and in the catalog's command, at feature level 3. It was not built. An ID derived from the settings that were read was rejected, because the repeat would be applied again.
+`testing/known-issues/cases/cli_repeated_configure_conflicts.py` is expected to fail.
+
 **Test.** `WorkQueueTest.repeatedUpdateThatIsInEffectDoesNotConflict`.

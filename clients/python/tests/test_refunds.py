@@ -234,3 +234,22 @@ def test_refund_is_retried_after_the_client_is_closed(fake, fake_client, queue, 
     fake_client.close()
     nack_count = len(fake.requests["nack"])
     wait_until(lambda: len(fake.requests["nack"]) > nack_count + 1, timeout=20)
+
+
+def test_asyncio_call_that_is_interrupted_as_its_thread_starts_is_refunded(fake, monkeypatch):
+    start_thread = threading.Thread.start
+
+    def start_and_interrupt(thread):
+        monkeypatch.setattr(threading.Thread, "start", start_thread)
+        start_thread(thread)
+        wait_until(lambda: fake.requests["dequeue"])
+        raise KeyboardInterrupt
+
+    async def receive_task():
+        monkeypatch.setattr(threading.Thread, "start", start_and_interrupt)
+        await wayline.aio.Client(fake.endpoints).get_queue("jobs").receive_task()
+
+    fake.set_replies("dequeue", DEQUEUED)
+    with pytest.raises(KeyboardInterrupt):
+        asyncio.run(receive_task())
+    wait_for_refund(fake, "r1")

@@ -368,7 +368,8 @@ def test_task_timeout_ends_a_handler_that_has_completed_its_task(fake, queue, su
     assert not sleep_results
 
 
-def test_task_timeout_leaves_no_lock_of_logging_held(fake, queue, monkeypatch):
+@pytest.mark.parametrize("concurrency", [1, 2])
+def test_task_timeout_leaves_no_lock_of_logging_held(fake, queue, monkeypatch, concurrency):
     monkeypatch.setattr(wayline._worker, "_POLL_DURATION", 0.05)
     stop, log_handler = threading.Event(), logging.StreamHandler(io.StringIO())
     fake.set_replies("dequeue", {"messages": [DELIVERY]}, {})
@@ -386,9 +387,12 @@ def test_task_timeout_leaves_no_lock_of_logging_held(fake, queue, monkeypatch):
             time.sleep(0.6)
 
     is_held, lock_holder = threading.Event(), threading.Thread(target=hold_lock)
-    queue.run_worker(handle_task, stop=stop, task_timeout=0.3, concurrency=2)
-    lock, log_handler.lock = log_handler.lock, None  # The shutdown of logging would wait for it.
-    assert lock.acquire(timeout=20)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        # A thread that starts later could get the ID of an ended one that has leaked the lock.
+        pool.submit(int).result()
+        queue.run_worker(handle_task, stop=stop, task_timeout=0.3, concurrency=concurrency)
+        lock, log_handler.lock = log_handler.lock, None  # The shutdown of logging would wait.
+        assert pool.submit(lock.acquire, timeout=20).result()
 
 
 def test_message_without_a_key_has_no_state(fake, queue, tmp_path):

@@ -15,6 +15,7 @@ from .._protocol import MAX_POLL_DURATION
 
 _LATE_GRANT_TIMEOUT = MAX_POLL_DURATION + REFUND_TIMEOUT
 _CLOSE_POLL_INTERVAL = 0.25
+_INTERRUPTS = (asyncio.CancelledError, KeyboardInterrupt, SystemExit)
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -47,10 +48,10 @@ async def run_call(call: Callable[[], _T], release: Callable[[_T], object] | Non
         current_cancellation.set(cancellation)
         return call()
 
-    result = start_thread(run_cancellably)
+    result: Future[_T] = Future()
     try:
-        return await asyncio.wrap_future(result)
-    except asyncio.CancelledError:
+        return await asyncio.wrap_future(start_thread(run_cancellably, result))
+    except _INTERRUPTS:
         cancellation.cancel()
         if release:
             run_cleanup(lambda: release(result.result()), _LATE_GRANT_TIMEOUT)
@@ -59,10 +60,10 @@ async def run_call(call: Callable[[], _T], release: Callable[[_T], object] | Non
 
 async def run_ending_call(call: Callable[[], _T]) -> _T:
     """Unlike `run_call`, this goes on after a cancellation, and the process's exit waits for it."""
-    result = start_thread(call)
+    result: Future[_T] = Future()
     try:
-        return await asyncio.wrap_future(result)
-    except asyncio.CancelledError:
+        return await asyncio.wrap_future(start_thread(call, result))
+    except _INTERRUPTS:
         delay_exit(result, REFUND_TIMEOUT)
         raise
 

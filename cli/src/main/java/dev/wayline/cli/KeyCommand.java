@@ -9,6 +9,7 @@ import dev.wayline.api.v1.ListKeysResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -24,14 +25,16 @@ final class KeyCommand extends ClientCommand {
           "Lists the keys that start with PREFIX. With --json, prints a line for each page.")
   void listKeys(
       @Parameters(paramLabel = "PREFIX", defaultValue = "") String prefix,
-      @Option(names = "--held", description = "List only held keys.") boolean isHeld,
-      @Option(names = "--free", description = "List only free keys.") boolean isFree)
+      @Option(names = "--held", description = "List only held keys.") @Nullable Boolean isHeld,
+      @Option(names = "--free", description = "List only free keys.") @Nullable Boolean isFree)
       throws IOException, InterruptedException {
-    checkArgument(!(isHeld && isFree), "give either --held or --free");
+    checkArgument(isHeld == null || !isHeld.equals(isFree), "give either --held or --free");
     ListKeysRequest.Builder request =
         ListKeysRequest.newBuilder().setPrefix(prefix).setPageSize(Limits.MAX_KEY_PAGE_SIZE);
-    if (isHeld || isFree) {
+    if (isHeld != null) {
       request.setHeld(isHeld);
+    } else if (isFree != null) {
+      request.setHeld(!isFree);
     }
     List<KeyDescription> rows = new ArrayList<>();
     boolean isIncomplete = false;

@@ -1,0 +1,7 @@
+# `key list --held=false` listed every key
+
+**Found by** a model, as a tester.
+
+**Cause and fix.** The option was a primitive boolean, so `false` looked like its absence. `--held=false` now lists the free keys, and `--free=false` the held ones.
+
+**Test.** `KeyCommandTest`.
