@@ -6,6 +6,6 @@ A model, as tester, flipped one bit in a segment of a shard. 2,392 of 3,000 keys
 
 **Fix.** A fetch omits a damaged block that it did not ask for. Backups and merges, which need every block, still fail. No cost.
 
-The keys of the damaged block stay unusable, and so does a root with a damaged resident block: those hold the only copy of their tokens.
+Unless [the damage is one byte](bug-damaged-root-blocks-shard.md), the keys of the damaged block stay unusable, and so does a root with a damaged resident block: those hold the only copy of their tokens.
 
 **Test.** `DamagedObjectTest.damagedBlockLeavesTheSegmentsOtherKeysUsable`: 733 keys failed before the fix, where a block has under 250.

@@ -22,5 +22,5 @@ arrive ten times, where three suffice for an error.
 
 ## What remains
 
-Damage to the token itself cannot be repaired from that object. The operator deletes it, and `wayline recover` puts a floor under all tokens and versions. Roots that were last written
+[One damaged byte is corrected](bug-damaged-root-blocks-shard.md) anywhere in a root. Larger damage to the token itself cannot be repaired from that object. The operator deletes it, and `wayline recover` puts a floor under all tokens and versions. Roots that were last written
 before feature level 2 have no second checksum, and a value of up to 128 bytes in a segment shares its block's.

@@ -1,4 +1,4 @@
-"""One damaged bit in a shard's root must leave other keys usable. --control damages nothing."""
+"""Two damaged bytes in a shard's root must leave other keys usable. --control damages one."""
 
 import json
 import sys
@@ -12,8 +12,8 @@ with Deployment(servers=[0], layout="packed") as deployment:
         "list_objects", {"prefix": "wayline/local/", "start_after": "", "max_count": 1000}
     ).decode()
     name = next(name for name in listing.split('"') if "/shard/" in name)
-    if "--control" not in sys.argv:
-        deployment.control_store("corrupt_object", {"name": name, "offset": 16})
+    for offset in [16] if "--control" in sys.argv else [16, 17]:
+        deployment.control_store("corrupt_object", {"name": name, "offset": offset})
     deployment.start_servers([0])
     replies = [
         send(0, "POST", "/v1/leases/acquire", json.dumps({"key": f"new-{index}"}).encode())

@@ -5,6 +5,7 @@ import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
@@ -85,7 +86,9 @@ public final class BucketFormat {
         null,
         result -> {
           switch (result) {
-            case Found found -> decodeFormat(found, onFormat, retry);
+            case Found found ->
+                decodeFormat(
+                    ObjectRepair.repairIfDamaged(ObjectNames.FORMAT, found), onFormat, retry);
             case NotFound _ -> retryNotFound(retry);
             case Failed failed -> retryFailure(failed, retry);
           }

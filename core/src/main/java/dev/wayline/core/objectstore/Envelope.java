@@ -27,10 +27,11 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
   public static final int FORMAT_VERSION = 2;
   public static final int HEADER_BYTES = 14;
 
+  static final int CHECKSUM_OFFSET = 5;
+  static final int CHECKED_OFFSET = 9;
+
   private static final int MAGIC = 0x5741594c;
   private static final int VERSION_OFFSET = 4;
-  private static final int CHECKSUM_OFFSET = 5;
-  private static final int CHECKED_OFFSET = 9;
 
   /** What an object holds. */
   public enum Kind {
@@ -75,7 +76,12 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
     }
     byte[] bytes = new byte[messageOffset + messageBytes];
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    buffer.putInt(MAGIC).put((byte) FORMAT_VERSION).putInt(0).put(kind.code).putInt(messageBytes);
+    buffer
+        .position(VERSION_OFFSET)
+        .put((byte) FORMAT_VERSION)
+        .putInt(0)
+        .put(kind.code)
+        .putInt(messageBytes);
     payloads.forEach(payload -> payload.copyTo(buffer));
     try {
       message.writeTo(CodedOutputStream.newInstance(bytes, messageOffset, messageBytes));
@@ -83,9 +89,22 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
       throw new UncheckedIOException(e);
     }
     finishBytes.accept(bytes);
-    ByteString body = UnsafeByteOperations.unsafeWrap(bytes);
-    buffer.putInt(CHECKSUM_OFFSET, Digests.computeCrc32c(body.substring(CHECKED_OFFSET)));
-    return body;
+    storeMagicAndChecksum(bytes);
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  static void storeMagicAndChecksum(byte[] body) {
+    ByteString checked = UnsafeByteOperations.unsafeWrap(body).substring(CHECKED_OFFSET);
+    ByteBuffer.wrap(body).putInt(MAGIC).putInt(CHECKSUM_OFFSET, Digests.computeCrc32c(checked));
+  }
+
+  static boolean isIntact(ByteString body) {
+    try {
+      decodeObject(body);
+      return true;
+    } catch (CorruptObjectException e) {
+      return false;
+    }
   }
 
   /**

@@ -103,14 +103,21 @@ public final class StoreClient {
     return writes.getShared().isPacing() ? PACED_BATCH_DELAY_MILLIS : 0;
   }
 
-  /** Reads an {@link Envelope}. The handler sees a damaged one only if it is stored that way. */
+  /**
+   * Reads an {@link Envelope}. The handler sees a damaged one only if it is stored that way, and
+   * cannot be repaired.
+   */
   public StoreRequest<GetResult> getObject(
       String name, Priority priority, Handler<GetResult> handler) {
     DamagedReads damagedReads = new DamagedReads();
     Handler<GetResult> verifier =
-        (result, request) ->
-            (!isDamaged(result) || damagedReads.recordDamage(((Found) result).body(), counters))
-                && handler.acceptResult(result, request);
+        (result, request) -> {
+          if (!(result instanceof Found found) || Envelope.isIntact(found.body())) {
+            return handler.acceptResult(result, request);
+          }
+          return damagedReads.recordDamage(found.body(), counters)
+              && handler.acceptResult(ObjectRepair.repairIfDamaged(name, found), request);
+        };
     return startRequest(createRead(name, null, 0), priority, verifier);
   }
 
@@ -340,17 +347,6 @@ public final class StoreClient {
 
   private static long getDataTimeoutMillis(int byteCount) {
     return DATA_TIMEOUT_MILLIS + byteCount / MIN_TRANSFER_BYTES_PER_MILLI;
-  }
-
-  private static boolean isDamaged(GetResult result) {
-    try {
-      if (result instanceof Found found) {
-        Envelope.decodeObject(found.body());
-      }
-      return false;
-    } catch (CorruptObjectException e) {
-      return true;
-    }
   }
 
   private static Failure createUnavailable(String verb, String name) {

@@ -1,6 +1,7 @@
 package dev.wayline.core.table;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.wayline.core.proto.SegmentIndex;
 import dev.wayline.core.proto.SegmentRef;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ final class BlockIndex {
 
   private final long[] filter;
   private final int[] checksums;
+  private final long[] blockFingerprints;
   private final RowKey[] lastKeys;
   private final int[] offsets;
   private Runnable unlink = () -> {};
@@ -23,6 +25,7 @@ final class BlockIndex {
   BlockIndex(SegmentRef segment, SegmentIndex stored) {
     filter = IntStream.range(0, stored.getFilterCount()).mapToLong(stored::getFilter).toArray();
     checksums = Ints.toArray(stored.getCrc32CList());
+    blockFingerprints = Longs.toArray(stored.getFingerprintsList());
     lastKeys = stored.getLastKeysList().stream().map(RowKey::copyOf).toArray(RowKey[]::new);
     offsets = new int[lastKeys.length + 1];
     offsets[0] = segment.getIndex().getOffset() - segment.getBlockBytes();
@@ -76,8 +79,15 @@ final class BlockIndex {
     return checksums[block];
   }
 
+  /** Returns 0 for a segment from before feature level 3. */
+  long getBlockFingerprint(int block) {
+    return blockFingerprints.length == 0 ? 0 : blockFingerprints[block];
+  }
+
   int estimateMemoryBytes() {
-    return 200 + Long.BYTES * filter.length + (40 + lastKeys[0].bytes.length) * lastKeys.length;
+    return 200
+        + Long.BYTES * (filter.length + blockFingerprints.length)
+        + (40 + lastKeys[0].bytes.length) * lastKeys.length;
   }
 
   private static int selectWord(long fingerprint, int wordCount) {

@@ -2,6 +2,8 @@ package dev.wayline.core.table;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.objectstore.PayloadReader;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.DataObject;
@@ -17,14 +19,16 @@ import java.util.List;
 final class ObjectBuilder {
   final DataObject object;
   private final int blockBytes;
+  private final boolean storesFingerprints;
   private final List<ByteString> parts = new ArrayList<>();
   private final SegmentFetcher.Parts decoded = new SegmentFetcher.Parts();
   private int nextOffset = Envelope.HEADER_BYTES;
   private int payloadEnd;
 
-  ObjectBuilder(DataObject object, int blockBytes) {
+  ObjectBuilder(DataObject object, int blockBytes, int featureLevel) {
     this.object = object;
     this.blockBytes = blockBytes;
+    this.storesFingerprints = featureLevel >= FeatureLevel.RELEASE_0_4;
   }
 
   Payload appendPayload(ByteString data) {
@@ -61,13 +65,19 @@ final class ObjectBuilder {
           .addLastKeys(block.getRow(block.getRowCount() - 1).getKey().toByteString())
           .addLengths(block.getSize())
           .addCrc32C(location.getCrc32C());
+      if (storesFingerprints) {
+        index.addFingerprints(ObjectRepair.computeFingerprint(block.toByteString()));
+      }
     }
     SegmentIndex stored = index.build();
+    ByteString encodedIndex = stored.toByteString();
     SegmentRef segment =
         SegmentRef.newBuilder()
             .setFirstKey(blocks.getFirst().getRow(0).getKey().toByteString())
             .setBlockBytes(nextOffset - startOffset)
-            .setIndex(appendBytes(stored.toByteString()))
+            .setIndex(appendBytes(encodedIndex))
+            .setIndexFingerprint(
+                storesFingerprints ? ObjectRepair.computeFingerprint(encodedIndex) : 0)
             .build();
     decoded.indexes().put(Address.ofIndex(segment), new BlockIndex(segment, stored));
     layer

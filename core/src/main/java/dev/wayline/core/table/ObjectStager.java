@@ -85,7 +85,10 @@ public final class ObjectStager {
   }
 
   ObjectBuilder createBuilder(int size) {
-    return new ObjectBuilder(createObject(size), storage.config().limits().blockBytes());
+    return new ObjectBuilder(
+        createObject(size),
+        storage.config().limits().blockBytes(),
+        storage.featureLevel().getActiveLevel());
   }
 
   /** Writes a segment object, and reports whether it has been adopted. */

@@ -4,16 +4,19 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Chars;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.proto.RootVersionOrBuilder;
 import dev.wayline.core.proto.StateValue;
 import dev.wayline.core.proto.StoredTree;
 import java.io.IOException;
@@ -37,6 +40,9 @@ public final class RootCodec {
 
   private static final Payload DAMAGED = Payload.newBuilder().setIsDamaged(true).build();
 
+  private static final int FINGERPRINT_FIELD_BYTES =
+      CodedOutputStream.computeFixed64Size(RootVersion.FINGERPRINT_FIELD_NUMBER, 0);
+
   private static final int[] VALUE_PATH = {Payload.DATA_FIELD_NUMBER};
   private static final int[] STAGED_VALUE_PATH = {
     KeyState.LEASE_FIELD_NUMBER, Lease.STAGED_VALUES_FIELD_NUMBER, NewState.DATA_FIELD_NUMBER
@@ -48,11 +54,12 @@ public final class RootCodec {
     if (version.getFeatureLevel() < FeatureLevel.RELEASE_0_3) {
       return Envelope.encodeObject(Envelope.Kind.ROOT, version.build());
     }
+    if (version.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+      version.setFingerprint(0);
+    }
+    RootVersion message = version.setMetadataCrc32C(0).build();
     return Envelope.encodeObject(
-        Envelope.Kind.ROOT,
-        List.of(),
-        version.setMetadataCrc32C(0).build(),
-        body -> storeChecksum(body, version.getFeatureLevel()));
+        Envelope.Kind.ROOT, List.of(), message, body -> storeChecksums(body, message));
   }
 
   /**
@@ -68,8 +75,7 @@ public final class RootCodec {
           Envelope.parseKnownFields(body.substring(Envelope.HEADER_BYTES), RootVersion.parser())
               .toBuilder();
       if (!version.hasMetadataCrc32C()
-          || version.getMetadataCrc32C()
-              != computeChecksum(body.toByteArray(), version.getFeatureLevel())) {
+          || version.getMetadataCrc32C() != computeChecksum(body.toByteArray(), version)) {
         return null;
       }
       markDamagedValues(version.getResidentBuilder());
@@ -80,18 +86,25 @@ public final class RootCodec {
     }
   }
 
-  private static void storeChecksum(byte[] body, int featureLevel) {
+  private static void storeChecksums(byte[] body, RootVersion version) {
     try {
       ByteBuffer.wrap(body)
           .order(ByteOrder.LITTLE_ENDIAN)
-          .putInt(body.length - Integer.BYTES, computeChecksum(body, featureLevel));
+          .putInt(getChecksumOffset(body, version), computeChecksum(body, version));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (version.hasFingerprint()) {
+      ObjectRepair.storeFingerprint(body);
+    }
+  }
+
+  private static int getChecksumOffset(byte[] body, RootVersionOrBuilder version) {
+    return body.length - Integer.BYTES - (version.hasFingerprint() ? FINGERPRINT_FIELD_BYTES : 0);
   }
 
   /** Runs for each commit, so it finds the values without decoding the rows. */
-  private static int computeChecksum(byte[] body, int featureLevel) throws IOException {
+  private static int computeChecksum(byte[] body, RootVersionOrBuilder version) throws IOException {
     CRC32C checksum = new CRC32C();
     ByteBuffer remainder = ByteBuffer.wrap(body).position(Envelope.HEADER_BYTES);
     CodedInputStream input = CodedInputStream.newInstance(body);
@@ -113,14 +126,15 @@ public final class RootCodec {
       while (Row.tryEnterMessage(input, StoredTree.ROWS_FIELD_NUMBER)) {
         int rowEnd = getLimitOffset(input);
         if (tryEnterKeyEntry(input)) {
-          visitValues(input, featureLevel >= FeatureLevel.RELEASE_0_4, omitValue);
+          visitValues(input, version.getFeatureLevel() >= FeatureLevel.RELEASE_0_4, omitValue);
         }
         input.popLimit(treeEnd);
         input.skipRawBytes(rowEnd - input.getTotalBytesRead());
       }
       input.popLimit(rootLimit);
     }
-    checksum.update(remainder.limit(Math.max(remainder.position(), body.length - Integer.BYTES)));
+    checksum.update(
+        remainder.limit(Math.max(remainder.position(), getChecksumOffset(body, version))));
     return (int) checksum.getValue();
   }
 

@@ -7,7 +7,7 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Range;
@@ -129,8 +129,12 @@ final class SegmentFetcher {
     BlockIndex index = knownIndex;
     if (index == null) {
       Payload location = segment.getIndex();
-      ByteString encoded = data.substring(location.getOffset() - start);
-      Payloads.verifyChecksum(encoded, location.getCrc32C(), location.getOffset());
+      ByteString encoded =
+          ObjectRepair.verifyOrRepairRange(
+              data.substring(location.getOffset() - start),
+              location.getOffset(),
+              location.getCrc32C(),
+              segment.getIndexFingerprint());
       index = new BlockIndex(segment, Envelope.parseKnownFields(encoded, SegmentIndex.parser()));
       parts.indexes.put(Address.ofIndex(segment), index);
     }
@@ -140,7 +144,9 @@ final class SegmentFetcher {
       if (offset >= start && end <= start + data.size()) {
         ByteString encoded = data.substring(offset - start, end - start);
         try {
-          Payloads.verifyChecksum(encoded, index.getChecksum(block), offset);
+          int checksum = index.getChecksum(block);
+          long fingerprint = index.getBlockFingerprint(block);
+          encoded = ObjectRepair.verifyOrRepairRange(encoded, offset, checksum, fingerprint);
           parts.blocks.put(Address.of(segment, offset), new Block(encoded.toByteArray()));
         } catch (CorruptObjectException e) {
           if (isRequired.test(block)) {

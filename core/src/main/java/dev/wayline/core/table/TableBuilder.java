@@ -25,6 +25,7 @@ public final class TableBuilder {
   private static final int MAX_KEPT_PAYLOAD_BYTES = 128;
   private static final int MAX_INLINE_BYTES = 32 << 10;
 
+  private final int featureLevel;
   private final RandomGenerator random;
   private final BiConsumer<DataObject, ByteString> objectWriter;
   private final TreeBuilder resident = new TreeBuilder();
@@ -69,7 +70,9 @@ public final class TableBuilder {
     }
   }
 
-  public TableBuilder(RandomGenerator random, BiConsumer<DataObject, ByteString> objectWriter) {
+  public TableBuilder(
+      int featureLevel, RandomGenerator random, BiConsumer<DataObject, ByteString> objectWriter) {
+    this.featureLevel = featureLevel;
     this.random = random;
     this.objectWriter = objectWriter;
   }
@@ -150,6 +153,7 @@ public final class TableBuilder {
   private ObjectBuilder createBuilder(int size) {
     return new ObjectBuilder(
         DataObject.newBuilder().setEpoch(EPOCH).setNonce(random.nextLong()).setSize(size).build(),
-        BLOCK_BYTES);
+        BLOCK_BYTES,
+        featureLevel);
   }
 }

@@ -30,12 +30,19 @@ class RootCodecTest {
       damaged[offset] ^= (byte) (1 << (bitIndex % Byte.SIZE));
       boolean isInHeld = isInValue(body, offset, HELD_VALUE);
       boolean isInFree = isInValue(body, offset, FREE_VALUE);
+      boolean isInFingerprint = offset >= body.length - Long.BYTES;
 
       RootVersion salvaged = RootCodec.salvageRoot(ByteString.copyFrom(damaged));
 
-      assertThat(salvaged == null ? null : salvaged.toBuilder().clearMetadataCrc32C().build())
+      assertThat(
+              salvaged == null
+                  ? null
+                  : salvaged.toBuilder().clearMetadataCrc32C().clearFingerprint().build())
           .as("bit %d", bitIndex)
-          .isEqualTo(isInHeld || isInFree ? createRoot(isInHeld, isInFree).build() : null);
+          .isEqualTo(
+              isInHeld || isInFree || isInFingerprint
+                  ? createRoot(isInHeld, isInFree).build()
+                  : null);
     }
   }
 

@@ -13,6 +13,7 @@ import com.google.protobuf.Parser;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.objectstore.StoreClient.Decoder;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
@@ -94,8 +95,9 @@ final class BlockingStore {
       GetResult result = sendRequest(() -> store.get(name, null));
       try {
         if (result instanceof Found found) {
-          Envelope.decodeObject(found.body());
-          return found;
+          Found repaired = ObjectRepair.repairIfDamaged(name, found);
+          Envelope.decodeObject(repaired.body());
+          return repaired;
         }
       } catch (CorruptObjectException e) {
         Found damaged = (Found) result;

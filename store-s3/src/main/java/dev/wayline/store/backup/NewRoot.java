@@ -29,6 +29,7 @@ final class NewRoot {
     this.transfer = transfer;
     this.table =
         new TableBuilder(
+            format.getFeatureLevel(),
             new SplittableRandom(),
             (object, body) -> transfer.writeObject(ObjectNames.getDataName(id, object), body));
   }

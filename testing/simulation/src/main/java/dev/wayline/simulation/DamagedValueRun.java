@@ -36,7 +36,10 @@ record DamagedValueRun(VirtualScheduler scheduler, Cluster cluster, Clients clie
       return false;
     }
     FaultInjector.expectCorruptionReports(scheduler);
-    cluster.getStore().corruptObject(name, offset + scheduler.getRandom().nextInt(VALUE_BYTES));
+    // One damaged byte would be corrected.
+    int index = scheduler.getRandom().nextInt(VALUE_BYTES);
+    cluster.getStore().corruptObject(name, offset + index);
+    cluster.getStore().corruptObject(name, offset + (index + 1) % VALUE_BYTES);
 
     AcquireResponse grant = acquireKey();
     // The grant has stored a version with a valid checksum, which must still know of the damage.

@@ -143,7 +143,10 @@ final class BackupSourceTest {
     StoppedBucket stopped = StoppedBucket.stopServers(scripted);
     String name = ObjectNames.getRootName(RootId.forKey(stopped.getFormat(), "key"));
     byte[] body = requireNonNull(stopped.bucket.objects.get(name)).toByteArray();
-    body[Bytes.indexOf(body, ".".repeat(50).getBytes(UTF_8))] ^= 1;
+    int offset = Bytes.indexOf(body, ".".repeat(50).getBytes(UTF_8));
+    // One damaged byte would be corrected.
+    body[offset] ^= 1;
+    body[offset + 1] ^= 1;
     stopped.bucket.objects.put(name, ByteString.copyFrom(body));
     FaultInjector.expectCorruptionReports(scripted.scheduler);
 
@@ -155,6 +158,22 @@ final class BackupSourceTest {
     State state = sendUnrecorded(scripted, acquire).getAcquire().getState();
     assertThat(state.getVersion()).isOne();
     assertThat(state.getError().getCode()).isEqualTo(FailureCode.DATA_CORRUPTED);
+  }
+
+  @Test
+  void backupCorrectsOneDamagedByteOfARoot() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+    new ScriptedKeys(scripted).writeState("key", 100);
+    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    String name = ObjectNames.getRootName(RootId.forKey(stopped.getFormat(), "key"));
+    ByteString original = requireNonNull(stopped.bucket.objects.get(name));
+    byte[] body = original.toByteArray();
+    body[16] ^= 1;
+    stopped.bucket.objects.put(name, ByteString.copyFrom(body));
+
+    assertRestoresAll(stopped, "/key/", 1);
+
+    assertThat(stopped.bucket.objects).containsEntry(name, original);
   }
 
   @ParameterizedTest

@@ -19,6 +19,7 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Body;
@@ -28,6 +29,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Damage in the store is reported, and affects only the data that it has hit. */
@@ -36,6 +38,64 @@ final class DamagedObjectTest {
 
   @Test
   void damagedBlockLeavesTheSegmentsOtherKeysUsable() {
+    // A block of 32 KiB has fewer than 250 of these keys.
+    assertThat(readKeysOfDamagedBlock(2))
+        .hasSizeBetween(1, 250)
+        .containsOnly(FailureCode.DATA_CORRUPTED);
+  }
+
+  @Test
+  void oneDamagedByteOfABlockIsCorrected() {
+    assertThat(readKeysOfDamagedBlock(1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+  void oneDamagedByteOfARootIsCorrected(Layout layout, boolean hasNoFingerprint) {
+    ScriptedCluster script =
+        hasNoFingerprint
+            ? new ScriptedCluster(layout, Cluster::usePreviousRelease)
+            : new ScriptedCluster(layout);
+
+    assertThat(acquireKeyOfDamagedRoot(script, 1).getAcquire().getToken()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keyWithTwoDamagedBytesInItsRootCanBeAcquired(Layout layout) {
+    Response response = acquireKeyOfDamagedRoot(new ScriptedCluster(layout), 2);
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.DATA_CORRUPTED);
+    KnownIssue.expectFailure(() -> assertThat(response.hasAcquire()).isTrue());
+  }
+
+  @Test
+  void oneDamagedByteOfTheFormatIsCorrected() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.cluster.killAllServers();
+    script.cluster.getStore().corruptObject(ObjectNames.FORMAT, 16);
+    script.cluster.startAllServers();
+
+    assertThat(new ScriptedKeys(script).acquireKey("key")).isOne();
+  }
+
+  private static Response acquireKeyOfDamagedRoot(ScriptedCluster script, int damagedByteCount) {
+    var acquire = AcquireRequest.newBuilder().setKey(MARKER).setTtlMs(100).setWaitMs(5_000);
+    assertThat(script.sendUnrecorded(Request.newBuilder().setAcquire(acquire)).hasAcquire())
+        .isTrue();
+    String rootName = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), MARKER));
+    damageObjects(
+        script,
+        (object, offset) -> {
+          if (object.name().equals(rootName)) {
+            damageBytes(script, object, offset, damagedByteCount);
+          }
+        });
+    return script.sendUnrecorded(Request.newBuilder().setAcquire(acquire));
+  }
+
+  /** Returns the codes of the reads that fail. */
+  private static List<FailureCode> readKeysOfDamagedBlock(int damagedByteCount) {
     ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
     RootId shard = RootId.forShard(0);
     List<String> keys =
@@ -52,17 +112,15 @@ final class DamagedObjectTest {
     }
     script.scheduler.runForMillis(10_000);
 
-    damageObjects(script, (object, offset) -> flipBit(script, object, offset));
+    damageObjects(
+        script, (object, offset) -> damageBytes(script, object, offset, damagedByteCount));
 
-    List<FailureCode> failures =
-        keys.stream()
-            .map(key -> GetStateRequest.newBuilder().setKey(key))
-            .map(read -> script.sendUnrecorded(Request.newBuilder().setGetState(read)))
-            .filter(Response::hasFailure)
-            .map(response -> response.getFailure().getCode())
-            .toList();
-    // A block of 32 KiB has fewer than 250 of these keys.
-    assertThat(failures).hasSizeBetween(1, 250).containsOnly(FailureCode.DATA_CORRUPTED);
+    return keys.stream()
+        .map(key -> GetStateRequest.newBuilder().setKey(key))
+        .map(read -> script.sendUnrecorded(Request.newBuilder().setGetState(read)))
+        .filter(Response::hasFailure)
+        .map(response -> response.getFailure().getCode())
+        .toList();
   }
 
   @ParameterizedTest
@@ -76,7 +134,7 @@ final class DamagedObjectTest {
     write.setStage(true).setData(createValue(MARKER, 2_000));
     var _ = script.sendUnrecorded(Request.newBuilder().setPutState(write));
 
-    damageObjects(script, (object, offset) -> flipBit(script, object, offset));
+    damageObjects(script, (object, offset) -> damageBytes(script, object, offset, 2));
 
     var read = Request.newBuilder().setGetState(GetStateRequest.newBuilder().setKey("key"));
     assertThat(script.sendUnrecorded(read).getGetState().getData()).isEqualTo(published);
@@ -111,7 +169,7 @@ final class DamagedObjectTest {
     script.scheduler.runForMillis(2_000);
     var _ = script.sendUnrecorded(read);
 
-    damageObjects(script, (object, offset) -> flipBit(script, object, offset));
+    damageObjects(script, (object, offset) -> damageBytes(script, object, offset, 2));
 
     var close = CloseGroupRequest.newBuilder().setGroup("group");
     assertThat(script.sendUnrecorded(Request.newBuilder().setCloseGroup(close)).hasFailure())
@@ -142,8 +200,11 @@ final class DamagedObjectTest {
     script.scheduler.runForMillis(10_000);
   }
 
-  private static void flipBit(ScriptedCluster script, ObjectSummary object, int offset) {
-    script.cluster.getStore().corruptObject(object.name(), offset);
+  private static void damageBytes(
+      ScriptedCluster script, ObjectSummary object, int offset, int byteCount) {
+    for (int index = 0; index < byteCount; index++) {
+      script.cluster.getStore().corruptObject(object.name(), offset + index);
+    }
   }
 
   private static void replaceObject(ScriptedCluster script, ObjectSummary object, byte[] body) {

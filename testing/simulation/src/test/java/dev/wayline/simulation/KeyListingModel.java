@@ -9,6 +9,7 @@ import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
@@ -87,7 +88,9 @@ public final class KeyListingModel {
 
   private TableBuilder createTable(RootId root) {
     return new TableBuilder(
-        random, (object, body) -> storeObject(ObjectNames.getDataName(root, object), body));
+        FeatureLevel.LATEST,
+        random,
+        (object, body) -> storeObject(ObjectNames.getDataName(root, object), body));
   }
 
   private void storeRoot(RootId root, TableBuilder table) {

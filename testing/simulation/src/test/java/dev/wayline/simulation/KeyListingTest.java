@@ -116,6 +116,7 @@ final class KeyListingTest {
         ObjectNames.getRootName(RootId.forKey(scripted.cluster.getFormat(), expected.getFirst()));
     FaultInjector.expectCorruptionReports(scripted.scheduler);
     scripted.cluster.getStore().corruptObject(rootName, 20);
+    scripted.cluster.getStore().corruptObject(rootName, 21);
     upgradeServers(scripted);
     assertThat(new ScriptedKeys(scripted).listKeys()).isEqualTo(expected.subList(1, 20));
     scripted.cluster.getStore().repairObject(rootName);

@@ -135,7 +135,9 @@ class CorruptionTest extends ClusterFixture {
   private String corruptStoredCopy(ByteString bytes) {
     cluster.killServers();
     Map.Entry<String, Integer> copy = Iterables.getOnlyElement(findStoredCopies(bytes).entrySet());
+    // One damaged byte of a root would be corrected.
     cluster.getStore().corruptObject(copy.getKey(), copy.getValue());
+    cluster.getStore().corruptObject(copy.getKey(), copy.getValue() + 1);
     cluster.startServers();
     return copy.getKey();
   }

@@ -1,6 +1,7 @@
 package dev.wayline.simulator.model;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import dev.wayline.simulator.model.StoreReply.Deleted;
@@ -62,7 +63,7 @@ final class Bucket {
     int size = version.body.getSize();
     checkArgument(
         offset >= 0 && offset < size, "offset is %s, but '%s' has %s bytes", offset, name, size);
-    byte[] bytes = version.body.readBytes(0, size);
+    byte[] bytes = requireNonNullElse(version.corruptedBody, version.body).readBytes(0, size);
     bytes[offset] ^= 1;
     version.corruptedBody = Body.of(bytes);
   }
