@@ -194,7 +194,10 @@ FAULT_PLANS = {
         concurrent_count=2,
     ),
     "brief-outages": FaultPlan(
-        faults=[interrupt_store], durations_seconds=[1.6, 2], min_gap_seconds=4, concurrent_count=1
+        faults=[interrupt_store],
+        durations_seconds=[0.4, 1, 1.6, 2],
+        min_gap_seconds=4,
+        concurrent_count=1,
     ),
     "brief-pauses": FaultPlan(
         faults=[freeze_all_servers],

@@ -83,12 +83,15 @@ def check_validity(model: Model) -> Iterator[Violation]:
 def check_outage_survival(model: Model) -> Iterator[Violation]:
     """What was valid when commits stopped is neither fenced nor granted again in the grace time."""
     for outage in model.faults:
-        if not outage.get("stops_commits") or outage["end"] - outage["start"] < MIN_OUTAGE_SECONDS:
+        if not outage.get("stops_commits"):
             continue
+        # After a shorter outage, the grace depends on how long the server's writes had waited.
+        is_long = outage["end"] - outage["start"] >= MIN_OUTAGE_SECONDS
+        grace_seconds = OUTAGE_GRACE_SECONDS if is_long else 0
         for grant in model.grants:
             if not grant.received_at < outage["start"] < grant.deadline:
                 continue
-            held_until = min(outage["end"] + OUTAGE_GRACE_SECONDS, grant.ended_at)
+            held_until = min(outage["end"] + grace_seconds, grant.ended_at)
             ends = [(use.end, use) for use in grant.uses if use.result.code == "FENCED"] + [
                 (other.received_at, other.call)
                 for other in model.leases_by_key.get(grant.key, [])

@@ -16,6 +16,13 @@ public final class ServerStalls {
 
   private long latestCommitStartMillis = Long.MIN_VALUE;
 
+  /** The last response of the longest silent peer that owes one, or {@link Long#MAX_VALUE}. */
+  private long peerSilenceStartMillis = NONE;
+
+  public synchronized void setPeerSilenceStart(long startMillis) {
+    peerSilenceStartMillis = startMillis;
+  }
+
   public synchronized void recordCommitStart(long nowMillis) {
     stallStartMillis = Math.min(stallStartMillis, nowMillis);
     latestCommitStartMillis = Math.max(latestCommitStartMillis, nowMillis);
@@ -47,7 +54,8 @@ public final class ServerStalls {
    * timeMillis}.
    */
   public synchronized long getHorizonMillis(long timeMillis) {
-    return Math.min(estimateStartMillis(timeMillis), gracePeriods.getHorizonMillis(timeMillis));
+    long openStallMillis = Math.min(estimateStartMillis(timeMillis), peerSilenceStartMillis);
+    return Math.min(openStallMillis, gracePeriods.getHorizonMillis(timeMillis));
   }
 
   public synchronized boolean isInLongStall(long nowMillis) {

@@ -165,6 +165,7 @@ final class HeartbeatExchange {
                 peer.pendingCall = null;
                 peer.roundTripMillis = loop.getMonotonicMillis() - heartbeat.getMonotonicMs();
                 acceptResponse(peer, response);
+                publishPeerSilence();
               }
 
               @Override
@@ -173,6 +174,7 @@ final class HeartbeatExchange {
                 markUnreachable(peer.address);
               }
             });
+    publishPeerSilence();
   }
 
   private void acceptResponse(Peer peer, PeerResponse response) {
@@ -210,6 +212,18 @@ final class HeartbeatExchange {
         .stalls()
         .addGracePeriod(
             peer.lastResponseMillis, nowMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
+    publishPeerSilence();
+  }
+
+  /** Delays deadlines while a heartbeat is unanswered, since a renewal may be held up with it. */
+  private void publishPeerSilence() {
+    long startMillis = Long.MAX_VALUE;
+    for (Peer peer : peers.values()) {
+      if (peer.isReachable() && peer.pendingCall != null) {
+        startMillis = Math.min(startMillis, peer.lastResponseMillis);
+      }
+    }
+    storage.stalls().setPeerSilenceStart(startMillis);
   }
 
   /** While a peer was silent, the renewals that it had received could not arrive either. */

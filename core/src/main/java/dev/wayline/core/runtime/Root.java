@@ -51,6 +51,7 @@ public final class Root {
   private final TaskScope scope;
   private final RootContent content;
   private final RootClock clock;
+  private final MoveHorizon moveHorizon;
   private final Deduplicator deduplicator;
   private final Compactor compactor;
   private final ExpiryTimer expiryTimer;
@@ -86,7 +87,8 @@ public final class Root {
     content = new RootContent(id, storage, scope, context.blockCache(), version, getNumberFloor());
     content.getRecords().raiseHorizon(context.format().getRequestHorizonMs());
     clock = new RootClock(storage, context.serviceClock(), version);
-    stalls.recordLoadedVersion(clock.toMonotonicMillis(version.getClockMs()));
+    moveHorizon = new MoveHorizon(version);
+    stalls.setInheritedHorizon(clock.toMonotonicMillis(moveHorizon.getMillis()));
     expiryTimer =
         new ExpiryTimer(
             storage.loop(),
@@ -301,6 +303,7 @@ public final class Root {
     machine.prepareCommit();
     RootContent.NextVersion next = content.buildNextVersion(getClockMillis());
     clock.stampVersion(next.version().setCommitId(getLoop().getRandom().nextLong()));
+    moveHorizon.stampVersion(next.version(), getTable().getExpiries().getNextMillis());
     committedChangeCount = getTable().getChangeCount();
     next.unreferenced()
         .forEach(object -> waiters.actions.add(() -> getStager().deleteObject(object)));

@@ -13,12 +13,6 @@ import dev.wayline.core.clock.ServerStalls;
 final class RootStalls {
   private static final long NONE = Long.MAX_VALUE;
 
-  /**
-   * A deadline that was this old in the loaded version has had its grace periods. Without the
-   * limit, owners that change every few seconds would delay it for ever.
-   */
-  private static final long MAX_INHERITED_DELAY_MILLIS = 3 * GracePeriods.MAX_GRACE_MILLIS;
-
   private final ServerStalls serverStalls;
   private final GracePeriods gracePeriods = new GracePeriods();
 
@@ -72,9 +66,9 @@ final class RootStalls {
             : Math.max(gracePeriods.getLatestEndMillis(), serverStalls.getGraceEndMillis());
   }
 
-  /** {@code builtMillis} is the time at which the loaded version was built. */
-  void recordLoadedVersion(long builtMillis) {
-    inheritedHorizonMillis = builtMillis - MAX_INHERITED_DELAY_MILLIS;
+  /** {@code horizonMillis} is the loaded version's {@link MoveHorizon}. */
+  void setInheritedHorizon(long horizonMillis) {
+    inheritedHorizonMillis = horizonMillis;
   }
 
   void recordCommitStart(long nowMillis) {

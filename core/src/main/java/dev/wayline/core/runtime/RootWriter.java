@@ -92,8 +92,11 @@ final class RootWriter implements Cancellable {
   }
 
   private boolean handleWrite(PutResult result, StoreRequest<PutResult> request) {
-    if (result instanceof Failed failed) {
+    // An attempt that is still unanswered may have been lost in an outage.
+    if (result instanceof Failed || request.isAmbiguous()) {
       onFailedRequest.run();
+    }
+    if (result instanceof Failed failed) {
       if (failed.cause() != Failed.Cause.PERMANENT) {
         return false;
       }

@@ -48,12 +48,7 @@ final class OutageRun {
     /** A process that has not seen the outage begin takes roots over. */
     STORE_AND_ONE_CRASH,
     TOTAL_CRASH,
-    TOTAL_PAUSE;
-
-    /** A shorter network fault only loses a renewal on its way, of which the owner sees nothing. */
-    int getMinMillis() {
-      return this == NETWORK ? 1_500 : 100;
-    }
+    TOTAL_PAUSE
   }
 
   private final Simulation simulation;
@@ -74,7 +69,7 @@ final class OutageRun {
     Outage outage = random.drawElement(List.of(Outage.values()));
     int outageMillis =
         random.nextBoolean()
-            ? random.nextInt(outage.getMinMillis(), 3_000)
+            ? random.nextInt(100, 3_000)
             : random.nextInt(3_000, 30_000);
     if (outageMillis >= MIN_IDLE_OUTAGE_MILLIS && random.drawBoolean(0.3)) {
       runIdleHolders(outage, outageMillis, List.of("outage-idle"));
