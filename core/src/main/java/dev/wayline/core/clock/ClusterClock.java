@@ -31,10 +31,9 @@ public final class ClusterClock {
    *
    * @param mayHaveOldPeers whether release 0.2.0 may still run, whose delays follow the wall clock
    */
-  public void adoptWallTime(Loop loop, boolean mayHaveOldPeers) {
-    long wallMillis = Math.max(1, loop.getWallMillis());
+  public void adoptWallTime(Loop loop, long wallMillis, boolean mayHaveOldPeers) {
     if (!isSet() || mayHaveOldPeers || wallMillis - getTimeMillis(loop) < MAX_WALL_LEAD_MILLIS) {
-      advanceTo(loop, wallMillis);
+      advanceTo(loop, Math.max(1, wallMillis));
     }
   }
 

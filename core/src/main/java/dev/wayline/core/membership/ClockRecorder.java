@@ -3,6 +3,7 @@ package dev.wayline.core.membership;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Failed;
@@ -24,9 +25,15 @@ public final class ClockRecorder {
   private final Storage storage;
   private int readCount;
   private long nextWriteMillis;
+  private long savedTimeMillis;
 
   public ClockRecorder(Storage storage) {
     this.storage = storage;
+  }
+
+  /** Returns the highest cluster time that has been read or written, or 0. */
+  long getSavedTimeMillis() {
+    return savedTimeMillis;
   }
 
   boolean isLoaded() {
@@ -61,6 +68,10 @@ public final class ClockRecorder {
     }
     nextWriteMillis = storage.loop().getMonotonicMillis() + INTERVAL_MILLIS;
     ClockReadings readings = storage.processClocks().exportReadings(storage.loop());
+    if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+      savedTimeMillis = Math.max(savedTimeMillis, storage.clusterClock().getTimeMillis(storage.loop()));
+      readings = readings.toBuilder().setClusterTimeMs(savedTimeMillis).build();
+    }
     storage
         .store()
         .putObject(
@@ -77,6 +88,7 @@ public final class ClockRecorder {
       ClockReadings readings =
           Envelope.decodeObject(found.body(), Envelope.Kind.CLOCKS, ClockReadings.parser());
       storage.processClocks().importReadings(storage.loop(), readings);
+      savedTimeMillis = Math.max(savedTimeMillis, readings.getClusterTimeMs());
     } catch (CorruptObjectException e) {
       storage.store().reportCorruption(ObjectNames.CLOCKS, e.getMessage());
     }

@@ -5,6 +5,7 @@ import static dev.wayline.core.membership.LatencyMonitor.TICK_MILLIS;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
@@ -44,6 +45,7 @@ public final class Membership {
   private final Collection<Peer> peers;
   private final MemberRegistry registry;
   private final ClockRecorder clockRecorder;
+  private final StoreClock storeClock;
   private final StoreMonitor storeMonitor;
   private final AbsenceTracker absence;
   private final LatencyMonitor latencyMonitor;
@@ -122,6 +124,7 @@ public final class Membership {
             listener::onFeatureLevelAgreed,
             listener::onRefused);
     this.clockRecorder = new ClockRecorder(storage);
+    this.storeClock = new StoreClock(storage);
     this.storeMonitor = new StoreMonitor(storage);
     this.absence = new AbsenceTracker(storeMonitor, peers);
     this.latencyMonitor = new LatencyMonitor(loop, loops, storage.counters());
@@ -212,7 +215,11 @@ public final class Membership {
         registry.isRegistered() && clockRecorder.isLoaded() && heartbeats.isPublished();
     if (phase == Phase.REGISTERING && (isPrepared || tickCount > MAX_REGISTRATION_TICK_COUNT)) {
       phase = Phase.DISCOVERING;
+      if (!storage.clusterClock().isSet() && clockRecorder.getSavedTimeMillis() > 0) {
+        storeClock.startRead(ObjectNames.getProcessName(storage.processClocks().getLocalProcessId()));
+      }
     } else if (phase == Phase.DISCOVERING
+        && !storeClock.isReading()
         && (tickCount > MAX_STARTUP_TICK_COUNT
             || peers.stream().noneMatch(Peer::isHandshakePending))) {
       startServing();
@@ -222,7 +229,9 @@ public final class Membership {
   private void startServing() {
     phase = Phase.SERVING;
     boolean mayHaveOldPeers = !storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3);
-    storage.clusterClock().adoptWallTime(loop, mayHaveOldPeers);
+    long savedMillis = clockRecorder.getSavedTimeMillis();
+    long wallMillis = Math.max(savedMillis, storeClock.selectWallMillis(savedMillis));
+    storage.clusterClock().adoptWallTime(loop, wallMillis, mayHaveOldPeers);
   }
 
   private void detectStall() {

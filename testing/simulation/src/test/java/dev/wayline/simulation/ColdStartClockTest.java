@@ -9,15 +9,17 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.StoreRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which a restart of all servers with wrong wall clocks shortens a delay. */
-final class KnownDelayIssuesTest {
+/** A restart of all servers with wrong wall clocks shortens no delay. */
+final class ColdStartClockTest {
   private static final int DELAY_MILLIS = 30_000;
   private static final long HOUR_MILLIS = 3_600_000;
 
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  private long enqueueMillis;
 
   @Test
   void restartWithClocksAheadKeepsAnExistingDelay() {
@@ -25,7 +27,20 @@ final class KnownDelayIssuesTest {
 
     restartServers(HOUR_MILLIS);
 
-    expectEarlyDelivery();
+    assertDeliveredOnTime();
+  }
+
+  /** No other clock can then tell a wrong wall clock from an hour without servers. */
+  @Test
+  void restartWithClocksAheadAndNoListingKeepsAnExistingDelay() {
+    enqueueDelayedMessage();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> !(request instanceof StoreRequest.ListPage));
+
+    restartServers(HOUR_MILLIS);
+
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(15_000));
+    expectFailure(() -> assertThat(deliveries).isEmpty());
   }
 
   @Test
@@ -39,7 +54,7 @@ final class KnownDelayIssuesTest {
     // The key's root has a later cluster time than any that the servers read when they start.
     readLease();
 
-    expectEarlyDelivery();
+    assertDeliveredOnTime();
   }
 
   private void readLease() {
@@ -47,6 +62,7 @@ final class KnownDelayIssuesTest {
   }
 
   private void enqueueDelayedMessage() {
+    enqueueMillis = script.scheduler.getMillis();
     NewMessage message = script.createMessage("").toBuilder().setDelayMs(DELAY_MILLIS).build();
     script.createEnqueue(QUEUE, List.of(message)).awaitSuccess();
   }
@@ -60,8 +76,10 @@ final class KnownDelayIssuesTest {
     script.scheduler.runForMillis(5_000);
   }
 
-  private void expectEarlyDelivery() {
-    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(15_000));
-    expectFailure(() -> assertThat(deliveries).isEmpty());
+  /** The servers' monotonic clocks are wrong by up to 1%. */
+  private void assertDeliveredOnTime() {
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(2 * DELAY_MILLIS))).hasSize(1);
+    assertThat(script.scheduler.getMillis() - enqueueMillis)
+        .isBetween(DELAY_MILLIS * 99L / 100, DELAY_MILLIS + 3_000L);
   }
 }
