@@ -230,7 +230,6 @@ final class OutageTest {
         .flatMap(
             outage ->
                 Stream.of(500, 900, 1_600)
-                    .filter(millis -> millis >= outage.getMinMillis())
                     .map(millis -> Arguments.of(outage, millis)));
   }
 
