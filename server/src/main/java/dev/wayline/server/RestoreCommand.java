@@ -9,6 +9,7 @@ import dev.wayline.store.backup.BucketRestore;
 import dev.wayline.store.backup.Progress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.time.InstantSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,7 +63,7 @@ public final class RestoreCommand extends TransferCommand {
   @Override
   String runTransfer(Loop loop, ObjectStore bucket, FutureStore backup, Progress progress) {
     BucketRestore restore =
-        new BucketRestore(backup, new FutureStore(bucket, loop::execute), progress);
+        new BucketRestore(backup, new FutureStore(bucket, loop::execute), progress, InstantSource.system());
     int shardCount = formatOptions.selectShardCount(restore.getOriginalFormat());
     Format format = restore.runRestore(shardCount, generation.getMinGeneration());
     return "is restored: layout %s, generation %d, %s"

@@ -162,7 +162,7 @@ public final class Root {
   }
 
   public static long getNumberFloor(Format format) {
-    return (long) format.getGeneration() << GENERATION_SHIFT;
+    return ((long) format.getGeneration() << GENERATION_SHIFT) + format.getNumberOffset();
   }
 
   /** Returns whether a CAS has succeeded since the load. */

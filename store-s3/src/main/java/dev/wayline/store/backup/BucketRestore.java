@@ -16,6 +16,7 @@ import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
 import dev.wayline.store.FutureStore;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -25,11 +26,16 @@ import java.util.List;
 public final class BucketRestore {
   private static final int PART_CONCURRENCY = 16;
 
+  /** 17 years in milliseconds. It leaves each restore half of its generation's numbers. */
+  private static final long NUMBER_OFFSET_RANGE = 1L << 39;
+
   private final Transfer transfer;
   private final BackupManifest backup;
+  private final InstantSource wallClock;
 
   /** Reads the backup's manifest, or throws {@link BackupException}. */
-  public BucketRestore(FutureStore source, FutureStore target, Progress progress) {
+  public BucketRestore(FutureStore source, FutureStore target, Progress progress, InstantSource wallClock) {
+    this.wallClock = wallClock;
     this.transfer = new Transfer(source, target, progress);
     String refusal = "The source holds no complete backup";
     Found found = transfer.source.findObject(ObjectNames.FORMAT);
@@ -93,6 +99,7 @@ public final class BucketRestore {
     Format.Builder restored = claim.getFormat().toBuilder().setGeneration(generation);
     if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
       restored.setRequestHorizonMs(horizonMillis);
+      restored.setNumberOffset(Math.floorMod(wallClock.millis(), NUMBER_OFFSET_RANGE));
     }
     return publishFormat(claim, restored.build());
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
@@ -15,8 +16,8 @@ final class RestoreGenerationTest {
   private static final ByteString ALARM =
       Envelope.encodeObject(Envelope.Kind.ALARM, Alarm.newBuilder().setMinGeneration(7).build());
 
-  private final StoppedBucket stopped =
-      StoppedBucket.stopServers(new ScriptedCluster(Layout.OBJECTS));
+  private final ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+  private final StoppedBucket stopped = StoppedBucket.stopServers(scripted);
 
   @Test
   void eachRestoreOfOneBackupHasAHigherGeneration() {
@@ -57,15 +58,44 @@ final class RestoreGenerationTest {
   }
 
   @Test
-  void restoreOfAnotherBackupOfTheBucketHasAHigherGeneration() {
-    StoppedBucket other = new StoppedBucket();
-    other.bucket.objects.putAll(stopped.bucket.objects);
-    other.backUp();
+  void restoreOfAnotherBackupOfTheBucketIssuesHigherTokens() {
     stopped.backUp();
-    int first = stopped.restore(0).getGeneration();
-    int second = other.restore(0).getGeneration();
+    long first = acquireAfterRestore(stopped);
+
+    long second = acquireAfterRestore(createOtherBackup());
+
+    assertThat(second).isGreaterThan(first);
+  }
+
+  @Test
+  void restoreOfAnotherBackupIssuesHigherTokensThanASecondRestoreOfTheFirst() {
+    stopped.backUp();
+    restoreAgain(0);
+    stopped.restored.objects.clear();
+    long first = acquireAfterRestore(stopped);
+
+    long second = acquireAfterRestore(createOtherBackup());
 
     KnownIssue.expectFailure(() -> assertThat(second).isGreaterThan(first));
+  }
+
+  /** Returns a second backup of the bucket, whose restore runs a minute later. */
+  private StoppedBucket createOtherBackup() {
+    StoppedBucket other = new StoppedBucket();
+    other.bucket.objects.putAll(stopped.bucket.objects);
+    other.wallTime = stopped.wallTime.plusSeconds(60);
+    other.backUp();
+    return other;
+  }
+
+  private long acquireAfterRestore(StoppedBucket source) {
+    source.startServers(scripted, source.restore(0));
+    var acquire = AcquireRequest.newBuilder().setKey("key");
+    long token = UnrecordedCalls.sendUnrecorded(scripted, acquire).getAcquire().getToken();
+    assertThat(token).isPositive();
+    scripted.cluster.killAllServers();
+    scripted.scheduler.runForMillis(5_000);
+    return token;
   }
 
   private int restoreAgain(int minGeneration) {

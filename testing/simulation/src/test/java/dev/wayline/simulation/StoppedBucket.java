@@ -10,6 +10,7 @@ import dev.wayline.store.backup.BucketBackup;
 import dev.wayline.store.backup.BucketRestore;
 import dev.wayline.store.backup.Progress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Assertions;
 
@@ -18,6 +19,7 @@ class StoppedBucket {
   final MemoryStore bucket = new MemoryStore();
   final MemoryStore backup = new MemoryStore();
   final MemoryStore restored = new MemoryStore();
+  Instant wallTime = Instant.ofEpochMilli(Cluster.WALL_ORIGIN_MILLIS);
 
   /** Kills the servers, and copies their bucket once no write is in flight. */
   static StoppedBucket stopServers(ScriptedCluster scripted) {
@@ -63,7 +65,7 @@ class StoppedBucket {
   }
 
   Format restore(int shardCount, int minGeneration) {
-    return new BucketRestore(backup.toFutureStore(), restored.toFutureStore(), new Progress())
+    return new BucketRestore(backup.toFutureStore(), restored.toFutureStore(), new Progress(), () -> wallTime)
         .runRestore(shardCount, minGeneration);
   }
 
