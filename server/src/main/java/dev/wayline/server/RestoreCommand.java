@@ -7,9 +7,9 @@ import dev.wayline.store.FutureStore;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.backup.BucketRestore;
 import dev.wayline.store.backup.Progress;
+import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.time.InstantSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -63,7 +63,8 @@ public final class RestoreCommand extends TransferCommand {
   @Override
   String runTransfer(Loop loop, ObjectStore bucket, FutureStore backup, Progress progress) {
     BucketRestore restore =
-        new BucketRestore(backup, new FutureStore(bucket, loop::execute), progress, InstantSource.system());
+        new BucketRestore(
+            backup, new FutureStore(bucket, loop::execute), progress, InstantSource.system());
     int shardCount = formatOptions.selectShardCount(restore.getOriginalFormat());
     Format format = restore.runRestore(shardCount, generation.getMinGeneration());
     return "is restored: layout %s, generation %d, %s"

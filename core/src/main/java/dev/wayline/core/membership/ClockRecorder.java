@@ -69,7 +69,8 @@ public final class ClockRecorder {
     nextWriteMillis = storage.loop().getMonotonicMillis() + INTERVAL_MILLIS;
     ClockReadings readings = storage.processClocks().exportReadings(storage.loop());
     if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-      savedTimeMillis = Math.max(savedTimeMillis, storage.clusterClock().getTimeMillis(storage.loop()));
+      savedTimeMillis =
+          Math.max(savedTimeMillis, storage.clusterClock().getTimeMillis(storage.loop()));
       readings = readings.toBuilder().setClusterTimeMs(savedTimeMillis).build();
     }
     storage

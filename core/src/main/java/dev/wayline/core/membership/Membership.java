@@ -216,7 +216,8 @@ public final class Membership {
     if (phase == Phase.REGISTERING && (isPrepared || tickCount > MAX_REGISTRATION_TICK_COUNT)) {
       phase = Phase.DISCOVERING;
       if (!storage.clusterClock().isSet() && clockRecorder.getSavedTimeMillis() > 0) {
-        storeClock.startRead(ObjectNames.getProcessName(storage.processClocks().getLocalProcessId()));
+        storeClock.startRead(
+            ObjectNames.getProcessName(storage.processClocks().getLocalProcessId()));
       }
     } else if (phase == Phase.DISCOVERING
         && !storeClock.isReading()

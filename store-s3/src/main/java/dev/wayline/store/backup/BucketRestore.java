@@ -34,7 +34,8 @@ public final class BucketRestore {
   private final InstantSource wallClock;
 
   /** Reads the backup's manifest, or throws {@link BackupException}. */
-  public BucketRestore(FutureStore source, FutureStore target, Progress progress, InstantSource wallClock) {
+  public BucketRestore(
+      FutureStore source, FutureStore target, Progress progress, InstantSource wallClock) {
     this.wallClock = wallClock;
     this.transfer = new Transfer(source, target, progress);
     String refusal = "The source holds no complete backup";

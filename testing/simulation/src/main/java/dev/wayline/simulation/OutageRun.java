@@ -68,9 +68,7 @@ final class OutageRun {
     RandomSource random = scheduler.getRandom();
     Outage outage = random.drawElement(List.of(Outage.values()));
     int outageMillis =
-        random.nextBoolean()
-            ? random.nextInt(100, 3_000)
-            : random.nextInt(3_000, 30_000);
+        random.nextBoolean() ? random.nextInt(100, 3_000) : random.nextInt(3_000, 30_000);
     if (outageMillis >= MIN_IDLE_OUTAGE_MILLIS && random.drawBoolean(0.3)) {
       runIdleHolders(outage, outageMillis, List.of("outage-idle"));
     }

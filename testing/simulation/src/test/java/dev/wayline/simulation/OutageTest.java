@@ -227,10 +227,7 @@ final class OutageTest {
 
   static Stream<Arguments> listBriefOutages() {
     return Stream.of(Outage.values())
-        .flatMap(
-            outage ->
-                Stream.of(500, 900, 1_600)
-                    .map(millis -> Arguments.of(outage, millis)));
+        .flatMap(outage -> Stream.of(500, 900, 1_600).map(millis -> Arguments.of(outage, millis)));
   }
 
   static Stream<Arguments> listGracefulStops() {

@@ -65,7 +65,8 @@ class StoppedBucket {
   }
 
   Format restore(int shardCount, int minGeneration) {
-    return new BucketRestore(backup.toFutureStore(), restored.toFutureStore(), new Progress(), () -> wallTime)
+    return new BucketRestore(
+            backup.toFutureStore(), restored.toFutureStore(), new Progress(), () -> wallTime)
         .runRestore(shardCount, minGeneration);
   }
 
