@@ -11,4 +11,7 @@ That costs a second read of the index and of the partitions' resident rows, and 
 A key that was last used before feature level 2 has no record but its own root, and the servers' scan for such keys is a listing too. So for a bucket that began before that level, the backup creates a marker under
 each prefix, and waits until it is listed. That covers any lag. A listing that shows the marker and omits an older key cannot be detected by any means, and refusing all such buckets would leave them without a backup.
 
+A second attempt found no other source for such a key's name. Release 0.2.0 wrote it to no other object, its root's name is a 128-bit digest that cannot be enumerated, and no count of keys was kept. So every request that
+a backup can make gets the same answer as from a bucket that never had the key. Further listings help only where the omission ends, which the wait already covers. Acquiring the key once adds it to the index.
+
 `BackupSourceTest` shows the three cases.

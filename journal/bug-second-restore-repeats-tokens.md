@@ -7,7 +7,7 @@ original: after a rollback, that may be the only record of a recovery. It confir
 
 So `restore` needs write access to its backup. Without that it fails, after the store's 2 minutes of retries, unless `--min-generation` is given; then it proceeds after the same wait.
 
-What no tool can know still needs `--min-generation`: a restore of another backup of the same bucket, or a `recover` since this backup. Nothing that the command can reach records those.
+Nothing that the command can reach records a restore of another backup of the same bucket, or a `recover` since this backup. [The wall clock covers a part of that](bug-restores-of-two-backups-repeat-tokens.md).
 
 | Option | Verdict |
 |---|---|
