@@ -93,6 +93,13 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  /** Returns {@code body} with a checksum that matches it, whether or not it is damaged. */
+  public static ByteString withValidChecksum(ByteString body) {
+    byte[] bytes = body.toByteArray();
+    storeMagicAndChecksum(bytes);
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
   static void storeMagicAndChecksum(byte[] body) {
     ByteString checked = UnsafeByteOperations.unsafeWrap(body).substring(CHECKED_OFFSET);
     ByteBuffer.wrap(body).putInt(MAGIC).putInt(CHECKSUM_OFFSET, Digests.computeCrc32c(checked));

@@ -22,4 +22,8 @@ public final class BackupException extends RuntimeException {
     super("The object " + objectName + " cannot be used: " + cause.getMessage(), cause);
     this.isStoreFailure = false;
   }
+
+  boolean isDamage() {
+    return getCause() instanceof CorruptObjectException;
+  }
 }

@@ -161,7 +161,7 @@ final class BlockingStore {
     try {
       return confirmObject(name, defaultBody);
     } catch (BackupException e) {
-      if (e.getCause() instanceof CorruptObjectException) {
+      if (e.isDamage()) {
         return defaultBody;
       }
       throw e;

@@ -20,6 +20,7 @@ import dev.wayline.core.proto.SegmentRef;
 import dev.wayline.core.proto.StoredTree;
 import dev.wayline.core.proto.V1Segment;
 import dev.wayline.core.table.Row;
+import dev.wayline.core.table.StoredRows;
 import dev.wayline.core.table.TreeIterator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One version of a root, and the store that has the objects that it references. */
@@ -131,7 +133,8 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
             objects.add(payload.getObject());
           }
         };
-    Consumer<Entry> addEntry =
+    ObjectInspector.listStructure(version).forEach(addPayload);
+    visitEntries(
         entry -> {
           addPayload.accept(entry.getPayload());
           KeyState key = entry.getKey();
@@ -141,17 +144,51 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
                 ObjectNames.getChunkName(id, key.getName(), key.getValue().getBlob(), index),
                 key.getValue().getSize() / chunkCount);
           }
-        };
-    ObjectInspector.listStructure(version).forEach(addPayload);
-    if (isFormat1()) {
-      readFormat1Entries().forEach(addEntry);
-    }
-    for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
-      scanRows(tree).forEachRemaining(row -> addEntry.accept(row.getEntry()));
-    }
+        });
     objects.forEach(
         object -> sizesByName.put(ObjectNames.getDataName(id, object), (long) object.getSize()));
     return sizesByName;
+  }
+
+  /** Verifies each range that the root references in {@code body}, the object {@code name}. */
+  void verifyReferencedRanges(String name, ByteString body) throws CorruptObjectException {
+    Predicate<DataObject> isInBody = object -> ObjectNames.getDataName(id, object).equals(name);
+    List<Payload> payloads = new ArrayList<>();
+    Consumer<Payload> addPayload =
+        payload -> {
+          if (payload.hasObject() && isInBody.test(payload.getObject())) {
+            payloads.add(payload);
+          }
+        };
+    ObjectInspector.listStructure(version).forEach(addPayload);
+    visitEntries(entry -> addPayload.accept(entry.getPayload()));
+    for (Payload payload : payloads) {
+      var _ = extractPayload(body, 0, payload);
+    }
+    for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
+      StoredRows.listRows(tree, object -> isInBody.test(object) ? body : null);
+    }
+  }
+
+  private void visitEntries(Consumer<Entry> visitor) {
+    if (isFormat1()) {
+      readFormat1Entries().forEach(visitor);
+    }
+    for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
+      scanRows(tree).forEachRemaining(row -> visitor.accept(row.getEntry()));
+    }
+  }
+
+  /** Returns a verified payload from {@code data}, which starts at {@code startOffset}. */
+  private static ByteString extractPayload(ByteString data, int startOffset, Payload payload)
+      throws CorruptObjectException {
+    int endOffset = getEndOffset(payload);
+    if (startOffset + data.size() < endOffset) {
+      throw new CorruptObjectException("it ends before offset " + endOffset);
+    }
+    ByteString value = data.substring(payload.getOffset() - startOffset, endOffset - startOffset);
+    Payloads.verifyChecksum(value, payload.getCrc32C(), payload.getOffset());
+    return value;
   }
 
   private Map<Payload, ByteString> readGroup(List<Payload> group) {
@@ -161,14 +198,9 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
         ObjectNames.getDataName(id, group.getFirst().getObject()),
         new Range(start, length),
         data -> {
-          if (data.size() != length) {
-            throw new CorruptObjectException("it ends before offset " + (start + length));
-          }
           Map<Payload, ByteString> values = new HashMap<>();
           for (Payload payload : group) {
-            ByteString value =
-                data.substring(payload.getOffset() - start, getEndOffset(payload) - start);
-            Payloads.verifyChecksum(value, payload.getCrc32C(), payload.getOffset());
+            ByteString value = extractPayload(data, start, payload);
             // A copy, which does not keep the gaps in memory.
             values.put(payload, ByteString.copyFrom(value.asReadOnlyByteBuffer()));
           }

@@ -1,5 +1,7 @@
 package dev.wayline.store.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -11,17 +13,22 @@ import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.store.FutureStore;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The two stores of a backup or a restore, and the budgets that bound its memory. */
 final class Transfer {
   /** The roots of one part run concurrently, within the budgets. */
   static final int MAX_PART_ROOT_COUNT = 1000;
 
+  private static final Logger logger = LoggerFactory.getLogger(Transfer.class);
   private static final int COPY_CONCURRENCY = 256;
 
   private static final ImmutableList<String> ROOT_DIRECTORIES =
@@ -92,10 +99,40 @@ final class Transfer {
 
   /** Verifies every row of {@code root}, and copies each object that it references. */
   void copyReferences(StoredRoot root) {
+    Set<String> damagedNames = new ConcurrentSkipListSet<>();
     Parallel.runAll(
         root.listReferences().entrySet(),
         COPY_CONCURRENCY,
-        object -> copyObject(object.getKey(), object.getKey(), object.getValue()));
+        object -> {
+          try {
+            copyObject(object.getKey(), object.getKey(), object.getValue());
+          } catch (BackupException e) {
+            boolean isChunk =
+                requireNonNull(ObjectNames.parseDataName(object.getKey())).key() != null;
+            if (isChunk || !e.isDamage()) {
+              throw e;
+            }
+            damagedNames.add(object.getKey());
+          }
+        });
+    // One at a time, since each needs another scan of the root.
+    damagedNames.forEach(name -> copyDamagedObject(root, name));
+  }
+
+  /** Copies an item or a segment whose damage is only in bytes that {@code root} does not need. */
+  private void copyDamagedObject(StoredRoot root, String name) {
+    ByteString copy =
+        source.readObject(
+            name,
+            null,
+            body -> {
+              root.verifyReferencedRanges(name, body);
+              ByteString accepted = Envelope.withValidChecksum(body);
+              Envelope.decodeObject(accepted);
+              return accepted;
+            });
+    logger.warn("The object {} is damaged, but all data that is still in use is readable", name);
+    writeObject(name, copy);
   }
 
   /** As {@link #scanRoot}, and counts the root as done. */

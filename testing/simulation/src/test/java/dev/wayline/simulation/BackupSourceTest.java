@@ -15,6 +15,8 @@ import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
@@ -22,6 +24,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.rollback.ServerFence;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -174,6 +177,61 @@ final class BackupSourceTest {
     assertRestoresAll(stopped, "/key/", 1);
 
     assertThat(stopped.bucket.objects).containsEntry(name, original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedSegmentFailsABackupOnlyUntilItsValueIsReplaced(boolean isReplaced) {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.PACKED);
+    ScriptedKeys keys = new ScriptedKeys(scripted);
+    List<String> names =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "key" + index)
+            .filter(key -> RootId.forKey(scripted.cluster.getFormat(), key).index() == 0)
+            .limit(100)
+            .toList();
+    String damagedKey = names.get(7);
+    scripted.acquireKeys(names);
+    for (String name : names) {
+      var put = PutStateRequest.newBuilder().setKey(name).setToken(1).setRelease(true);
+      var _ = sendUnrecorded(scripted, put.setData(createValue(name)));
+    }
+    scripted.scheduler.runForMillis(10_000);
+    if (isReplaced) {
+      var put =
+          PutStateRequest.newBuilder().setKey(damagedKey).setToken(keys.acquireKey(damagedKey));
+      assertThat(sendUnrecorded(scripted, put.setData(createValue("new"))).hasFailure()).isFalse();
+      scripted.scheduler.runForMillis(5_000);
+    }
+    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    Map<String, ByteString> intact = Map.copyOf(stopped.bucket.objects);
+    stopped.bucket.objects.replaceAll(
+        (name, body) -> {
+          byte[] bytes = body.toByteArray();
+          int offset = Bytes.indexOf(bytes, createValue(damagedKey).toByteArray());
+          if (offset >= 0 && name.contains("/data/")) {
+            bytes[offset] ^= 1;
+          }
+          return ByteString.copyFrom(bytes);
+        });
+    assertThat(stopped.bucket.objects.equals(intact)).isFalse();
+    if (!isReplaced) {
+      assertThatThrownBy(stopped::backUp).hasMessageContaining("cannot be used");
+      return;
+    }
+
+    stopped.backUp();
+    stopped.startServers(scripted, stopped.restore(stopped.getFormat().getShardCount()));
+
+    for (String name : names) {
+      Response read = sendUnrecorded(scripted, GetStateRequest.newBuilder().setKey(name));
+      assertThat(read.getGetState().getData())
+          .isEqualTo(createValue(name.equals(damagedKey) ? "new" : name));
+    }
+  }
+
+  private static ByteString createValue(String key) {
+    return ByteString.copyFromUtf8(("<" + key + ">").repeat(500));
   }
 
   @ParameterizedTest
