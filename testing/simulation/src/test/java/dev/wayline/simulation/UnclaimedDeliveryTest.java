@@ -26,6 +26,7 @@ final class UnclaimedDeliveryTest {
     script.cluster.killAllServers();
     script.cluster.startAllServers();
     script.cluster.getProcesses().subList(1, 3).forEach(ServerProcess::kill);
+    script.cluster.restrictClientsTo(script.cluster.getProcesses().getFirst().getAddress());
     script.scheduler.runForMillis(30_000);
     List<ByteString> bodies =
         script.enqueueMessages(IntStream.range(0, 40).mapToObj(index -> "key" + index).toList());
