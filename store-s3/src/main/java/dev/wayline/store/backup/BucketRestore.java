@@ -19,6 +19,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Builds a new bucket from a backup. Its format is written last, so no server sees a part of it.
@@ -73,13 +74,16 @@ public final class BucketRestore {
             .setFeatureLevel(original.getFeatureLevel())
             .setHasCompleteKeyIndex(original.getHasCompleteKeyIndex() || rebuildsIndex)
             .build();
-    boolean isBackupWritable = tryConfirmBackup(minGeneration > 0);
+    OptionalInt counter = Generations.readCounter(transfer.source);
+    if (counter.isEmpty() && minGeneration == 0) {
+      throw new BackupException(
+          "The backup's count of its restores is damaged, so fencing tokens could repeat. Pass --min-generation with more than any earlier restore has printed");
+    }
+    boolean recordsRestore =
+        tryConfirmBackup(minGeneration > 0, counter.isPresent()) && counter.isPresent();
     int lowestGeneration =
         Generations.checkRange(
-            Ints.max(
-                minGeneration,
-                original.getGeneration() + 1,
-                Generations.readCounter(transfer.source)));
+            Ints.max(minGeneration, original.getGeneration() + 1, counter.orElse(0)));
     BackupManifest claim = claimTarget(format);
     long bucketId = claim.getFormat().getBucketId();
     long horizonMillis = original.getRequestHorizonMs();
@@ -94,7 +98,7 @@ public final class BucketRestore {
     int generation =
         Generations.checkRange(
             Math.max(lowestGeneration, Generations.confirmAlarm(transfer.target)));
-    if (isBackupWritable) {
+    if (recordsRestore) {
       generation = Generations.allocateGeneration(transfer.source, generation);
     }
     Format.Builder restored = claim.getFormat().toBuilder().setGeneration(generation);
@@ -106,10 +110,12 @@ public final class BucketRestore {
   }
 
   /** Proves that the manifest is not a deleted backup's. Returns false if no write succeeds. */
-  private boolean tryConfirmBackup(boolean mayBeReadOnly) {
+  private boolean tryConfirmBackup(boolean mayBeReadOnly, boolean isCounterIntact) {
     String changed = "The source was replaced, and its reads are stale; repeat the command";
     try {
-      var _ = Generations.confirmCounter(transfer.source);
+      if (isCounterIntact) {
+        var _ = Generations.confirmCounter(transfer.source);
+      }
       ByteString manifest = transfer.source.replaceObject(ObjectNames.FORMAT, stored -> stored);
       if (!Transfer.decodeManifest(manifest, changed).equals(backup)) {
         throw new BackupException(changed);

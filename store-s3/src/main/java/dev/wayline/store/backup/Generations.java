@@ -6,6 +6,7 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.proto.Alarm;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,17 @@ final class Generations {
     return decodeMinimum(COUNTER_NAME, backup.confirmObject(COUNTER_NAME, encodeMinimum(0)));
   }
 
-  /** Returns a lower bound of what {@link #confirmCounter} would. */
-  static int readCounter(BlockingStore backup) {
-    Found found = backup.findObject(COUNTER_NAME);
-    return decodeMinimum(COUNTER_NAME, found == null ? null : found.body());
+  /** Returns a lower bound of what {@link #confirmCounter} would, or nothing if it is damaged. */
+  static OptionalInt readCounter(BlockingStore backup) {
+    try {
+      Found found = backup.findObject(COUNTER_NAME);
+      return OptionalInt.of(decodeMinimum(COUNTER_NAME, found == null ? null : found.body()));
+    } catch (BackupException e) {
+      if (e.isDamage()) {
+        return OptionalInt.empty();
+      }
+      throw e;
+    }
   }
 
   /** Returns a generation of at least {@code minGeneration}, above every earlier call's. */
@@ -47,7 +55,9 @@ final class Generations {
 
   static int checkRange(int generation) {
     if (generation > BucketRecovery.MAX_GENERATION) {
-      throw new BackupException("The bucket has used all of its generations");
+      throw new BackupException(
+          "The bucket has used all of its generations. If a restore with too high a --min-generation was never used, delete the backup's object "
+              + COUNTER_NAME);
     }
     return generation;
   }

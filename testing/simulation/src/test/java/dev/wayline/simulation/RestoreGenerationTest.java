@@ -42,6 +42,17 @@ final class RestoreGenerationTest {
   }
 
   @Test
+  void backupWithADamagedCounterNeedsAMinimumGeneration() {
+    stopped.backUp();
+    restoreAgain(0);
+    stopped.backup.objects.put("next-generation", ByteString.copyFromUtf8("damaged"));
+    stopped.backup.staleObjects.putAll(stopped.backup.objects);
+
+    assertThat(restoreAgain(3)).isEqualTo(3);
+    assertThatThrownBy(() -> restoreAgain(0)).hasMessageContaining("--min-generation");
+  }
+
+  @Test
   void alarmOfTheOriginalRaisesTheGeneration() {
     stopped.bucket.objects.put(ObjectNames.ALARM, ALARM);
     stopped.backUp();
