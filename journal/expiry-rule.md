@@ -76,14 +76,11 @@ An expiry on an idle root costs one more write. So does the deadline of a long t
 
 ## What no server can see
 
-- A server that sends no write during an outage does not notice it. No renewal was waiting there.
-  That includes the new owner of a key without calls, and a loop's evicted keys beyond the 2,048 that have a timer.
-- A new owner whose first write is lost without an error, shortly before an outage ends, counts only its own wait and the 3 s from the move.
-- A renewal that is lost on its way to the owner looks like a dead holder. Two of the 3,000 runs lost a TTL of about 700 ms to a network fault of 370 ms, so seeds draw that fault from 1.5 s.
+An outage of writes in which a server sends none, and a renewal that is lost on its way from the client. [Three more cases](bug-live-holder-gets-no-grace.md) were once listed here, and are fixed.
 
 ## Owners that keep changing
 
 `LeaseScenariosTest` restarts one server after another without a pause. Each change of owner started a new grace period of 3 s for every deadline, so an abandoned lease of 5 s outlived the test's 30 s.
 A new owner cannot know what grace the previous one gave, and storing that would add a field to every root. But the loaded version has the time of its commit. A deadline that was then already 9 s old gets no further
 grace from a change of owner. My first version applied that to the server's stalls too, and interrupted jobs after a pause of all servers, which a commit and a move follow at once.
-The remaining cost is a rare double fault: only that root's writes stall for 9 s past a deadline, one succeeds, and the root moves before its holder has renewed.
+A long stall of one root used up those 9 s, so [a gap between versions now counts only in part](bug-live-holder-gets-no-grace.md).

@@ -14,9 +14,10 @@ import dev.wayline.simulation.OutageRun.Outage;
 import dev.wayline.simulator.model.Profile;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which a live holder gets too little time to renew after a fault. */
-final class KnownGraceIssuesTest {
+/** A live holder gets time to renew after faults that its key's owner barely notices. */
+final class GraceAfterFaultTest {
   private static final String KEY = "key";
+  private static final FailureCode NO_FAILURE = FailureCode.FAILURE_CODE_UNSPECIFIED;
 
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
   private final String rootName =
@@ -24,7 +25,7 @@ final class KnownGraceIssuesTest {
   private ServerProcess owner = script.cluster.drawProcess();
   private boolean areRootWritesLost;
 
-  KnownGraceIssuesTest() {
+  GraceAfterFaultTest() {
     script.cluster.setStoreRequestFilter(
         (caller, request) -> {
           if (!request.isWrite() || !request.names().contains(rootName)) {
@@ -37,14 +38,26 @@ final class KnownGraceIssuesTest {
 
   @Test
   void holderCanRenewAfterAnOutageInWhichTheNewOwnerSentNoWrite() {
+    assertThat(renewAfterOutageOfUnloadedKey(Outage.STORE)).isEqualTo(NO_FAILURE);
+  }
+
+  /** An idle server only reads. */
+  @Test
+  void holderCanRenewAfterAnOutageOfWritesInWhichTheNewOwnerSentNone() {
+    FailureCode code = renewAfterOutageOfUnloadedKey(Outage.STORE_WRITES);
+
+    expectFailure(() -> assertThat(code).isEqualTo(NO_FAILURE));
+  }
+
+  private FailureCode renewAfterOutageOfUnloadedKey(Outage outage) {
     acquireKey(30_000);
     owner.kill();
     script.scheduler.runForMillis(29_500);
 
-    new OutageRun(script.simulation).injectOutage(Outage.STORE, 1_400);
+    new OutageRun(script.simulation).injectOutage(outage, 1_400);
     script.scheduler.runForMillis(1_000);
 
-    assertThat(renewLease()).isEqualTo(FailureCode.FAILURE_CODE_UNSPECIFIED);
+    return renewLease();
   }
 
   @Test
@@ -59,19 +72,17 @@ final class KnownGraceIssuesTest {
     areRootWritesLost = false;
     script.scheduler.runForMillis(2_800);
 
-    expectFencedRenewal();
+    assertThat(renewLease()).isEqualTo(NO_FAILURE);
   }
 
-  /** Whether the bug shows depends on the phases of the servers' timers. */
+  /** The link is blocked in each phase of the heartbeats. */
   @Test
   void renewalThatIsLostBetweenServersKeepsTheLease() {
-    expectFailure(
-        () -> {
-          for (int phaseMillis = 0; phaseMillis < 400; phaseMillis += 10) {
-            assertThat(new KnownGraceIssuesTest().renewOverBlockedLink(phaseMillis))
-                .isNotEqualTo(FailureCode.FENCED);
-          }
-        });
+    for (int phaseMillis = 0; phaseMillis < 400; phaseMillis += 10) {
+      assertThat(new GraceAfterFaultTest().renewOverBlockedLink(phaseMillis))
+          .as("phase %d ms", phaseMillis)
+          .isEqualTo(NO_FAILURE);
+    }
   }
 
   private FailureCode renewOverBlockedLink(int phaseMillis) {
@@ -103,7 +114,7 @@ final class KnownGraceIssuesTest {
 
     owner.kill();
 
-    expectFencedRenewal();
+    assertThat(renewLease()).isEqualTo(NO_FAILURE);
   }
 
   private void acquireKey(int ttlMillis) {
@@ -115,11 +126,6 @@ final class KnownGraceIssuesTest {
 
   private ClientCall createLeaseRead() {
     return script.clients.createCall(GetLeaseRequest.newBuilder().setKey(KEY));
-  }
-
-  private void expectFencedRenewal() {
-    FailureCode code = renewLease();
-    expectFailure(() -> assertThat(code).isNotEqualTo(FailureCode.FENCED));
   }
 
   private FailureCode renewLease() {

@@ -1,0 +1,12 @@
+# Waiters with chosen IDs change their order at a failover
+
+**Open.** The documents admit it, and `KnownOrderIssuesTest` shows it. The queue of waiters is in the owner's memory, and a chosen `waiter_id` carries no time, so a new owner knows only the order of the retries.
+Exclusion is not affected. The libraries use [generated IDs](remaining-limits.md), which keep their order.
+
+A model looked for a way to store the order without further writes. None of these was built:
+
+| Option | Verdict |
+|---|---|
+| Store the waiters in the key's row, with commits that happen anyway | Each renewal would rewrite all waiters, and those since the last commit would still be missing |
+| Add a request record for the `waiter_id` to its first refusal | A waiter in its first call has none. Records cannot be removed, so a worker that reuses its name after a grant would keep its old position |
+| Return the position for the client to send back | A client that can be changed can send a generated ID already |
