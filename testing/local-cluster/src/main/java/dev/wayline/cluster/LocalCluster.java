@@ -318,9 +318,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Moves the cluster time ahead, which follows a wall clock only after all servers have stopped.
+   * Listings fail meanwhile, because a server would correct its clock by the store's.
    */
   public void restartWithClockOffset(Duration offset) {
     killServers();
+    Faults faults = getStore().getFaults();
+    getStore().setFaults(faults.withListingsDisabled(true));
     for (int index = 0; index < getServerCount(); index++) {
       spawnServer(index);
       setClockOffset(index, offset);
@@ -328,6 +331,7 @@ public final class LocalCluster implements AutoCloseable {
     for (int index = 0; index < getServerCount(); index++) {
       waitUntilReady(index);
     }
+    getStore().setFaults(faults);
   }
 
   /** Sends SIGKILL to the simulator. Without a data directory, its objects are lost. */
