@@ -102,7 +102,7 @@ public final class KeyMachine {
 
   /** Ends a task's lease that no consumer was given, and so leaves no result. */
   public void cancelLease(KeyRow key) {
-    writer.putEntry(key, KeyRules.endLease(key.getEntry()), false);
+    writer.putEntry(key, KeyRules.endLease(key.getEntry()), null);
     serveWaiters(key);
     root.requestCommit();
   }
@@ -285,7 +285,7 @@ public final class KeyMachine {
 
   private void replaceEntry(KeyRow key, Entry next, @Nullable Command command) {
     KeyState previous = key.getState();
-    writer.putEntry(key, next, command != null && command.hasComplete());
+    writer.putEntry(key, next, command);
     WaiterQueue waiters = findWaiters(key.getRowKey());
     if (waiters != null && previous.hasLease()) {
       waiters.onLeaseChanged(previous.getLease());

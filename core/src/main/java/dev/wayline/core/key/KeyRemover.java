@@ -40,7 +40,7 @@ record KeyRemover(
     switch (decision) {
       case KEEP -> keepKey(key, call);
       case START_IDLE_TIME -> {
-        writer.putEntry(key, key.getEntry(), false);
+        writer.putEntry(key, key.getEntry(), null);
         root.confirmReply(call, createHint(key));
       }
       case AWAIT_SETTLEMENT ->

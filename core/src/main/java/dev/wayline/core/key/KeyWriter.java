@@ -7,6 +7,7 @@ import dev.wayline.core.objectstore.Deleter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.policy.PolicyRefresher;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.HistoryLimit;
 import dev.wayline.core.proto.KeyPolicies;
@@ -26,6 +27,9 @@ public final class KeyWriter {
   private static final long TRIM_POLL_MILLIS = 250;
   private static final int MAX_TRIM_POLL_COUNT = 40;
   private static final int MAX_PENDING_TRIM_COUNT = 10_000;
+
+  /** The {@code idle_since_ms} of a held key whose idle time must not start at its deadline. */
+  private static final long WRITTEN_AFTER_DEADLINE = Long.MAX_VALUE;
 
   private final PolicyCache policies;
   private final PolicyRefresher refresher;
@@ -63,8 +67,12 @@ public final class KeyWriter {
         });
   }
 
-  /** Stores {@code next}. For a new version, the key's history must be loaded. */
-  void putEntry(KeyRow key, Entry next, boolean isCompletion) {
+  /**
+   * Stores {@code next}. For a new version, the key's history must be loaded.
+   *
+   * @param command null if the server itself makes the change, as at an expiry
+   */
+  void putEntry(KeyRow key, Entry next, @Nullable Command command) {
     boolean isNewVersion = next.getKey().getVersion() != key.getState().getVersion();
     if (!isNewVersion && next.getKey().hasLease()) {
       key.putEntry(next);
@@ -72,10 +80,15 @@ public final class KeyWriter {
     }
     KeyState.Builder state = next.getKey().toBuilder();
     if (!state.hasLease()) {
-      state.setIdleSinceMs(computeIdleSinceMillis(key));
+      state.setIdleSinceMs(
+          command == null
+              ? computeIdleSinceMillis(key)
+              : policies.getMaxClockMillis(key.getRoot().getLoop()));
+    } else if (next.getDeadlineMs() < key.getRoot().getClockMillis()) {
+      state.setIdleSinceMs(WRITTEN_AFTER_DEADLINE);
     }
     // A completion has a receipt, which is issued only once the name is durable.
-    if (isCompletion && isUnindexed(key)) {
+    if (command != null && command.hasComplete() && isUnindexed(key)) {
       state.setIsIndexed(true);
     }
     if (isNewVersion) {
@@ -98,7 +111,9 @@ public final class KeyWriter {
    */
   long computeIdleSinceMillis(KeyRow key) {
     long clockMillis = policies.getMaxClockMillis(key.getRoot().getLoop());
-    if (clockMillis == 0 || !key.getState().hasLease()) {
+    if (clockMillis == 0
+        || !key.getState().hasLease()
+        || key.getState().getIdleSinceMs() == WRITTEN_AFTER_DEADLINE) {
       return clockMillis;
     }
     long overdueMillis = key.getRoot().getClockMillis() - key.getEntry().getDeadlineMs();

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.node.ObjectInspector;
@@ -63,6 +65,42 @@ final class KeyExpiryTest {
         .noneMatch(object -> object.size() >= 60_000 || object.name().contains("/data/key-"));
     assertThat(keys.writeState(KEY, 100)).isGreaterThan(6);
     assertThat(keys.acquireKey(KEY)).isEqualTo(8);
+  }
+
+  @Test
+  void writeThatReleasesAnOverdueLeaseGetsTheWholeRetention() {
+    assertOverdueWriteIsRetained(true);
+  }
+
+  @Test
+  void writeOnAnOverdueLeaseThatThenExpiresGetsTheWholeRetention() {
+    assertOverdueWriteIsRetained(false);
+  }
+
+  private void assertOverdueWriteIsRetained(boolean isRelease) {
+    keys.putPolicy("k", 0, 30_000);
+    scripted.scheduler.runForMillis(15_000);
+    var acquire = AcquireRequest.newBuilder().setKey(KEY).setTtlMs(1_000);
+    scripted.clients.createCall(acquire).awaitSuccess();
+    String rootName = ObjectNames.getRootName(RootId.forKey(cluster.getFormat(), KEY));
+    cluster.setStoreRequestFilter(
+        (_, request) -> !request.isWrite() || !request.names().contains(rootName));
+    // Other commits keep the clocks running.
+    for (int second = 0; second < 40; second++) {
+      for (int index = 0; index < 10; index++) {
+        var read = GetLeaseRequest.newBuilder().setKey("other" + index);
+        scripted.clients.createCall(read).start(_ -> {});
+      }
+      scripted.scheduler.runForMillis(1_000);
+    }
+    cluster.setStoreRequestFilter((_, _) -> true);
+    var put = PutStateRequest.newBuilder().setKey(KEY).setToken(1).setRelease(isRelease);
+    scripted.clients.createCall(put.setData(scripted.clients.createPayload(100))).awaitSuccess();
+
+    scripted.scheduler.runForMillis(20_000);
+    assertThat(keys.hasState(KEY)).isTrue();
+    scripted.scheduler.runForMillis(90_000);
+    assertThat(keys.hasState(KEY)).isFalse();
   }
 
   @Test
