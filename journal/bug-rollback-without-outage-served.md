@@ -16,6 +16,9 @@ The earlier design held that a read proves nothing. That is true of an old versi
 and deletion now waits for a check that started after it (`CheckSequence`). If that read is stale, slow or fails, the witness's CAS decides. A root's first commit after its
 load waits for a check that starts after its *answer*, because the store can go back, while it is in flight, to the version that a stale read returned. After an interruption the check is still a write.
 
+At first a commit or deletion that was already waiting for its read ignored an outage that began meanwhile. A stale read of the lost witness then released it, and 2 of 400 rollback seeds deleted a restored object.
+It now waits for a write check if the read passes during an interruption (`staleWitnessReadAfterAnOutageReleasesNoHeldCommit`).
+
 ## A recent CAS is a check
 
 At first every commit waited for a read. Three busy servers then sent about 90 more requests a second, which broke the budget of `OutageScenarioTest`. But a successful CAS on a version that the server wrote

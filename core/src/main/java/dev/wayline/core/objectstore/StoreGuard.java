@@ -62,6 +62,12 @@ public interface StoreGuard {
     /** Runs {@code task} on {@code loop} once {@link #hasVerdict} is true. */
     void awaitVerdict(long checkNumber, Loop loop, Runnable task);
 
+    /**
+     * As {@link #awaitVerdict}, for a commit or a deletion. A store that was interrupted meanwhile
+     * may still return the lost witness to a read, so then only a write check counts.
+     */
+    void awaitWriteVerdict(long checkNumber, Loop loop, Runnable task);
+
     /** Is positive while every request is slow. A hedge then only risks another CAS and check. */
     long getMinHedgeDelayMillis();
 

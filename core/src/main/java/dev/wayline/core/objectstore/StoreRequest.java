@@ -1,7 +1,6 @@
 package dev.wayline.core.objectstore;
 
 import dev.wayline.core.async.Backoff;
-import dev.wayline.core.async.Join;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.StoreGuard.Barrier;
@@ -222,10 +221,14 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     hasHeldSuccess |= result instanceof Written;
     Runnable onVerdict = () -> deliverHeldResult(result);
     if (isInterrupted) {
-      onVerdict = Join.afterTwoCalls(onVerdict);
-      endpointBarrier.awaitCheck(context.loop, onVerdict);
+      endpointBarrier.awaitCheck(
+          context.loop,
+          () -> endpointBarrier.awaitWriteVerdict(checkNumber, context.loop, onVerdict));
+    } else if (operation.isCommit) {
+      endpointBarrier.awaitWriteVerdict(checkNumber, context.loop, onVerdict);
+    } else {
+      endpointBarrier.awaitVerdict(checkNumber, context.loop, onVerdict);
     }
-    endpointBarrier.awaitVerdict(checkNumber, context.loop, onVerdict);
   }
 
   private void deliverHeldResult(R result) {

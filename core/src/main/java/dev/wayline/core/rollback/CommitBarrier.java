@@ -48,6 +48,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
   private volatile long checkedInterruptionCount;
   private volatile long silenceStartMillis;
   private volatile long checkStartMillis;
+  private volatile long passedWriteNumber;
 
   private List<Waiter> waiters = new ArrayList<>();
   private Cancellable checkTimer = Cancellable.NONE;
@@ -97,6 +98,20 @@ final class CommitBarrier implements StoreGuard.Barrier {
   @Override
   public void awaitVerdict(long checkNumber, Loop loop, Runnable task) {
     checks.awaitCheck(checkNumber, loop, task);
+  }
+
+  @Override
+  public void awaitWriteVerdict(long checkNumber, Loop loop, Runnable task) {
+    checks.awaitCheck(
+        checkNumber,
+        loop,
+        () -> {
+          if (isOpen() || checkNumber <= passedWriteNumber) {
+            task.run();
+          } else {
+            awaitCheck(loop, task);
+          }
+        });
   }
 
   /** Only {@code mainLoop} may call it. */
@@ -241,6 +256,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
                 Math.min(attemptCount, MAX_BACKOFF_COUNT),
                 () -> runCheck(attemptCount + 1));
           } else {
+            passedWriteNumber = checkNumber;
             finishCheck(coveredCount);
             checks.recordPass(checkNumber);
           }

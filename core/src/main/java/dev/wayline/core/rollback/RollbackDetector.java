@@ -137,9 +137,10 @@ public final class RollbackDetector implements StoreGuard {
         barriers,
         (CommitBarrier barrier, Consumer<Boolean> onChecked, Consumer<Failure> _) -> {
           barrier.checkSilence(loop.getMonotonicMillis());
-          Runnable onVerdict = Join.afterTwoCalls(() -> onChecked.accept(true));
-          barrier.awaitVerdict(barrier.requestCheck(), loop, onVerdict);
-          barrier.awaitCheck(loop, onVerdict);
+          long checkNumber = barrier.requestCheck();
+          barrier.awaitCheck(
+              loop,
+              () -> barrier.awaitWriteVerdict(checkNumber, loop, () -> onChecked.accept(true)));
         },
         _ -> task.run(),
         _ -> {});

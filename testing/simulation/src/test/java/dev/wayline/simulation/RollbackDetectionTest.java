@@ -20,6 +20,7 @@ import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.SimulatedStore;
+import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -111,6 +112,30 @@ final class RollbackDetectionTest {
         });
 
     assertRefusedWithAlarm(createAcquire());
+  }
+
+  /** A deletion waits for its check in the same way. */
+  @Test
+  void staleWitnessReadAfterAnOutageReleasesNoHeldCommit() {
+    long backupMicros = scheduler.getMicros();
+    runLoad(3_000);
+    cluster.setStoreRequestFilter((_, request) -> !isWitnessRequest(request));
+    List<Response> responses = new ArrayList<>();
+    var renew = RenewRequest.newBuilder().setKey(KEY).setToken(1);
+    sendRequest(Request.newBuilder().setRenew(renew), responses::add);
+    runLoad(150);
+    store.setFaults(RollbackRun.HEALTHY.withOutage(true));
+    scheduler.runForMillis(1_000);
+    assertThat(responses).isEmpty();
+
+    rollBack(backupMicros);
+    store.setFaults(RollbackRun.HEALTHY.withFixedReadLag(1_000));
+    cluster.setStoreRequestFilter((_, request) -> !isWitnessRequest(request) || !request.isWrite());
+    scheduler.runForMillis(1_000);
+    cluster.setStoreRequestFilter((_, _) -> true);
+    scheduler.runUntil(() -> !responses.isEmpty(), 60_000);
+
+    assertThat(responses.getFirst().hasFailure()).isTrue();
   }
 
   @Test
@@ -228,6 +253,10 @@ final class RollbackDetectionTest {
     restartServer();
     long token = awaitResponse(createAcquire()).getAcquire().getToken();
     KnownIssue.expectFailure(() -> assertThat(token).isNotEqualTo(2));
+  }
+
+  private static boolean isWitnessRequest(StoreRequest request) {
+    return request.names().getFirst().contains("/witness/");
   }
 
   private void releaseKey() {
