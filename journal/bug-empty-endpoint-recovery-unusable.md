@@ -9,6 +9,7 @@ read as `DATA_CORRUPTED`. If roots have lost segments or request records, the co
 I did not let it reset those roots itself. A shard that lacks one segment still has most of its keys, and the endpoint may only have an unmounted disk. The tester's script expects the first `recover` to succeed, and so still fails;
 with the deletions added, its hundred keys are acquired.
 
-With several endpoints, `recover` needs listings, and reads the bucket as a backup does. It does not find a root that a listing omits.
+With several endpoints, `recover` needs listings, and reads the bucket as a backup does. A model found that lagging listings hid roots from it, so it now waits until each prefix lists a new marker.
+It does not find a root that a current listing omits. With one endpoint it checks nothing, so a single root that went back behind a deleted value still times out.
 
 `LostEndpointTest` has the lost segments, a lost value and an intact bucket.

@@ -42,6 +42,7 @@ public final class RollbackDetector implements StoreGuard {
   private volatile List<CommitBarrier> barriers = List.of();
   private volatile boolean isAlarmed;
   private volatile Runnable raiseAlarm = () -> {};
+  private boolean isFencingPeers;
 
   /** No stored alarm applies until the generation is known. */
   private int generation = Integer.MAX_VALUE;
@@ -71,7 +72,7 @@ public final class RollbackDetector implements StoreGuard {
               witness::pingEndpoint,
               witness::createsOnIfMatch));
     }
-    raiseAlarm = () -> storage.loop().execute(() -> stopServing(storage, onAlarm));
+    raiseAlarm = () -> storage.loop().execute(() -> stopCluster(storage, onAlarm));
     barriers = List.copyOf(created);
   }
 
@@ -144,6 +145,16 @@ public final class RollbackDetector implements StoreGuard {
         },
         _ -> task.run(),
         _ -> {});
+  }
+
+  /** The peers have no evidence, and would serve the root as soon as this server gave it up. */
+  private void stopCluster(Storage storage, Runnable onAlarm) {
+    if (!isAlarmed && !isFencingPeers) {
+      isFencingPeers = true;
+      new ServerFence(storage.store(), barriers.size())
+          .fencePeers(
+              storage.processClocks().getLocalProcessId(), () -> stopServing(storage, onAlarm));
+    }
   }
 
   private void stopServing(Storage storage, Runnable onAlarm) {

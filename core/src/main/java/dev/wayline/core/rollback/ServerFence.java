@@ -1,5 +1,6 @@
 package dev.wayline.core.rollback;
 
+import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.async.Priority;
@@ -7,15 +8,18 @@ import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.StoreClient;
+import dev.wayline.core.objectstore.StoreRequest;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.Members;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +47,29 @@ public final class ServerFence {
   }
 
   public void fenceServers(Runnable onFenced) {
+    fenceServers(Set.of(), this::writeMarker, onFenced);
+  }
+
+  /** Leaves the process {@code processId} running. */
+  void fencePeers(long processId, Runnable onFenced) {
+    fenceServers(
+        endpointIndexes.stream()
+            .map(index -> ObjectNames.getWitnessName(index, processId))
+            .toList(),
+        (name, onWritten) -> swapMarker(name, 0, onWritten),
+        onFenced);
+  }
+
+  private void fenceServers(
+      Collection<String> excludedNames, BiConsumer<String, Runnable> marker, Runnable onFenced) {
     Runnable awaitEffect =
         () -> store.getLoop().schedule(witnessNames.isEmpty() ? 0 : EFFECT_MILLIS, onFenced);
     Runnable onSourceRead =
         Join.afterTwoCalls(
-            () -> Pipeline.runSteps(witnessNames, CONCURRENCY, this::writeMarker, awaitEffect));
+            () -> {
+              excludedNames.forEach(witnessNames::remove);
+              Pipeline.runSteps(witnessNames, CONCURRENCY, marker, awaitEffect);
+            });
     new ProcessLog(store).readEntries(this::addMembers, () -> readMembers(onSourceRead));
     Pipeline.runSteps(
         endpointIndexes,
@@ -100,6 +122,36 @@ public final class ServerFence {
             return false;
           }
           onListed.run();
+          return true;
+        });
+  }
+
+  /** As {@link #writeMarker}, for a server, which changes objects only by CAS. */
+  private void swapMarker(String name, int conflictCount, Runnable onWritten) {
+    StoreRequest.Handler<ObjectStore.PutResult> onWrite =
+        (result, _) -> {
+          if (result instanceof Written) {
+            onWritten.run();
+          } else {
+            Backoff.scheduleRetry(
+                store.getLoop(),
+                conflictCount,
+                () -> swapMarker(name, conflictCount + 1, onWritten));
+          }
+          return true;
+        };
+    store.getObject(
+        name,
+        Priority.CONTROL,
+        (result, _) -> {
+          if (result instanceof Failed) {
+            return false;
+          }
+          ObjectStore.Precondition precondition =
+              result instanceof Found found
+                  ? new ObjectStore.IfMatch(found.tag())
+                  : new ObjectStore.IfAbsent();
+          store.putObject(name, Witness.MARKER, precondition, Priority.CONTROL, onWrite);
           return true;
         });
   }

@@ -15,6 +15,7 @@ import dev.wayline.store.FutureStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
@@ -45,6 +46,8 @@ public final class ReferenceCheck {
         Stream.of("catalog/", "index/", "shard/", "queue/", "key/")
             .flatMap(directory -> Transfer.listPrefixes(directory).stream())
             .toList();
+    String markerName = "marker-" + UUID.randomUUID();
+    Parallel.runAll(prefixes, prefixes.size(), prefix -> awaitMarker(prefix + markerName));
     Parallel.runAll(
         prefixes,
         CONCURRENCY,
@@ -57,6 +60,12 @@ public final class ReferenceCheck {
               + " command:\n"
               + String.join("\n", unusableRootNames));
     }
+  }
+
+  private void awaitMarker(String name) {
+    var _ = store.createObject(name, RootCodec.EMPTY_ROOT);
+    store.awaitListing(name);
+    store.deleteObjects(List.of(name));
   }
 
   private void checkRoot(ListedObject object) {

@@ -14,8 +14,11 @@ import dev.wayline.store.backup.BackupException;
 import dev.wayline.store.backup.ReferenceCheck;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code wayline recover} does with roots whose objects were on another endpoint. */
 final class LostEndpointTest {
@@ -61,11 +64,18 @@ final class LostEndpointTest {
     }
   }
 
-  @Test
-  void lostValueIsReportedAsDamaged() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostValueIsReportedAsDamaged(boolean doListingsLag) {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     StoppedBucket stopped = stopAfterWrites(script, List.of("key"), 1 << 20);
     stopped.bucket.objects.keySet().removeIf(name -> name.contains("/data/key"));
+    if (doListingsLag) {
+      // The listings catch up when one of them would show a marker.
+      AtomicBoolean hasCaughtUp = new AtomicBoolean();
+      stopped.bucket.listingFilter =
+          name -> !hasCaughtUp.compareAndSet(false, name.contains("marker-"));
+    }
 
     checkRoots(stopped);
 

@@ -199,6 +199,21 @@ final class RollbackDetectionTest {
   }
 
   @Test
+  void rootThatAloneWentBackIsNotServedByThePeerThatInheritsIt() {
+    cluster.startServer("s1:1");
+    cluster.startServer("s2:1");
+    scheduler.runForMillis(30_000);
+    rollBackRootAfterSecondGrant();
+
+    for (int count = 0; count < 40; count++) {
+      sendRequest(createAcquire(), response -> assertThat(response.hasAcquire()).isFalse());
+      runLoad(250);
+    }
+
+    assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isEqualTo(3);
+  }
+
+  @Test
   void rootThatAloneWentBackBeforeARestartIsNotGrantedAgain() {
     rollBackRootAfterSecondGrant();
 

@@ -12,6 +12,7 @@ import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,12 +26,26 @@ final class ThrottledPrefixTest {
   @ParameterizedTest
   @ValueSource(strings = {"0/", "7/"})
   void keysOfOtherPrefixesKeepTheirLatency(String prefix) {
+    assertThat(measureTailMillis(prefix, 0)).isLessThan(400);
+  }
+
+  @Test
+  void throttledReadsOfTheWitnessesStopNoOtherPrefix() {
+    double tailMillis = measureTailMillis("0/", 60);
+    KnownIssue.expectFailure(() -> assertThat(tailMillis).isLessThan(400));
+  }
+
+  private double measureTailMillis(String prefix, int foreignReadCount) {
     script.cluster.getBucket().disableChecks();
     var foreignWrite = new StoreRequest.Delete(Collections.nCopies(40, prefix + "foreign"));
     List<Long> latencies = new ArrayList<>();
     int expectedCount = 0;
     for (int index = 0; index < ACQUISITION_COUNT; index++) {
       script.cluster.getStore().submitRequest("foreign", foreignWrite, script.scheduler, _ -> {});
+      for (int count = 0; count < foreignReadCount; count++) {
+        var foreignRead = new StoreRequest.Get(prefix + "foreign", null);
+        script.cluster.getStore().submitRequest("foreign", foreignRead, script.scheduler, _ -> {});
+      }
       String key = "key" + index;
       boolean isMeasured =
           !ObjectNames.getRootName(RootId.forKey(Format.getDefaultInstance(), key))
@@ -51,6 +66,6 @@ final class ThrottledPrefixTest {
     script.measureMillisUntil(script.clients::isIdle);
 
     assertThat(latencies).hasSize(expectedCount);
-    assertThat(Quantiles.percentiles().index(99).compute(latencies)).isLessThan(400);
+    return Quantiles.percentiles().index(99).compute(latencies);
   }
 }
