@@ -1,6 +1,7 @@
 package dev.wayline.core.lane;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.LaneState;
@@ -10,7 +11,9 @@ import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.PriorityLanes;
 import dev.wayline.core.table.RowKey;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,9 @@ final class LaneSet {
   private static final int BLOCK_BYTES_PER_HEAD_ROW = 256;
   private static final int MARKER_BASE = 0x80;
 
+  /** A run that enters the fresh lane below this age counts as new. */
+  private static final int MAX_NEW_RUN_AGE_MILLIS = 1000;
+
   final MessagePriority priority;
   final LaneCursor fresh;
   final LaneCursor retried;
@@ -31,6 +37,7 @@ final class LaneSet {
   private final Lane.Listener listener;
   private final Consumer<LaneCursor> onUnreadable;
   private final RowKey prefix;
+  private final Map<LaneKind, OldestRowFinder> oldestFinders = new EnumMap<>(LaneKind.class);
   private LaneCursor redriven;
   private Lane dead;
 
@@ -50,6 +57,10 @@ final class LaneSet {
     redriven = openCursor(stored.getRedriven(), getDeadPrefix());
     dead = openDeadLane(stored.getDead());
     dueCounter = new DueCounter(partition, delayed.lane, getPrefix(LaneKind.DELAYED));
+    for (LaneKind kind :
+        List.of(LaneKind.FRESH, LaneKind.RETRIED, LaneKind.DELAYED, LaneKind.DEAD)) {
+      oldestFinders.put(kind, new OldestRowFinder(partition, () -> getUnsortedRange(kind)));
+    }
   }
 
   /** Returns the lanes of the normal priority, which {@code state} has as fields of its own. */
@@ -78,6 +89,13 @@ final class LaneSet {
           default -> getPrefix(kind).withLong(sequence);
         };
     getLane(key).addRow(key, entry);
+    requireNonNull(oldestFinders.get(kind)).onRowAdded(key, entry);
+    if (kind == LaneKind.FRESH
+        && MessageRules.getReadyWallMillis(entry)
+            < partition.getWallMillis() - MAX_NEW_RUN_AGE_MILLIS) {
+      partition.state.setLastBackdatedSequence(
+          Math.max(sequence, partition.state.getLastBackdatedSequence()));
+    }
     if (kind == LaneKind.DELAYED) {
       dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
     }
@@ -160,12 +178,38 @@ final class LaneSet {
     return dead.getMessageCount();
   }
 
+  List<SharedScan> listOldestScans() {
+    return oldestFinders.values().stream().map(OldestRowFinder::getScan).toList();
+  }
+
   long getFirstReadyWallMillis() {
-    return listCursors().stream()
-        .filter(cursor -> !cursor.equals(delayed) || dueCounter.getCount() > 0)
-        .mapToLong(cursor -> cursor.lane.getFirstReadyWallMillis())
-        .min()
-        .orElseThrow();
+    long firstRowMillis =
+        listCursors().stream()
+            .filter(cursor -> !cursor.equals(delayed) || dueCounter.getCount() > 0)
+            .mapToLong(cursor -> cursor.lane.getFirstReadyWallMillis())
+            .min()
+            .orElseThrow();
+    return oldestFinders.values().stream()
+        .mapToLong(OldestRowFinder::getReadyWallMillis)
+        .reduce(firstRowMillis, Math::min);
+  }
+
+  /** Returns the ready rows of {@code kind} that can be older than their lane's first row. */
+  private RowRange getUnsortedRange(LaneKind kind) {
+    return switch (kind) {
+      case FRESH ->
+          fresh
+              .lane
+              .getRange()
+              .withMaxEnd(getPrefix(kind).withLong(partition.state.getLastBackdatedSequence() + 1));
+      case DELAYED ->
+          delayed
+              .lane
+              .getRange()
+              .withMaxEnd(getPrefix(kind).withLong(partition.getWallMillis() + 1));
+      case DEAD -> redriven.lane.getRange();
+      default -> retried.lane.getRange();
+    };
   }
 
   void saveState() {

@@ -3,7 +3,6 @@ package dev.wayline.core.lane;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import dev.wayline.core.async.Join;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessageFilter;
@@ -266,21 +265,13 @@ public final class Lanes {
     return laneSets.stream().mapToLong(LaneSet::getFirstReadyWallMillis).min().orElseThrow();
   }
 
-  /** Runs {@code onCounted} once the due messages are counted, or that has failed or timed out. */
-  public void updateDueCounts(Runnable onCounted) {
-    Join.<LaneSet, LaneSet>runAll(
-        List.copyOf(laneSets),
-        (lanes, onDone, _) -> lanes.dueCounter.updateCount(() -> onDone.accept(lanes)),
-        _ -> onCounted.run(),
-        _ -> {});
+  public List<SharedScan> listDueScans() {
+    return laneSets.stream().map(lanes -> lanes.dueCounter.scan).toList();
   }
 
-  public void startDueScans() {
-    laneSets.forEach(lanes -> lanes.dueCounter.startScan());
-  }
-
-  public boolean isScanningDue() {
-    return Iterables.any(laneSets, lanes -> lanes.dueCounter.isScanning());
+  /** Returns the scans that update {@link #getFirstReadyWallMillis}. */
+  public List<SharedScan> listOldestScans() {
+    return laneSets.stream().flatMap(lanes -> lanes.listOldestScans().stream()).toList();
   }
 
   public void saveState() {

@@ -12,8 +12,16 @@ public record RowRange(RowKey start, RowKey end) {
   public static Optional<RowRange> findNext(List<RowRange> ranges, RowKey position) {
     return ranges.stream()
         .map(range -> range.withMinStart(position))
-        .filter(range -> range.start.isBefore(range.end))
+        .filter(range -> !range.isEmpty())
         .min(Comparator.comparing(RowRange::start));
+  }
+
+  boolean isEmpty() {
+    return !start.isBefore(end);
+  }
+
+  boolean contains(RowKey key) {
+    return !key.isBefore(start) && key.isBefore(end);
   }
 
   RowRange withMinStart(RowKey key) {

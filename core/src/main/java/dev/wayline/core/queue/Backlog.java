@@ -9,6 +9,7 @@ import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.MessageTraits;
 import dev.wayline.core.lane.PriorityRules;
+import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
@@ -69,6 +70,16 @@ final class Backlog {
 
   Lanes getLanes() {
     return lanes;
+  }
+
+  /** Returns the scans that update the due counts, and with {@code includesAge} the oldest age. */
+  List<SharedScan> listScans(boolean includesAge) {
+    List<SharedScan> scans = new ArrayList<>(lanes.listDueScans());
+    if (includesAge) {
+      scans.addAll(lanes.listOldestScans());
+      scans.add(blocked.getOldestScan());
+    }
+    return scans;
   }
 
   void loadDelivery(Entry message) {

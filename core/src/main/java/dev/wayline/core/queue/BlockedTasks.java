@@ -9,7 +9,9 @@ import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.LaneKind;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.MessageTraits;
+import dev.wayline.core.lane.OldestRowFinder;
 import dev.wayline.core.lane.RowRange;
+import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.port.Cancellable;
@@ -63,6 +65,7 @@ final class BlockedTasks {
 
   private final SequencedSet<String> wokenKeys = new LinkedHashSet<>();
   private final Set<String> changedKeys = new LinkedHashSet<>();
+  private final OldestRowFinder oldestFinder;
   private long messageCount;
 
   BlockedTasks(
@@ -74,6 +77,7 @@ final class BlockedTasks {
     this.keys = keys;
     this.listener = listener;
     this.onUnreadable = onUnreadable;
+    oldestFinder = new OldestRowFinder(partition, this::getRange);
   }
 
   /** Restores a stored lane, after the locks of the deliveries. */
@@ -108,8 +112,11 @@ final class BlockedTasks {
   long getFirstReadyWallMillis() {
     return cursors.values().stream()
         .mapToLong(cursor -> cursor.lane.getFirstReadyWallMillis())
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .reduce(oldestFinder.getReadyWallMillis(), Math::min);
+  }
+
+  SharedScan getOldestScan() {
+    return oldestFinder.getScan();
   }
 
   boolean isLoading() {
@@ -162,6 +169,7 @@ final class BlockedTasks {
     LaneCursor cursor =
         cursors.containsKey(key) ? getCursor(key) : openLane(key, LaneState.getDefaultInstance());
     cursor.lane.addRow(rowKey, entry);
+    oldestFinder.onRowAdded(rowKey, entry);
     messageCount += MessageRules.countMessages(entry);
     changedKeys.add(key);
   }
@@ -189,8 +197,12 @@ final class BlockedTasks {
 
   /** Returns the range that has every key's lane, unless all are empty. */
   List<RowRange> listRanges() {
+    return messageCount == 0 ? List.of() : List.of(getRange());
+  }
+
+  private RowRange getRange() {
     RowKey prefix = partition.getLanePrefix().withByte(LaneKind.BLOCKED.code);
-    return messageCount == 0 ? List.of() : List.of(new RowRange(prefix, prefix.getPrefixEnd()));
+    return new RowRange(prefix, messageCount == 0 ? prefix : prefix.getPrefixEnd());
   }
 
   /** Returns the key in whose lane {@code row} is, or null if it is in another lane. */

@@ -10,6 +10,7 @@ import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.PurgeCleaner;
+import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
@@ -151,7 +152,9 @@ final class PartitionMachine {
         root.confirmReply(call, Reply.getDefaultInstance());
       }
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
-      case GET_COUNTS -> backlog.getLanes().updateDueCounts(() -> sendCounts(call));
+      case GET_COUNTS ->
+          SharedScan.runAll(
+              backlog.listScans(!command.getGetCounts().getIsEstimate()), () -> sendCounts(call));
       case PURGE -> applyPurge(call);
       case REDRIVE -> applyCounted(call, this::redriveDeadLetters);
       case LIST_MESSAGES -> listMessages(call);
@@ -212,7 +215,7 @@ final class PartitionMachine {
       consumers.freeUnclaimedDeliveries();
     }
     listingCalls.removeIf(call -> !call.isLive());
-    backlog.getLanes().startDueScans();
+    backlog.listScans(false).forEach(SharedScan::start);
     mover.startIfNeeded();
     reopener.startIfNeeded();
   }
@@ -239,7 +242,7 @@ final class PartitionMachine {
         && editor.isIdle()
         && listingCalls.stream().noneMatch(Call::isLive)
         && load.isIdle()
-        && !backlog.getLanes().isScanningDue();
+        && backlog.listScans(true).stream().noneMatch(SharedScan::isRunning);
   }
 
   void evict() {
@@ -258,6 +261,8 @@ final class PartitionMachine {
 
   /** Counts a moving message as ready here, until its new partition has confirmed it. */
   GetQueueResponse countForStatus() {
+    // For the next call, since this one cannot wait for reads.
+    backlog.listScans(true).forEach(SharedScan::start);
     GetQueueResponse counts = countMessages();
     return counts.toBuilder()
         .setReadyCount(counts.getReadyCount() + outbox.countMoving(getDigest().high()))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
@@ -171,6 +172,46 @@ final class QueueStatisticsTest {
     assertThat(readAgeSecondsAfter(0)).isEqualTo(10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', '', 0", "'', '', 100", "a, b, 0"})
+  void oldestAgeIncludesAMessageThatWasNackedAfterANewerOne(
+      String olderKey, String newerKey, int delayMillis) {
+    enqueueToFirstPartition(olderKey);
+    Delivery older = dequeueMessage();
+    script.scheduler.runForMillis(10_000);
+    enqueueToFirstPartition(newerKey);
+    script.createNack(dequeueMessage(), delayMillis).awaitSuccess();
+    script.createNack(older, delayMillis).awaitSuccess();
+    assertThat(readAgeSecondsAfter(200)).isBetween(10L, 12L);
+
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    assertThat(readAgeSecondsAfter(10_000)).isBetween(19L, 23L);
+
+    var deliveries = new ArrayList<Delivery>();
+    while (deliveries.size() < 2) {
+      deliveries.add(dequeueMessage());
+    }
+    deliveries.removeIf(delivery -> !delivery.getBody().equals(older.getBody()));
+    script.createAck(QUEUE, deliveries).awaitSuccess();
+    assertThat(readAgeSecondsAfter(0)).isBetween(9L, 13L);
+  }
+
+  @Test
+  void oldestAgeIncludesARetryBehindANewerTaskOfItsKey() {
+    enqueueToFirstPartition("key");
+    Delivery older = dequeueMessage();
+    script.scheduler.runForMillis(10_000);
+    enqueueToFirstPartition("key");
+    enqueueToFirstPartition("key");
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(1_000))).isEmpty();
+    script.createNack(older, 2_000).awaitSuccess();
+    dequeueMessage();
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(3_000))).isEmpty();
+
+    assertThat(readAgeSecondsAfter(0)).isBetween(14L, 17L);
+  }
+
   @Test
   void outgoingCountIsTheFollowUpsThatTheirQueueHasNotStored() {
     script.enqueueMessage("key");
@@ -187,6 +228,12 @@ final class QueueStatisticsTest {
 
     script.cluster.setStoreRequestFilter((_, _) -> true);
     assertThat(describeCountsAfter(10_000)).isEmpty();
+  }
+
+  private void enqueueToFirstPartition(String key) {
+    var enqueue =
+        EnqueueRequest.newBuilder().setQueue(QUEUE).addMessages(script.createMessage(key));
+    script.clients.createCall(enqueue.setPartition(0)).awaitSuccess();
   }
 
   private Delivery dequeueMessage() {
