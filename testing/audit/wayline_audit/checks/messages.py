@@ -8,12 +8,9 @@ from .model import Message, Model, Violation
 
 
 def check_attributes(model: Model) -> Iterator[Violation]:
-    ordered_queues = model.get_queue_settings("ordered_by_key")
     for message in model.messages:
         sent = {"attributes": {}, "group": "", "key": "", "priority": "normal"} | message.fields
-        names = ["attributes", "group", "key"]
-        if message.queue not in ordered_queues:
-            names.append("priority")
+        names = ["attributes", "group", "key", "priority"]
         # A delivery has no `priority`.
         copies = message.listings + [
             (each.call, each.fields | {"priority": sent["priority"]}) for each in message.deliveries

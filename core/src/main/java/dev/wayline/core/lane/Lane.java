@@ -14,7 +14,6 @@ import dev.wayline.core.table.TreeReader;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,9 +118,7 @@ public final class Lane {
       addToHead(key, entry);
     }
     partition.markChanged();
-    for (BiConsumer<RowKey, Entry> observer : partition.rowObservers) {
-      observer.accept(key, entry);
-    }
+    partition.notifyRowObservers(key, entry);
   }
 
   /** Returns the first row's entry, or null if there is none or it must be read first. */

@@ -44,6 +44,12 @@ public abstract class LaneContext {
     onChange.run();
   }
 
+  void notifyRowObservers(RowKey key, Entry entry) {
+    for (BiConsumer<RowKey, Entry> observer : rowObservers) {
+      observer.accept(key, entry);
+    }
+  }
+
   public long allocateRetryNumber() {
     markChanged();
     return state.setLastRetryNumber(state.getLastRetryNumber() + 1).getLastRetryNumber();

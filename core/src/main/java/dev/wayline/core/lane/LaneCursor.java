@@ -202,17 +202,6 @@ public final class LaneCursor {
     return new TakenMessage(Entry.newBuilder().setPayload(payload).setMessage(batch).build(), data);
   }
 
-  private static TakenMessage addOrigin(TakenMessage message, Run run) {
-    int count = MessageRules.countMessages(message.entry());
-    long followingCount =
-        run.getNextSequence() + run.getRemainingCount() - message.getSequence() - count;
-    Entry.Builder entry = message.entry().toBuilder();
-    entry
-        .getMessageBuilder()
-        .setOrigin(MessageIds.sliceOrigin(run.getOrigin(), count, (int) followingCount));
-    return new TakenMessage(entry.build(), message.body());
-  }
-
   private List<TakenMessage> splitRun(Entry entry, ByteString data, int count) {
     Run run = entry.getRun();
     Payload payload = entry.getPayload();
@@ -238,7 +227,7 @@ public final class LaneCursor {
       }
     }
     if (run.hasOrigin()) {
-      messages.replaceAll(message -> addOrigin(message, run));
+      messages.replaceAll(message -> MessageRules.addOrigin(message, run));
     }
 
     if (count == run.getRemainingCount()) {

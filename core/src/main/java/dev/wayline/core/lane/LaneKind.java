@@ -17,7 +17,15 @@ public enum LaneKind {
    * The digest of the tasks' key, and the last sequence number. A retry has the partition's last
    * one, and the counter.
    */
-  BLOCKED(5);
+  BLOCKED(5),
+  /** The sequence number. This and the next three kinds are those of the {@link KeySequencer}. */
+  ARRIVED(6),
+  /** The digest of the task's key, and its sequence number. */
+  SUCCESSOR(7),
+  /** The digest of the key. */
+  KEY_HEAD(8),
+  /** The counter. */
+  ENDED_HEAD(9);
 
   public final int code;
 

@@ -16,6 +16,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class Lanes {
   /** Bounds the effect of a jump of the wall clock. */
   private static final long MAX_TIMER_MILLIS = 10_000;
 
+  public final KeySequencer sequencer;
   private final LaneContext partition;
   private final Lane.Listener listener;
 
@@ -49,6 +51,7 @@ public final class Lanes {
   public Lanes(LaneContext partition, Lane.Listener listener) {
     this.partition = partition;
     this.listener = listener;
+    sequencer = new KeySequencer(partition, listener, this::addEntry);
     openLaneSet(LaneSet.getNormalLanes(partition.state));
     partition.state.getPriorityLanesList().forEach(this::openLaneSet);
   }
@@ -100,7 +103,9 @@ public final class Lanes {
 
   /** Replaces a row at any position of its lane with the part that stays, or with nothing. */
   public void replaceRun(RowKey key, Entry previous, @Nullable Entry remainder) {
-    getLaneSet(previous).replaceRow(key, previous, remainder);
+    if (!sequencer.tryRemoveRow(key, previous)) {
+      getLaneSet(previous).replaceRow(key, previous, remainder);
+    }
     listener.onMessagesReady();
   }
 
@@ -113,8 +118,18 @@ public final class Lanes {
    */
   public List<RowRange> listRanges(
       MessageFilter.State state, long wallMillis, long minSequence, long maxSequence) {
-    return laneSets.stream()
-        .flatMap(lanes -> lanes.listRanges(state, wallMillis, minSequence, maxSequence).stream())
+    Stream<RowRange> sequencerRanges =
+        switch (state) {
+          case READY -> Stream.of(sequencer.getArrivalRange());
+          case BLOCKED -> Stream.of(sequencer.getSuccessorRange());
+          default -> Stream.of();
+        };
+    return Stream.concat(
+            sequencerRanges,
+            laneSets.stream()
+                .flatMap(
+                    lanes ->
+                        lanes.listRanges(state, wallMillis, minSequence, maxSequence).stream()))
         .toList();
   }
 
@@ -180,6 +195,11 @@ public final class Lanes {
     return Iterables.any(laneSets, lanes -> cursor.equals(lanes.fresh));
   }
 
+  /** Returns whether the lane of new messages with the normal priority is empty. */
+  public boolean isFreshLaneEmpty() {
+    return laneSets.getFirst().fresh.lane.getMessageCount() == 0;
+  }
+
   /** Moves a cursor's {@code first} run, which must be due, to the lane of new messages. */
   public void moveToFreshLane(LaneCursor cursor, Entry first) {
     removeFirst(cursor, first);
@@ -193,11 +213,12 @@ public final class Lanes {
 
   /** Delays a cursor's first run, which must not block the rows behind it. */
   public void postponeUnreadable(LaneCursor cursor) {
-    // The run can have tasks of any key, so in an ordered queue nothing may overtake it.
-    if (partition.state.getQueue().getSettings().getOrderedByKey()) {
+    Entry first = requireNonNull(cursor.lane.peekEntry());
+    // Nothing may overtake a run of ordered tasks. With the sequencer, only a key's lane has those.
+    if (partition.state.getQueue().getSettings().getOrderedByKey()
+        && !(partition.state.getUsesSequencer() && cursors.contains(cursor))) {
       return;
     }
-    Entry first = requireNonNull(cursor.lane.peekEntry());
     removeFirst(cursor, first);
     // Not the delayed lane, where a jump of the wall clock could hide the run for days.
     addEntry(
@@ -262,7 +283,9 @@ public final class Lanes {
   }
 
   public long getFirstReadyWallMillis() {
-    return laneSets.stream().mapToLong(LaneSet::getFirstReadyWallMillis).min().orElseThrow();
+    return laneSets.stream()
+        .mapToLong(LaneSet::getFirstReadyWallMillis)
+        .reduce(sequencer.getFirstReadyWallMillis(), Math::min);
   }
 
   public List<SharedScan> listDueScans() {
@@ -271,7 +294,10 @@ public final class Lanes {
 
   /** Returns the scans that update {@link #getFirstReadyWallMillis}. */
   public List<SharedScan> listOldestScans() {
-    return laneSets.stream().flatMap(lanes -> lanes.listOldestScans().stream()).toList();
+    return Stream.concat(
+            Stream.of(sequencer.getOldestScan()),
+            laneSets.stream().flatMap(lanes -> lanes.listOldestScans().stream()))
+        .toList();
   }
 
   public void saveState() {
@@ -279,10 +305,12 @@ public final class Lanes {
       partition.state.clearPriorityLanes();
     }
     laneSets.forEach(LaneSet::saveState);
+    sequencer.saveState();
   }
 
   public void close() {
     cursors.forEach(LaneCursor::close);
+    sequencer.close();
     dueTimer.cancel();
   }
 

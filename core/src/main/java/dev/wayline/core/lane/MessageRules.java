@@ -6,6 +6,8 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.QueuedMessage.Status;
+import dev.wayline.core.proto.Run;
+import dev.wayline.core.proto.Traits;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -113,6 +115,38 @@ public final class MessageRules {
       offset += length;
     }
     return messages;
+  }
+
+  /** Returns an entry for each message of a new run, whose payload has the bytes {@code data}. */
+  public static List<Entry> splitRun(Entry entry, ByteString data) {
+    Run run = entry.getRun();
+    // A server of 0.3.0 forwards a delay in this field.
+    long dueWallMillis = Math.max(run.getDueWallMs(), run.getTraits().getNotBeforeWallMs());
+    long readyWallMillis = Math.max(run.getEnqueuedWallMs(), dueWallMillis);
+    Traits traits = run.getTraits().toBuilder().clearNotBeforeWallMs().build();
+    Runs.Reader reader = new Runs.Reader(data, 0);
+    List<Entry> messages = new ArrayList<>();
+    for (int index = 0; index < run.getRemainingCount(); index++) {
+      TakenMessage taken =
+          reader
+              .readMessage()
+              .toTaken(entry.getPayload(), run.getNextSequence() + index, readyWallMillis, traits);
+      Entry.Builder message = (run.hasOrigin() ? addOrigin(taken, run) : taken).entry().toBuilder();
+      message.getMessageBuilder().setDueWallMs(dueWallMillis);
+      messages.add(message.build());
+    }
+    return messages;
+  }
+
+  static TakenMessage addOrigin(TakenMessage message, Run run) {
+    int count = countMessages(message.entry());
+    long followingCount =
+        run.getNextSequence() + run.getRemainingCount() - message.getSequence() - count;
+    Entry.Builder entry = message.entry().toBuilder();
+    entry
+        .getMessageBuilder()
+        .setOrigin(MessageIds.sliceOrigin(run.getOrigin(), count, (int) followingCount));
+    return new TakenMessage(entry.build(), message.body());
   }
 
   public static Entry claimMessage(Entry entry, long token, long deadlineMillis) {

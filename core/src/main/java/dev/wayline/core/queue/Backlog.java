@@ -104,10 +104,13 @@ final class Backlog {
 
   /** Moves the returned messages, none of which may have a retained lease, to the retry lane. */
   void requeueReturnedMessages() {
-    // In an ordered queue, each task would leave a resident lock, which frees no memory.
-    while (!order.isEnabled() && !returnedMessages.isEmpty()) {
-      Entry delivery = partition.findDelivery(returnedMessages.remove().getSequence());
-      if (delivery != null) {
+    for (int count = returnedMessages.size(); count > 0; count--) {
+      TakenMessage returned = returnedMessages.remove();
+      Entry delivery = partition.findDelivery(returned.getSequence());
+      if (delivery != null && order.needsLock(delivery)) {
+        // The task would leave a resident lock, which frees no memory.
+        returnedMessages.add(returned);
+      } else if (delivery != null) {
         partition.replaceDelivery(delivery, null);
         Entry ready =
             delivery.toBuilder()
@@ -147,6 +150,7 @@ final class Backlog {
   /** Returns whether messages are being read or moved, which may turn out to be deliverable. */
   boolean isLoading() {
     return isAwaitingFlush
+        || lanes.sequencer.hasWork()
         || blocked.isLoading()
         || Iterables.any(lanes.listCursors(), LaneCursor::isLoading);
   }
@@ -198,7 +202,8 @@ final class Backlog {
   private long countReady() {
     long count = returnedMessages.size() + blocked.getWokenKeyCount() + lanes.countReady();
     return count == 0
-            && Iterables.any(lanes.listCursors(), cursor -> lanes.peekReady(cursor) != null)
+            && (lanes.sequencer.hasWork()
+                || Iterables.any(lanes.listCursors(), cursor -> lanes.peekReady(cursor) != null))
         ? 1
         : count;
   }
@@ -275,6 +280,7 @@ final class Backlog {
     partition.unsent.recordEnd(message);
     partition.groups.countEvent(message, TallyEvent.REMOVED);
     limit.onDeliveryEnded();
+    lanes.sequencer.endHead(message);
     blocked.unlockKey(message);
     return true;
   }
@@ -297,6 +303,7 @@ final class Backlog {
   void requeueMessage(Entry message) {
     if (partition.groups.isCancelled(message)) {
       partition.groups.countEvent(message, TallyEvent.REMOVED);
+      lanes.sequencer.endHead(message);
       blocked.unlockKey(message);
       return;
     }
@@ -328,13 +335,28 @@ final class Backlog {
             - (remainder == null ? 0 : MessageRules.countMessages(remainder)));
     replaceRow(row, remainder);
     order.releaseLock(entry);
+    lanes.sequencer.endHead(entry);
   }
 
   long countStored() {
-    return lanes.countReady()
-        + lanes.countDelayed()
-        + lanes.countDead()
-        + blocked.getMessageCount();
+    return lanes.countReady() + lanes.countDelayed() + lanes.countDead() + countWaitingForKeys();
+  }
+
+  /** Counts the tasks outside the ordinary lanes. They are all part of {@code ready_count}. */
+  long countWaitingForKeys() {
+    return blocked.getMessageCount()
+        + lanes.sequencer.getArrivalCount()
+        + lanes.sequencer.getSuccessorCount();
+  }
+
+  long countBlocked() {
+    return blocked.countBlocked() + lanes.sequencer.getSuccessorCount();
+  }
+
+  /** Runs {@code action} once it is known which tasks are blocked, or that has taken too long. */
+  void awaitChecks(Runnable action) {
+    lanes.sequencer.advance();
+    blocked.awaitChecks(lanes.sequencer.createBarrier(), action);
   }
 
   /** Makes all lanes' rows unreachable, and returns their number of messages. */
@@ -354,11 +376,13 @@ final class Backlog {
           .clearRedriven()
           .clearDead()
           .clearPriorityLanes()
+          .clearSequencer()
           .clearDueEnd()
           .clearDueCount();
       state.setPurgeCount(state.getPurgeCount() + 1);
       partition.markChanged();
       lanes = new Lanes(partition, listener);
+      partition.listDeliveries().forEach(lanes.sequencer::restoreHead);
       listener.onMessagesReady();
     }
     return count;

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -223,17 +224,18 @@ final class BlockedTasks {
     return wokenKeys.size() + uncheckedKeys.size() + unreachableKeys.size() > 0;
   }
 
-  /** Runs {@code action} once every key's owner has been asked, or that has taken too long. */
-  void awaitChecks(Runnable action) {
-    awaitChecks(MAX_CHECK_WAIT_MILLIS, action);
+  /** Waits until every key's owner has been asked and {@code condition} holds, or for a timeout. */
+  void awaitChecks(BooleanSupplier condition, Runnable action) {
+    awaitChecks(MAX_CHECK_WAIT_MILLIS, condition, action);
   }
 
-  private void awaitChecks(long remainingMillis, Runnable action) {
-    if (uncheckedKeys.isEmpty() || remainingMillis <= 0) {
+  private void awaitChecks(long remainingMillis, BooleanSupplier condition, Runnable action) {
+    if ((uncheckedKeys.isEmpty() && condition.getAsBoolean()) || remainingMillis <= 0) {
       action.run();
     } else {
       partition.scope.scheduleTask(
-          CHECK_POLL_MILLIS, () -> awaitChecks(remainingMillis - CHECK_POLL_MILLIS, action));
+          CHECK_POLL_MILLIS,
+          () -> awaitChecks(remainingMillis - CHECK_POLL_MILLIS, condition, action));
     }
   }
 

@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Implements {@code ordered_by_key}. Such a queue has one partition, whose new tasks leave one lane
- * in order, and {@link BlockedTasks} keeps that order on each key. A task can only be overtaken
- * from another lane: as a retry, a delayed task or a dead letter. So it keeps its key's lock while
- * it is there, in a resident row.
+ * Implements {@code ordered_by_key} for the tasks that were stored without the {@link
+ * dev.wayline.core.lane.KeySequencer}, which needs feature level 3. Such a queue has one partition,
+ * whose new tasks leave one lane in order, and {@link BlockedTasks} keeps that order on each key. A
+ * task can only be overtaken from another lane: as a retry, a delayed task or a dead letter. So it
+ * keeps its key's lock while it is there, in a resident row.
  */
 final class KeyOrder {
   /** With short keys, one partition's locks take about a fifth of the memory budget. */
@@ -99,11 +100,14 @@ final class KeyOrder {
     partition.root.getMemory().addBytes(estimateMemoryBytes(task));
   }
 
+  /** Returns whether {@code message} must keep its key locked while it is in a lane. */
+  boolean needsLock(Entry message) {
+    return isEnabled() && MessageRules.isTask(message) && !message.getMessage().getIsKeyHead();
+  }
+
   /** Stores the lock of a task that enters a lane, if the queue is ordered. */
   void storeLock(Entry task) {
-    if (!isEnabled()
-        || !MessageRules.isTask(task)
-        || locksByKey.containsKey(task.getMessage().getKey())) {
+    if (!needsLock(task) || locksByKey.containsKey(task.getMessage().getKey())) {
       return;
     }
     QueuedMessage message = task.getMessage();

@@ -120,7 +120,9 @@ final class MessageFinder {
             .min()
             .orElseThrow();
     List<RowRange> ranges = new ArrayList<>(backlog.blocked.listRanges());
-    for (var state : List.of(MessageFilter.State.READY, MessageFilter.State.DELAYED)) {
+    for (var state :
+        List.of(
+            MessageFilter.State.READY, MessageFilter.State.DELAYED, MessageFilter.State.BLOCKED)) {
       ranges.addAll(
           backlog.getLanes().listRanges(state, startWallMillis, minSequence, maxSequence));
     }

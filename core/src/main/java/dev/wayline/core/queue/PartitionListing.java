@@ -107,12 +107,12 @@ final class PartitionListing {
     long count =
         switch (filter.getState()) {
           case DELAYED -> lanes.countDelayed();
-          case BLOCKED -> backlog.blocked.countBlocked();
+          case BLOCKED -> backlog.countBlocked();
           case IN_FLIGHT -> partition.getInFlightCount();
           case DEAD -> lanes.countDead();
           default ->
               lanes.countReady()
-                  + (backlog.blocked.getMessageCount() - backlog.blocked.countBlocked())
+                  + (backlog.countWaitingForKeys() - backlog.countBlocked())
                   + (partition.getDeliveryCount() - partition.getInFlightCount());
         };
     // The count of due messages lags behind the clock.

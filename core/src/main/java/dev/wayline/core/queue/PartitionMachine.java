@@ -107,6 +107,7 @@ final class PartitionMachine {
   /** Resumes the stored work, once the rows are loaded. */
   void start() {
     cleaner.startIfNeeded();
+    backlog.getLanes().sequencer.requestAdvance();
     settlement.recoverTasks(_ -> true);
     sizer.announceMessages();
     if (load.isOverloaded()) {
@@ -152,9 +153,7 @@ final class PartitionMachine {
         root.confirmReply(call, Reply.getDefaultInstance());
       }
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
-      case GET_COUNTS ->
-          SharedScan.runAll(
-              backlog.listScans(!command.getGetCounts().getIsEstimate()), () -> sendCounts(call));
+      case GET_COUNTS -> sendCounts(call);
       case PURGE -> applyPurge(call);
       case REDRIVE -> applyCounted(call, this::redriveDeadLetters);
       case LIST_MESSAGES -> listMessages(call);
@@ -189,6 +188,7 @@ final class PartitionMachine {
   // A waiting consumer's claim shares the commit that adds the message.
   void prepareCommit() {
     enqueuer.appender.closeRun();
+    backlog.getLanes().sequencer.advance();
     consumers.prepareCommit();
   }
 
@@ -223,6 +223,7 @@ final class PartitionMachine {
   boolean hasBackgroundWork() {
     return cleaner.isRunning()
         || cancelCleaner.isRunning()
+        || backlog.getLanes().sequencer.hasWork()
         || backlog.limit.isRunning()
         || coordinator.isRunning()
         || reopener.isRunning()
@@ -271,6 +272,7 @@ final class PartitionMachine {
 
   private GetQueueResponse countMessages() {
     enqueuer.appender.closeRun();
+    backlog.getLanes().sequencer.advance();
     Lanes lanes = backlog.getLanes();
     long readyWallMillis =
         Longs.min(
@@ -283,10 +285,10 @@ final class PartitionMachine {
         .setPartitionCount(getQueue().getPartitionCount())
         .setReadyCount(
             lanes.countReady()
-                + backlog.blocked.getMessageCount()
+                + backlog.countWaitingForKeys()
                 + partition.getDeliveryCount()
                 - partition.getInFlightCount())
-        .setBlockedCount(backlog.blocked.countBlocked())
+        .setBlockedCount(backlog.countBlocked())
         .setInFlightCount(partition.getInFlightCount())
         .setDelayedCount(lanes.countDelayed())
         .setDeadCount(lanes.countDead())
@@ -308,7 +310,9 @@ final class PartitionMachine {
     if (!isEvicted && partition.updateQueue(queue)) {
       if (!backlog.order.isEnabled()) {
         backlog.order.releaseAllLocks();
+        partition.state.clearUsesSequencer();
       }
+      backlog.getLanes().sequencer.requestAdvance();
       notifyCoordinator();
       enqueuer.appender.closeRun();
       mover.startIfNeeded();
@@ -325,9 +329,14 @@ final class PartitionMachine {
 
   private void sendCounts(Call call) {
     if (call.getCommand().getGetCounts().getIsEstimate()) {
-      consumers.reportAvailableCount(call);
+      SharedScan.runAll(
+          backlog.listScans(/* includesAge= */ false), () -> consumers.reportAvailableCount(call));
     } else {
-      backlog.blocked.awaitChecks(() -> confirmCounts(call));
+      enqueuer.appender.closeRun();
+      backlog.awaitChecks(
+          () ->
+              SharedScan.runAll(
+                  backlog.listScans(/* includesAge= */ true), () -> confirmCounts(call)));
     }
   }
 
@@ -349,7 +358,7 @@ final class PartitionMachine {
   private void listMessages(Call call) {
     enqueuer.appender.closeRun();
     listingCalls.add(call);
-    backlog.blocked.awaitChecks(
+    backlog.awaitChecks(
         () -> new PartitionListing(partition, backlog, call, page -> sendPage(call, page)).start());
   }
 
@@ -369,7 +378,10 @@ final class PartitionMachine {
   }
 
   private void closeIfEmpty(Call call) {
-    if (!isEmpty() || cleaner.isRunning() || !partition.groups.isReported()) {
+    if (!isEmpty()
+        || cleaner.isRunning()
+        || backlog.getLanes().sequencer.hasWork()
+        || !partition.groups.isReported()) {
       call.sendFailure(FailureCode.UNAVAILABLE, "must wait until the partition has drained");
       return;
     }

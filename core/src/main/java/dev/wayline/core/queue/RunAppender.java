@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
@@ -102,15 +103,19 @@ final class RunAppender {
           .setDueWallMs(move.getDueWallMs());
     }
     Entry entry = Entry.newBuilder().setPayload(first.toPayload(data)).setRun(run).build();
-    if (backlog.order.isEnabled()
-        && Iterables.any(openRuns, located -> located.run.getHasTasks())) {
+    boolean hasTasks = Iterables.any(openRuns, located -> located.run.getHasTasks());
+    boolean isSplit = Iterables.any(openRuns, located -> mover.isSplitOnArrival(located.run));
+    boolean usesSequencer = backlog.order.isEnabled() && tryUseSequencer();
+    if (backlog.order.isEnabled() && hasTasks && !isSplit && !usesSequencer) {
       entry = KeyOrder.toOrderedRun(entry);
     }
     partition.groups.countEvent(entry, TallyEvent.ARRIVED);
     if (partition.groups.isCancelled(entry)) {
       partition.groups.countEvent(entry, TallyEvent.REMOVED);
-    } else if (Iterables.any(openRuns, located -> mover.isSplitOnArrival(located.run))) {
+    } else if (isSplit) {
       mover.splitNewRun(entry, data);
+    } else if (usesSequencer && hasTasks) {
+      MessageRules.splitRun(entry, data).forEach(this::addSingleMessage);
     } else {
       backlog.getLanes().addEntry(entry);
     }
@@ -118,6 +123,23 @@ final class RunAppender {
     openRuns.clear();
     openBytes = 0;
     openCount = 0;
+  }
+
+  /** The sequencer's tasks would overtake the runs that are still in the fresh lane. */
+  private boolean tryUseSequencer() {
+    if (partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)
+        && backlog.getLanes().isFreshLaneEmpty()) {
+      partition.state.setUsesSequencer(true);
+    }
+    return partition.state.getUsesSequencer();
+  }
+
+  private void addSingleMessage(Entry message) {
+    if (MessageRules.isTask(message)) {
+      backlog.getLanes().sequencer.addTask(message);
+    } else {
+      backlog.getLanes().addEntry(message);
+    }
   }
 
   private boolean canJoin(LocatedRun first, LocatedRun next) {

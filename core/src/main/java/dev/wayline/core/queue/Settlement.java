@@ -267,6 +267,7 @@ final class Settlement {
       case Complete(ByteString followUps) -> {
         partition.groups.countCompletion(delivery, followUps);
         partition.replaceDelivery(delivery, null);
+        backlog.getLanes().sequencer.endHead(delivery);
         outbox.addFollowUps(partition.getReference().getHigh(), followUps);
         onDeliveryEnded(delivery);
       }

@@ -13,7 +13,7 @@ import dev.wayline.core.port.Layout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The keys of an ordered queue's delayed tasks stay in memory for as long as their delays. */
+/** Below feature level 3, the keys of an ordered queue's delayed tasks stay in memory. */
 final class KeyLockMemoryTest {
   private static final long BUDGET_BYTES = 16 << 20;
 
@@ -24,7 +24,10 @@ final class KeyLockMemoryTest {
         Simulations.createSimulation(
             layout,
             /* serverCount= */ 1,
-            cluster -> cluster.setScenario(cluster.getScenario().withStateBytes(BUDGET_BYTES)));
+            cluster -> {
+              cluster.setScenario(cluster.getScenario().withStateBytes(BUDGET_BYTES));
+              cluster.useRelease03();
+            });
     simulation.cluster.getBucket().disableChecks();
     Clients clients = simulation.clients;
 

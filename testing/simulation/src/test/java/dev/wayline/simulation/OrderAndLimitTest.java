@@ -3,6 +3,7 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -30,17 +31,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queue settings {@code ordered_by_key} and {@code max_in_flight}. */
 @ParameterizedClass
-@EnumSource(Layout.class)
+@CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
 final class OrderAndLimitTest {
+  private final boolean usesLocks;
   private final ScriptedCluster script;
 
-  OrderAndLimitTest(Layout layout) {
-    script = new ScriptedCluster(layout);
+  OrderAndLimitTest(Layout layout, boolean usesLocks) {
+    this.usesLocks = usesLocks;
+    // Only tasks that were stored below feature level 3 take locks.
+    script = new ScriptedCluster(layout, usesLocks ? Cluster::useRelease03 : _ -> {});
   }
 
   @Test
@@ -167,6 +170,7 @@ final class OrderAndLimitTest {
 
   @Test
   void delayedPlainMessageDoesNotBlockTheTasksThatHoldAllLocks() {
+    assumeTrue(usesLocks);
     script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
     NewMessage plain = script.createMessage("").toBuilder().setDelayMs(30_000).build();
     script.createEnqueue(QUEUE, List.of(plain)).awaitSuccess();

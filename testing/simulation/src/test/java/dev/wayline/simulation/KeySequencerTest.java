@@ -1,0 +1,222 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.DeleteMessagesRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.ListMessagesRequest;
+import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.ObjectSummary;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Ordered queues from feature level 3, where only each key's first task is in the ordinary lanes.
+ */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class KeySequencerTest {
+  private static final String KEY = "key";
+
+  private final Layout layout;
+  private ScriptedCluster script;
+
+  KeySequencerTest(Layout layout) {
+    this.layout = layout;
+    script = new ScriptedCluster(layout);
+  }
+
+  @Test
+  void orderedQueueDeliversTheHighestPriorityOfDifferentKeysFirst() {
+    enableOrder();
+    enqueueMessage("a", "low");
+    ByteString highBody = enqueueMessage("b", "high");
+
+    ByteString firstBody = dequeueMessage().getBody();
+
+    assertThat(firstBody).isEqualTo(highBody);
+  }
+
+  @Test
+  void orderedQueueCountsADelayedTaskAsDelayed() {
+    enableOrder();
+    script.createEnqueue(QUEUE, List.of(createDelayedTask(KEY))).awaitSuccess();
+
+    GetQueueResponse statistics = script.getStatistics();
+
+    assertThat(statistics.getDelayedCount()).isOne();
+  }
+
+  @Test
+  void orderedQueueDeliversAReadyTaskBehindManyDelayedKeys() {
+    // This budget allows 131 locks.
+    script.cluster.setScenario(script.cluster.getScenario().withStateBytes(1 << 20));
+    restartServers();
+    enableOrder();
+    List<NewMessage> tasks =
+        IntStream.range(0, 300).mapToObj(index -> createDelayedTask("delayed" + index)).toList();
+    script.createEnqueue(QUEUE, tasks).awaitSuccess();
+    script.enqueueMessage(KEY);
+
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE));
+
+    assertThat(deliveries).hasSize(1);
+  }
+
+  @Test
+  void orderedQueueDeliversOtherKeysBehindADamagedTask() {
+    enableOrder();
+    ByteString body = script.clients.createPayload(500_000);
+    script
+        .createEnqueue(QUEUE, List.of(NewMessage.newBuilder().setKey("a").setBody(body).build()))
+        .awaitSuccess();
+    script.enqueueMessage("b");
+    script.scheduler.runForMillis(5_000);
+    ObjectSummary largestObject =
+        Collections.max(
+            script.cluster.getStore().listObjects(""),
+            Comparator.comparingLong(ObjectSummary::size));
+    FaultInjector.expectCorruptionReports(script.scheduler);
+    script.cluster.getStore().corruptObject(largestObject.name(), body.size() / 2);
+    restartServers();
+
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(60_000);
+
+    assertThat(bodies).doesNotContain(body);
+    assertThat(bodies).hasSize(1);
+  }
+
+  @Test
+  void listingsShowThePriorityAndTheStateOfEachTask() {
+    enableOrder();
+    enqueueMessage(KEY, "low");
+    enqueueMessage(KEY, "high");
+    script.createEnqueue(QUEUE, List.of(createDelayedTask("delayed"))).awaitSuccess();
+
+    assertThat(listMessages("ready")).extracting(ListedMessage::getPriority).containsExactly("low");
+    assertThat(listMessages("blocked"))
+        .extracting(ListedMessage::getPriority)
+        .containsExactly("high");
+    assertThat(listMessages("delayed"))
+        .extracting(ListedMessage::getKey)
+        .containsExactly("delayed");
+  }
+
+  @Test
+  void taskFollowsManyDeletedSuccessors() {
+    enableOrder();
+    List<ByteString> bodies = script.enqueueMessages(Collections.nCopies(300, KEY));
+    restartServers();
+    List<String> ids = listMessages("blocked").stream().map(ListedMessage::getMessageId).toList();
+    assertThat(ids).hasSize(299);
+    deleteMessages(ids.subList(0, 298));
+    deleteMessages(List.of(listMessages("ready").getFirst().getMessageId()));
+
+    assertThat(consumeAll()).containsExactly(bodies.getLast());
+  }
+
+  @Test
+  void taskInFlightKeepsItsPositionAcrossAPurge() {
+    enableOrder();
+    script.enqueueMessages(List.of(KEY, KEY));
+    Delivery first = dequeueMessage();
+    script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
+    ByteString laterBody = script.enqueueMessage(KEY);
+    script.createNack(first, 5_000).awaitSuccess();
+
+    assertThat(consumeAll()).containsExactly(first.getBody(), laterBody);
+  }
+
+  @Test
+  void turningTheOrderOffReleasesTheSuccessorsOfADelayedTask() {
+    enableOrder();
+    script.createEnqueue(QUEUE, List.of(createDelayedTask(KEY))).awaitSuccess();
+    List<ByteString> bodies = script.enqueueMessages(Collections.nCopies(20, KEY));
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(false));
+
+    assertThat(consumeAll()).containsExactlyInAnyOrderElementsOf(bodies);
+  }
+
+  @Test
+  void newTasksFollowThoseThatWereStoredBeforeTheUpgrade() {
+    script = new ScriptedCluster(layout, Cluster::useRelease03);
+    enableOrder();
+    List<ByteString> bodies = new ArrayList<>(script.enqueueMessages(List.of(KEY, KEY)));
+    for (String address : script.cluster.getScenario().getAddresses()) {
+      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
+    }
+    restartServers();
+    script.scheduler.runForMillis(60_000);
+    bodies.add(enqueueMessage(KEY, "high"));
+    script.createNack(dequeueMessage(), 20_000).awaitSuccess();
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(1_000))).isEmpty();
+    bodies.add(enqueueMessage(KEY, "high"));
+    assertThat(listMessages("ready"))
+        .extracting(ListedMessage::getPriority)
+        .containsExactly("high");
+
+    assertThat(consumeAll()).isEqualTo(bodies);
+  }
+
+  private List<ByteString> consumeAll() {
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(60_000);
+    return bodies;
+  }
+
+  private List<ListedMessage> listMessages(String state) {
+    var list = ListMessagesRequest.newBuilder().setQueue(QUEUE).setState(state).setPageSize(1000);
+    return script
+        .sendUnrecorded(Request.newBuilder().setListMessages(list))
+        .getListMessages()
+        .getMessagesList();
+  }
+
+  private void deleteMessages(List<String> ids) {
+    script
+        .clients
+        .createCall(DeleteMessagesRequest.newBuilder().setQueue(QUEUE).addAllMessageIds(ids))
+        .awaitSuccess();
+  }
+
+  private void enableOrder() {
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+  }
+
+  private NewMessage createDelayedTask(String key) {
+    return script.createMessage(key).toBuilder().setDelayMs(3_600_000).build();
+  }
+
+  private ByteString enqueueMessage(String key, String priority) {
+    NewMessage message = script.createMessage(key).toBuilder().setPriority(priority).build();
+    script.createEnqueue(QUEUE, List.of(message)).awaitSuccess();
+    return message.getBody();
+  }
+
+  private Delivery dequeueMessage() {
+    return script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+  }
+
+  private void restartServers() {
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(15_000);
+  }
+}
