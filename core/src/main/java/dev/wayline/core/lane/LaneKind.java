@@ -14,8 +14,8 @@ public enum LaneKind {
   /** The redrive count, and the message ID. Rows with an earlier count are ready again. */
   DEAD(4),
   /**
-   * The digest of the tasks' key, and the last sequence number. A retry has the partition's last
-   * one, and the counter.
+   * The digest of the tasks' key, then that byte, and the last sequence number. A retry has the
+   * partition's last one, and the counter.
    */
   BLOCKED(5),
   /** The sequence number. This and the next three kinds are those of the {@link KeySequencer}. */

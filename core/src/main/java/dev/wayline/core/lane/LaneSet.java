@@ -263,13 +263,21 @@ final class LaneSet {
   }
 
   private RowKey getPrefix(LaneKind kind) {
-    RowKey kindPrefix = prefix.withByte(kind.code);
-    return priority == MessagePriority.NORMAL
-        ? kindPrefix
-        : kindPrefix.withByte(MARKER_BASE + priority.getNumber());
+    return addMarker(prefix.withByte(kind.code), priority);
   }
 
   private RowKey getEnd(LaneKind kind) {
-    return prefix.withByte(kind.code).withByte(MARKER_BASE + priority.getNumber() + 1);
+    return getMarkerEnd(prefix.withByte(kind.code), priority);
+  }
+
+  static RowKey addMarker(RowKey prefix, MessagePriority priority) {
+    return priority == MessagePriority.NORMAL
+        ? prefix
+        : prefix.withByte(MARKER_BASE + priority.getNumber());
+  }
+
+  /** Returns the end of the keys that start with {@link #addMarker}. */
+  static RowKey getMarkerEnd(RowKey prefix, MessagePriority priority) {
+    return prefix.withByte(MARKER_BASE + priority.getNumber() + 1);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.core.lane.KeyLanes;
 import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.LaneKind;
@@ -14,10 +15,10 @@ import dev.wayline.core.lane.RowRange;
 import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.BlockedKey;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.LaneState;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.table.Row;
@@ -33,6 +34,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +45,7 @@ import org.jspecify.annotations.Nullable;
  * deliveries, or <em>watched</em> by a long poll on its owner, or <em>woken</em>.
  */
 final class BlockedTasks {
-  private static final int HEAD_COUNT = 2;
   private static final int MAX_COUNTED_KEY_COUNT = 16;
-  private static final int LANE_MEMORY_BYTES = 1500;
   private static final long RETRY_MILLIS = 1000;
   private static final long MAX_CHECK_WAIT_MILLIS = 2000;
   private static final long CHECK_POLL_MILLIS = 20;
@@ -55,7 +55,7 @@ final class BlockedTasks {
   private final Lane.Listener listener;
   private final Consumer<LaneCursor> onUnreadable;
   private final Map<String, Long> lockingSequences = new HashMap<>();
-  private final Map<String, LaneCursor> cursors = new HashMap<>();
+  private final Map<String, KeyLanes> lanesByKey = new HashMap<>();
   private final Map<String, Cancellable> watches = new HashMap<>();
 
   /** The watched keys whose owners have not yet said whether they are held. */
@@ -83,8 +83,7 @@ final class BlockedTasks {
 
   /** Restores a stored lane, after the locks of the deliveries. */
   void loadKey(BlockedKey stored) {
-    openLane(stored.getKey(), stored.getLane());
-    messageCount += stored.getLane().getMessageCount();
+    messageCount += openLane(stored.getKey(), stored).getMessageCount();
   }
 
   long getMessageCount() {
@@ -94,14 +93,14 @@ final class BlockedTasks {
   /** Returns the number of tasks whose key was held at the last sight. */
   long countBlocked() {
     return messageCount
-        - wokenKeys.stream().mapToLong(key -> getCursor(key).lane.getMessageCount()).sum();
+        - wokenKeys.stream().mapToLong(key -> getLanes(key).getMessageCount()).sum();
   }
 
   /** Counts those of the next few woken keys whose first task is known to have {@code priority}. */
   long countWoken(MessagePriority priority) {
     return wokenKeys.stream()
         .limit(MAX_COUNTED_KEY_COUNT)
-        .map(key -> getCursor(key).lane.peekEntry())
+        .map(key -> getLanes(key).selectCursor().lane.peekEntry())
         .filter(first -> first != null && MessageTraits.getTraits(first).getPriority() == priority)
         .count();
   }
@@ -111,8 +110,8 @@ final class BlockedTasks {
   }
 
   long getFirstReadyWallMillis() {
-    return cursors.values().stream()
-        .mapToLong(cursor -> cursor.lane.getFirstReadyWallMillis())
+    return lanesByKey.values().stream()
+        .mapToLong(KeyLanes::getFirstReadyWallMillis)
         .reduce(oldestFinder.getReadyWallMillis(), Math::min);
   }
 
@@ -121,7 +120,7 @@ final class BlockedTasks {
   }
 
   boolean isLoading() {
-    return !wokenKeys.isEmpty() && getCursor(wokenKeys.getFirst()).isLoading();
+    return !wokenKeys.isEmpty() && getLanes(wokenKeys.getFirst()).selectCursor().isLoading();
   }
 
   boolean hasUncheckedKeys() {
@@ -129,7 +128,7 @@ final class BlockedTasks {
   }
 
   boolean isBusy(String key) {
-    return lockingSequences.containsKey(key) || cursors.containsKey(key);
+    return lockingSequences.containsKey(key) || lanesByKey.containsKey(key);
   }
 
   void lockKey(Entry task) {
@@ -139,7 +138,8 @@ final class BlockedTasks {
   /** Lets the next task of the key proceed, if {@code task} had the lock. */
   void unlockKey(Entry task) {
     String key = task.getMessage().getKey();
-    if (lockingSequences.remove(key, task.getMessage().getSequence()) && cursors.containsKey(key)) {
+    if (lockingSequences.remove(key, task.getMessage().getSequence())
+        && lanesByKey.containsKey(key)) {
       wakeKey(key);
     }
   }
@@ -147,7 +147,7 @@ final class BlockedTasks {
   /** Stores a task whose key has turned out to be held. It keeps its position in the lane. */
   void addRefused(Entry task) {
     String key = task.getMessage().getKey();
-    addRow(key, getLanePrefix(key).withLong(task.getMessage().getSequence()), task);
+    addRow(key, prefix -> prefix.withLong(task.getMessage().getSequence()), task);
     if (lockingSequences.remove(key, task.getMessage().getSequence())) {
       watchKey(key, Limits.MAX_WAIT_MILLIS);
     }
@@ -155,45 +155,54 @@ final class BlockedTasks {
 
   /** Stores a task of {@code key}, or a run of them. A retry goes behind all present tasks. */
   void addEntry(String key, Entry entry) {
-    RowKey prefix = getLanePrefix(key);
     addRow(
         key,
-        entry.getMessage().getAttempt() == 0
-            ? prefix.withLong(MessageRules.getLastSequence(entry))
-            : prefix
-                .withLong(partition.state.getLastSequence())
-                .withLong(partition.allocateRetryNumber()),
+        prefix ->
+            entry.getMessage().getAttempt() == 0
+                ? prefix.withLong(MessageRules.getLastSequence(entry))
+                : prefix
+                    .withLong(partition.state.getLastSequence())
+                    .withLong(partition.allocateRetryNumber()),
         entry);
   }
 
-  private void addRow(String key, RowKey rowKey, Entry entry) {
-    LaneCursor cursor =
-        cursors.containsKey(key) ? getCursor(key) : openLane(key, LaneState.getDefaultInstance());
-    cursor.lane.addRow(rowKey, entry);
+  private void addRow(String key, UnaryOperator<RowKey> addPosition, Entry entry) {
+    KeyLanes lanes =
+        lanesByKey.containsKey(key)
+            ? getLanes(key)
+            : openLane(key, BlockedKey.getDefaultInstance());
+    MessagePriority priority =
+        usesPriorities() ? MessageTraits.getTraits(entry).getPriority() : MessagePriority.NORMAL;
+    RowKey rowKey = addPosition.apply(lanes.getPrefix(priority));
+    lanes.addRow(priority, rowKey, entry);
     oldestFinder.onRowAdded(rowKey, entry);
     messageCount += MessageRules.countMessages(entry);
     changedKeys.add(key);
   }
 
-  /** Removes the first task of the first woken key, and locks the key for it. */
+  private boolean usesPriorities() {
+    return !partition.getQueue().getSettings().getOrderedByKey()
+        && partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4);
+  }
+
+  /** Removes the next task of the first woken key, and locks the key for it. */
   @Nullable TakenMessage takeWoken() {
     if (wokenKeys.isEmpty()) {
       return null;
     }
     String key = wokenKeys.getFirst();
-    LaneCursor cursor = getCursor(key);
-    Entry first = cursor.lane.peekEntry();
-    List<TakenMessage> tasks = first == null ? List.of() : cursor.takeMessages(first, 1);
-    if (tasks.isEmpty()) {
-      if (!cursor.isLoading()) {
+    KeyLanes lanes = getLanes(key);
+    TakenMessage task = lanes.takeTask();
+    if (task == null) {
+      if (wokenKeys.contains(key) && !lanes.selectCursor().isLoading()) {
         wokenKeys.addLast(key);
       }
       return null;
     }
     wokenKeys.remove(key);
-    lockKey(tasks.getFirst().entry());
+    lockKey(task.entry());
     onRemoved(key, 1);
-    return tasks.getFirst();
+    return task;
   }
 
   /** Returns the range that has every key's lane, unless all are empty. */
@@ -210,7 +219,7 @@ final class BlockedTasks {
   @Nullable String findKey(Row row) {
     Entry entry = row.getEntry();
     String key = entry.hasRun() ? entry.getRun().getCommonKey() : entry.getMessage().getKey();
-    return cursors.containsKey(key) && row.getKey().startsWith(getLanePrefix(key)) ? key : null;
+    return lanesByKey.containsKey(key) && row.getKey().startsWith(getLanePrefix(key)) ? key : null;
   }
 
   /** Returns whether the tasks of {@code key} may be ready, or else whether they may be blocked. */
@@ -241,76 +250,73 @@ final class BlockedTasks {
 
   /** Replaces {@code row}, at any position of the lane of {@code key}, with what remains of it. */
   void replaceRow(String key, Row row, @Nullable Entry remainder) {
-    Lane lane = getCursor(key).lane;
-    long previousCount = lane.getMessageCount();
-    lane.replaceRow(row.getKey(), row.getEntry(), remainder);
-    onRemoved(key, previousCount - lane.getMessageCount());
+    KeyLanes lanes = getLanes(key);
+    long previousCount = lanes.getMessageCount();
+    lanes.replaceRow(row.getKey(), row.getEntry(), remainder);
+    onRemoved(key, previousCount - lanes.getMessageCount());
     listener.onMessagesReady();
   }
 
   void releaseData() {
-    cursors.values().forEach(LaneCursor::releaseData);
+    lanesByKey.values().forEach(KeyLanes::releaseData);
   }
 
   /** Forgets the lanes, whose rows a purge has made unreachable. */
   void clearLanes() {
-    List.copyOf(cursors.keySet()).forEach(this::closeLane);
+    List.copyOf(lanesByKey.keySet()).forEach(this::closeLane);
     messageCount = 0;
   }
 
   void saveChanges() {
     for (String key : changedKeys) {
       RowKey rowKey = partition.getRowPrefix(RowKind.BLOCKED_KEY).withDigest(Digests.hashText(key));
-      LaneCursor cursor = cursors.get(key);
-      if (cursor == null) {
+      KeyLanes lanes = lanesByKey.get(key);
+      if (lanes == null) {
         partition.table.removeResident(rowKey);
       } else {
         partition.table.putResident(
-            rowKey,
-            Entry.newBuilder()
-                .setBlockedKey(BlockedKey.newBuilder().setKey(key).setLane(cursor.lane.toStored()))
-                .build());
+            rowKey, Entry.newBuilder().setBlockedKey(lanes.toStored().setKey(key)).build());
       }
     }
     changedKeys.clear();
   }
 
-  private LaneCursor openLane(String key, LaneState stored) {
-    Lane lane =
-        new Lane(partition, listener, stored, getLanePrefix(key).getPrefixEnd(), HEAD_COUNT);
-    LaneCursor cursor =
-        new LaneCursor(
+  private KeyLanes openLane(String key, BlockedKey stored) {
+    KeyLanes lanes =
+        new KeyLanes(
             partition,
-            lane,
             listener,
-            unreadable -> {
-              long previousCount = lane.getMessageCount();
-              onUnreadable.accept(unreadable);
-              onRemoved(key, previousCount - lane.getMessageCount());
-            });
-    cursors.put(key, cursor);
-    partition.root.getMemory().addBytes(LANE_MEMORY_BYTES);
+            unreadable -> removeUnreadable(key, unreadable),
+            getLanePrefix(key),
+            stored);
+    lanesByKey.put(key, lanes);
     if (!lockingSequences.containsKey(key)) {
       uncheckedKeys.add(key);
       watchKey(key, 0);
     }
-    return cursor;
+    return lanes;
+  }
+
+  private void removeUnreadable(String key, LaneCursor unreadable) {
+    long previousCount = unreadable.lane.getMessageCount();
+    onUnreadable.accept(unreadable);
+    getLanes(key).closeEmptyLanes();
+    onRemoved(key, previousCount - unreadable.lane.getMessageCount());
   }
 
   private void onRemoved(String key, long count) {
     messageCount -= count;
     changedKeys.add(key);
-    if (getCursor(key).lane.getMessageCount() == 0) {
+    if (getLanes(key).getMessageCount() == 0) {
       closeLane(key);
     }
   }
 
   private void closeLane(String key) {
-    requireNonNull(cursors.remove(key)).close();
+    requireNonNull(lanesByKey.remove(key)).close();
     cancelWatch(key);
     uncheckedKeys.remove(key);
     unreachableKeys.remove(key);
-    partition.root.getMemory().addBytes(-LANE_MEMORY_BYTES);
     wokenKeys.remove(key);
     changedKeys.add(key);
   }
@@ -357,8 +363,8 @@ final class BlockedTasks {
     listener.onMessagesReady();
   }
 
-  private LaneCursor getCursor(String key) {
-    return requireNonNull(cursors.get(key));
+  private KeyLanes getLanes(String key) {
+    return requireNonNull(lanesByKey.get(key));
   }
 
   RowKey getLanePrefix(String key) {

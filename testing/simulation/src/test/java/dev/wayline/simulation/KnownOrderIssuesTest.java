@@ -33,21 +33,6 @@ final class KnownOrderIssuesTest {
   }
 
   @Test
-  void tasksThatWaitForOneKeyAreDeliveredByPriority() {
-    script.acquireKeys(List.of(KEY));
-    List<ByteString> bodies = new ArrayList<>();
-    for (String priority : List.of("low", "high")) {
-      bodies.add(enqueueMessage(KEY, priority));
-      assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(1_000))).isEmpty();
-    }
-    script.createRelease(KEY, 1).awaitSuccess();
-
-    Delivery task = dequeueMessage();
-
-    expectFailure(() -> assertThat(task.getBody()).isEqualTo(bodies.getLast()));
-  }
-
-  @Test
   void waitersWithChosenIdsKeepTheirOrderAcrossAFailover() {
     int waiterCount = 8;
     List<Integer> grantedIndexes = new ArrayList<>();

@@ -1,0 +1,50 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The priorities of tasks that wait for one key. */
+final class BlockedPriorityTest {
+  private static final String KEY = "key";
+
+  @ParameterizedTest
+  @EnumSource
+  void highestPriorityGoesFirstAndNoneStarvesAcrossARestart(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.acquireKeys(List.of(KEY));
+    ByteString lowBody = enqueueBlockedTasks(script, "low", 1).getFirst();
+    ByteString normalBody = enqueueBlockedTasks(script, "normal", 1).getFirst();
+    List<ByteString> expectedBodies = new ArrayList<>(enqueueBlockedTasks(script, "high", 40));
+    expectedBodies.add(16, normalBody);
+    expectedBodies.add(32, lowBody);
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.createRelease(KEY, 1).awaitSuccess();
+
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(60_000);
+
+    assertThat(bodies).isEqualTo(expectedBodies);
+  }
+
+  private static List<ByteString> enqueueBlockedTasks(
+      ScriptedCluster script, String priority, int count) {
+    List<NewMessage> tasks =
+        IntStream.range(0, count)
+            .mapToObj(_ -> script.createMessage(KEY).toBuilder().setPriority(priority).build())
+            .toList();
+    script.createEnqueue(QUEUE, tasks).awaitSuccess();
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(1_000))).isEmpty();
+    return tasks.stream().map(NewMessage::getBody).toList();
+  }
+}
