@@ -149,6 +149,8 @@ final class PartitionMachine {
       case EXTEND -> settlement.extendVisibility(call);
       case HAND_OVER -> {
         settlement.applyResult(command.getHandOver());
+        // The completion's `next` may be waiting for the task's successor.
+        backlog.getLanes().sequencer.advance();
         speculations.confirmCompletion(command.getHandOver().getRequestHash());
         root.confirmReply(call, Reply.getDefaultInstance());
       }
