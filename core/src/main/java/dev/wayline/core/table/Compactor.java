@@ -229,7 +229,9 @@ public final class Compactor {
                 table.space.getStoredBytes() / EVACUATIONS_PER_ROOT,
                 table.paged.countLayerBytes() * MAX_EVACUATED_BYTES_PER_TREE_BYTE));
     SequencedMap<Long, Usage> selected = new LinkedHashMap<>();
-    for (Usage usage : candidates.filter(usage -> !usage.isCorrupted).toList()) {
+    long nowMillis = storage.loop().getMonotonicMillis();
+    for (Usage usage :
+        candidates.filter(usage -> usage.nextEvacuationMillis <= nowMillis).toList()) {
       if (remainingBytes > 0) {
         selected.put(usage.object.getNonce(), usage);
         remainingBytes -= usage.object.getSize();

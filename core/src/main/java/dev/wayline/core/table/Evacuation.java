@@ -37,6 +37,9 @@ final class Evacuation {
   private static final int ROW_READ_CONCURRENCY = 16;
   private static final int TYPICAL_ROW_BYTES = 128;
 
+  /** Without it, each evacuation would select the same unreadable sources, and end at them. */
+  private static final long UNAVAILABLE_DELAY_MILLIS = 300_000;
+
   private final RootContent content;
   private final Table table;
   private final Storage storage;
@@ -119,8 +122,10 @@ final class Evacuation {
             }),
         scope.guardCallback(
             failure -> {
-              requireNonNull(sources.get(references.getFirst().getNonce())).isCorrupted |=
-                  failure.getCode() == FailureCode.DATA_CORRUPTED;
+              requireNonNull(sources.get(references.getFirst().getNonce())).nextEvacuationMillis =
+                  failure.getCode() == FailureCode.DATA_CORRUPTED
+                      ? Long.MAX_VALUE
+                      : storage.loop().getMonotonicMillis() + UNAVAILABLE_DELAY_MILLIS;
               uncopiedReferences.clear();
               onRead.run();
             }));

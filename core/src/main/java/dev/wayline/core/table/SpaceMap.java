@@ -32,7 +32,7 @@ final class SpaceMap {
     final DataObject object;
     long payloadBytes;
     long structureBytes;
-    boolean isCorrupted;
+    long nextEvacuationMillis = Long.MIN_VALUE;
     private long savedPayloadBytes;
     private boolean isChanged;
 

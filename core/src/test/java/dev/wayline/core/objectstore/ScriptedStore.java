@@ -31,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** A store whose results a test computes, and its loop in virtual time. */
@@ -97,6 +98,18 @@ public final class ScriptedStore implements ObjectStore, Loop {
                   "tag");
         };
     return objects;
+  }
+
+  /** Makes each read fail as transient if its result would match {@code isUnavailable}. */
+  public void failReads(Predicate<ByteString> isUnavailable) {
+    Function<Request, GetResult> read = onGet;
+    onGet =
+        request -> {
+          GetResult result = read.apply(request);
+          return result instanceof Found found && isUnavailable.test(found.body())
+              ? new Failed(false, "unavailable")
+              : result;
+        };
   }
 
   public void runForMillis(long durationMillis) {

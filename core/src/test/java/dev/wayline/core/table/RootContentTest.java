@@ -100,6 +100,36 @@ class RootContentTest {
         .isBetween(100_000, 160_000);
   }
 
+  @Test
+  void unavailableObjectsDoNotStopTheEvacuationOfOthers() {
+    storage = store.createStorage(16 << 10, new CoreLimits(64 << 20, 1024, 16 << 10, 1, 1));
+    blockCacheBytes = 16 << 20;
+    loadVersion(RootVersion.getDefaultInstance());
+    String unavailableText = "y".repeat(500);
+    store.failReads(body -> body.toStringUtf8().contains(unavailableText));
+    for (int index = 0; index < 2000; index++) {
+      int number = index % 1000;
+      boolean isKept = number % 10 == 0;
+      // Their objects become the sparsest, so each evacuation starts with them.
+      ByteString data =
+          ByteString.copyFromUtf8(
+              isKept && number < 250 ? unavailableText : "x".repeat(1000) + index);
+      if (index < 1000 || !isKept) {
+        replacePaged(RowKind.KEY.toKey().withInt(number), index < 1000 ? data : null);
+        store.runForMillis(100);
+        commitVersion();
+      }
+    }
+    for (int round = 0; round < 300; round++) {
+      compactor.onIdle();
+      store.runForMillis(4000);
+      commitVersion();
+    }
+
+    // The unavailable objects have about 250,000 bytes, and the other live rows 75,000.
+    assertThat(objects.values().stream().mapToInt(ByteString::size).sum()).isLessThan(400_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1000, 10_000})
   void evacuationScansFewRowsForEachThatItMoves(int keyCount, TestReporter reporter) {
