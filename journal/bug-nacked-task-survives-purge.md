@@ -11,4 +11,4 @@ A task's nack now takes two commits in sequence, unless its key and its partitio
 
 A task whose lease expires, or is released through `Release` with its token, still counts as in flight until the key's hand-over has arrived.
 
-`NackedTaskTest` fails without the fix.
+`NackedTaskTest` fails without the fix. It also covers a redrive.

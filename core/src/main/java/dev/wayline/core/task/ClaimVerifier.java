@@ -26,11 +26,14 @@ final class ClaimVerifier {
   /** Most leases are claimed well within this time, and many have ended. */
   private static final long DELAY_MILLIS = 1000;
 
+  /** A claim can be withdrawn, and the notice be lost, so its verification does not last. */
+  private static final long VALIDITY_MILLIS = 5000;
+
   private final Root root;
   private final CommandSender sender;
   private final Consumer<KeyRow> onUnclaimed;
 
-  /** The token of each lease that has been verified, or is being verified. */
+  /** The token of each lease that was verified recently, or is being verified. */
   private final Map<RowKey, Long> tokens = new HashMap<>(0);
 
   ClaimVerifier(Root root, CommandSender sender, Consumer<KeyRow> onUnclaimed) {
@@ -89,6 +92,9 @@ final class ClaimVerifier {
             scheduleQuery(row.getRowKey(), token);
           } else if (reply.getToken() == 0) {
             runIfHeld(row.getRowKey(), token, onUnclaimed);
+          } else {
+            root.getScope()
+                .scheduleTask(VALIDITY_MILLIS, () -> tokens.remove(row.getRowKey(), token));
           }
         });
   }

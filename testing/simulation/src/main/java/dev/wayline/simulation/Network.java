@@ -28,6 +28,7 @@ final class Network {
   private long releaseMicros;
   private long handOverDelayMillis;
   private long policyPollDelayMillis;
+  private boolean dropsAbandonments;
 
   /** The kinds of messages whose faults differ. */
   enum Traffic {
@@ -36,6 +37,7 @@ final class Network {
     CHOSEN_ID_REQUEST,
     HAND_OVER,
     POLICY_POLL,
+    ABANDONMENT,
     OTHER
   }
 
@@ -64,6 +66,11 @@ final class Network {
 
   void setPolicyPollDelayMillis(long delayMillis) {
     policyPollDelayMillis = delayMillis;
+  }
+
+  /** Loses every message with which a partition gives up an unclaimed lease. */
+  void dropAbandonments() {
+    dropsAbandonments = true;
   }
 
   void blockLink(Link link, long durationMillis) {
@@ -106,7 +113,8 @@ final class Network {
       delayMicros += drawHoldMicros();
     }
     boolean isBlocked =
-        !blockedLinks.isEmpty() && blockedLinks.contains(new Link(source, destination));
+        (dropsAbandonments && traffic == Traffic.ABANDONMENT)
+            || (!blockedLinks.isEmpty() && blockedLinks.contains(new Link(source, destination)));
     scheduler.schedule(
         delayMicros,
         isBlocked || (hasFaults && random.drawBoolean(lossFraction)) ? onLoss : onArrival);

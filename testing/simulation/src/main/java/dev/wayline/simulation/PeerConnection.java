@@ -51,7 +51,9 @@ final class PeerConnection implements PeerTransport {
                   ? Network.Traffic.HAND_OVER
                   : request.getForward().getCommand().hasAwaitKeyPolicies()
                       ? Network.Traffic.POLICY_POLL
-                      : Network.Traffic.OTHER;
+                      : request.getForward().getCommand().hasAbandonTask()
+                          ? Network.Traffic.ABANDONMENT
+                          : Network.Traffic.OTHER;
       this.request = request;
       this.callback = callback;
     }

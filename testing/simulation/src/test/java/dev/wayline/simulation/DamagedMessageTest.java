@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.core.port.Layout;
@@ -52,6 +54,35 @@ final class DamagedMessageTest {
         .singleElement()
         .returns(bodies.getFirst(), Delivery::getBody)
         .returns(2, Delivery::getAttempt);
+  }
+
+  /** Several keys, since one on the partition's server needs no message. */
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c", "d", "e"})
+  void keyIsFreedAlthoughItsVerifiedClaimWasWithdrawnWithoutNotice(String key) {
+    ByteString body = script.clients.createPayload(500);
+    script
+        .createEnqueue(QUEUE, List.of(NewMessage.newBuilder().setKey(key).setBody(body).build()))
+        .awaitSuccess();
+    script.createNack(dequeueMessages().getFirst(), 0).awaitSuccess();
+    script.scheduler.runForMillis(1_000);
+    script.cluster.killAllServers();
+    String damagedName = damageBody(body);
+    script.cluster.setStoreRequestFilter((_, request) -> !request.names().contains(damagedName));
+    script.cluster.getNetwork().dropAbandonments();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(15_000);
+    script.clients.createCall(newDequeue(QUEUE).setWaitMs(0)).withRetries(false).start(_ -> {});
+    script.scheduler.runForMillis(1_000);
+    var acquire = AcquireRequest.newBuilder().setKey(key).setWaitMs(2_000);
+    assertThat(script.clients.createCall(acquire).awaitResponse().getFailure().getCode())
+        .isEqualTo(FailureCode.LEASE_HELD);
+
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    script.scheduler.runForMillis(15_000);
+    assertThat(script.getStatistics().getInFlightCount()).isZero();
+
+    assertThat(script.clients.createCall(acquire).awaitResponse().hasAcquire()).isTrue();
   }
 
   private List<Delivery> dequeueMessages() {

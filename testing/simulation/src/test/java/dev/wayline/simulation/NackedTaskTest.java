@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,5 +32,26 @@ final class NackedTaskTest {
       assertThat(purge.getPurgeQueue().getMessageCount()).isEqualTo(1);
     }
     assertThat(script.dequeueMessages(newDequeue(QUEUE))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void redriveFindsATaskWhoseLastAttemptWasJustNacked(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
+    script.cluster.getNetwork().setHandOverDelayMillis(2_000);
+
+    for (int index = 0; index < 6; index++) {
+      script.enqueueMessage("key" + index);
+      script.createNack(script.dequeueMessages(newDequeue(QUEUE)).getFirst(), 0).awaitSuccess();
+      Response redrive =
+          script
+              .clients
+              .createCall(RedriveQueueRequest.newBuilder().setQueue(QUEUE))
+              .awaitSuccess();
+
+      assertThat(redrive.getRedriveQueue().getMessageCount()).isOne();
+      script.createAck(QUEUE, script.dequeueMessages(newDequeue(QUEUE))).awaitSuccess();
+    }
   }
 }

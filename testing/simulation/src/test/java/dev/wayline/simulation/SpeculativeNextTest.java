@@ -38,8 +38,10 @@ final class SpeculativeNextTest {
     assertThat(script.listFailures()).isEmpty();
   }
 
-  @Test
-  void deliversTheNextTaskOfTheSameKey() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversTheNextTaskOfTheSameKey(boolean isOrdered) {
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1).setOrderedByKey(isOrdered));
     script.enqueueMessages(List.of("a", "a"));
     Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
 
