@@ -180,7 +180,7 @@ public final class StateMemory {
     return !isFull() || normalReserve.tryTakeBytes(NEW_WORK_BYTES, nowMillis);
   }
 
-  /** Admits a completion to a full server. One with follow-ups to many queues adds memory. */
+  /** Admits a hand-over to a full server. One with follow-ups to many queues adds memory. */
   public boolean tryAdmitFanOut(int destinationCount, long nowMillis) {
     return destinationCount <= MAX_UNLIMITED_DESTINATION_COUNT
         || fanOutReserve.tryTakeBytes(destinationCount * DESTINATION_BYTES, nowMillis);

@@ -27,6 +27,8 @@ import dev.wayline.core.queue.SettlementRules.Requeue;
 import dev.wayline.core.queue.SettlementRules.Transition;
 import dev.wayline.core.queue.SettlementRules.Update;
 import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.FanOutLimit;
+import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
 import java.util.List;
@@ -141,8 +143,13 @@ final class Settlement {
     Entry task = partition.findDelivery(probed.getMessage().getSequence());
     if (task != null) {
       long token = probed.getMessage().getToken();
+      Reply admitted =
+          FanOutLimit.tryAdmitFollowUps(root.getStorage(), reply.getHandOver().getFollowUps())
+              ? reply
+              : Outcomes.createFailureReply(
+                  FailureCode.OVERLOADED, "The server has no memory for the follow-ups");
       applyTransition(
-          task, SettlementRules.applyProbeReply(task, token, reply, createContext(task)));
+          task, SettlementRules.applyProbeReply(task, token, admitted, createContext(task)));
     }
   }
 

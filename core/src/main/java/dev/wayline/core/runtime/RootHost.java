@@ -3,18 +3,15 @@ package dev.wayline.core.runtime;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.table.BlockCache;
@@ -221,7 +218,7 @@ public final class RootHost {
     StateMemory memory = storage.stateMemory();
     Command command = call.getCommand();
     long nowMillis = storage.loop().getMonotonicMillis();
-    if (memory.isFull() && !memory.tryAdmitFanOut(countDestinations(command), nowMillis)) {
+    if (!FanOutLimit.tryAdmitFollowUps(storage, command.getHandOver().getFollowUps())) {
       return false;
     }
     return switch (command.getOperationCase()) {
@@ -233,16 +230,6 @@ public final class RootHost {
       case RECORD_REDIRECTS -> memory.tryAdmitRecord(Priority.NORMAL, nowMillis);
       default -> !command.hasRequest() || memory.tryAdmitRecord(call.getPriority(), nowMillis);
     };
-  }
-
-  private static int countDestinations(Command command) {
-    ByteString followUps =
-        command.hasComplete()
-            ? command.getComplete().getFollowUps()
-            : command.getHandOver().getFollowUps();
-    return followUps.isEmpty()
-        ? 0
-        : Envelope.parseVerified(followUps, FollowUps.parser()).getBatchesCount();
   }
 
   /** Returns the size of a command that adds its data to the root, or else 0. */

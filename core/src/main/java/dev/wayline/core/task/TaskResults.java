@@ -16,6 +16,7 @@ import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.proto.TaskResult;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.FanOutLimit;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
@@ -72,7 +73,8 @@ public final class TaskResults {
   void addResult(RowKey keyRow, KeyState key, @Nullable Command command) {
     Command.HandOver handOver = TaskRules.createResult(key, command);
     TaskResult result = handOver.getResult();
-    if (getPartitionRoot(result).equals(root.getId())) {
+    if (getPartitionRoot(result).equals(root.getId())
+        && FanOutLimit.tryAdmitFollowUps(root.getStorage(), handOver.getFollowUps())) {
       root.getStorage().counters().incrementCounter(Counter.SAME_ROOT_TASKS);
       localPartitions.accept(handOver);
       return;

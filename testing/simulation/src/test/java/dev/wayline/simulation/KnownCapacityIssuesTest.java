@@ -1,18 +1,11 @@
 package dev.wayline.simulation;
 
 import static dev.wayline.simulation.KnownIssue.expectFailure;
-import static dev.wayline.simulation.ScriptedCluster.QUEUE;
-import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
-import dev.wayline.api.v1.CompleteRequest;
-import dev.wayline.api.v1.Delivery;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.RenewRequest;
-import dev.wayline.api.v1.Request;
 import dev.wayline.core.port.Layout;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,26 +16,6 @@ final class KnownCapacityIssuesTest {
 
   KnownCapacityIssuesTest() {
     script.cluster.getBucket().disableChecks();
-  }
-
-  @Test
-  void fullServerAcceptsCompletionsWithFollowUpsToManyQueues() {
-    script.enqueueMessages(IntStream.range(0, 20).mapToObj(index -> "task" + index).toList());
-    List<Delivery> tasks = script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(20));
-    assertThat(tasks).hasSize(20);
-    script.acquireKeys(IntStream.range(0, 100).mapToObj(index -> "held" + index).toList());
-    leaveOneServer(64 << 10);
-
-    List<FailureCode> codes = new ArrayList<>();
-    for (Delivery task : tasks) {
-      var complete = CompleteRequest.newBuilder().setQueue(QUEUE).setReceipt(task.getReceipt());
-      IntStream.rangeClosed(0, 100)
-          .forEach(index -> complete.addFollowUpsBuilder().setQueue("sink" + index));
-      codes.add(
-          script.sendUnrecorded(Request.newBuilder().setComplete(complete)).getFailure().getCode());
-    }
-
-    expectFailure(() -> assertThat(codes).doesNotContain(FailureCode.OVERLOADED));
   }
 
   @Test
