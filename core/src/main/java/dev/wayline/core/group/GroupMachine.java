@@ -114,7 +114,20 @@ final class GroupMachine {
   }
 
   void raisePhase(GroupPhase phase) {
-    putGroup(GroupRules.raisePhase(getGroup(), phase));
+    Group group = GroupRules.raisePhase(getGroup(), phase);
+    // A cancelled group sends no follow-ups, so the groups that they name need not await its end.
+    if (group.getPhase() == GroupPhase.CANCELLED) {
+      endHolds(group);
+      group = group.toBuilder().clearHeldGroups().build();
+    }
+    putGroup(group);
+  }
+
+  private void endHolds(Group group) {
+    PartitionRef member = GroupIds.toMember(group.getName());
+    group
+        .getHeldGroupsList()
+        .forEach(held -> context.tallies.countEvent(member, held, TallyEvent.HOLD_ENDED, 1));
   }
 
   /** Answers {@code call} once every member has committed the present phase. */
@@ -277,9 +290,7 @@ final class GroupMachine {
       context.tallies.countFollowUps(member, followUps);
       context.outbox.accept(followUps, member.getHigh());
     }
-    group
-        .getHeldGroupsList()
-        .forEach(held -> context.tallies.countEvent(member, held, TallyEvent.HOLD_ENDED, 1));
+    endHolds(group);
     root.getTable().putResident(key, getEntry().toBuilder().clearPayload().setGroup(ended).build());
   }
 

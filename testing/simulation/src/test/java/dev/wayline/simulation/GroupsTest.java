@@ -132,6 +132,21 @@ final class GroupsTest {
   }
 
   @Test
+  void doesNotWaitForACancelledGroupThatCannotEndYet() {
+    sendCall(
+        CreateGroupRequest.newBuilder().setGroup("transform").addFollowUps(createFollowUp(GROUP)));
+    sendCall(
+        CreateGroupRequest.newBuilder()
+            .setGroup("extract")
+            .addFollowUps(createFollowUp("transform")));
+    closeGroup(GROUP);
+
+    sendCall(CancelGroupRequest.newBuilder().setGroup("transform"));
+
+    assertStatus("finished", 0, 0, 0, 0);
+  }
+
+  @Test
   void waitsForTheFollowUpsOfOtherTasksAndGroups() {
     sendCall(CreateGroupRequest.newBuilder().setGroup("stage").addFollowUps(createFollowUp(GROUP)));
     enqueueTasks("", 1);
