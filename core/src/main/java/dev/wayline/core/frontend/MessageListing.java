@@ -16,12 +16,12 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
 import dev.wayline.core.proto.MessagePageToken;
+import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.queue.ListingRules;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -57,6 +57,7 @@ final class MessageListing {
 
   private final QueueDirectory directory;
   private final Attempt attempt;
+  private final Consumer<Consumer<QueueEntry>> readEntry;
   private final int pageSize;
   private final MessagePageToken.Builder token;
   private final Map<String, ListedMessage> messagesById = new LinkedHashMap<>();
@@ -66,7 +67,12 @@ final class MessageListing {
   /** Asks partition {@code index} for up to {@code maxCount} messages. */
   private record Read(int index, int maxCount) {}
 
-  MessageListing(QueueDirectory directory, Attempt attempt, ListMessagesRequest request) {
+  MessageListing(
+      QueueDirectory directory,
+      Attempt attempt,
+      ListMessagesRequest request,
+      Consumer<Consumer<QueueEntry>> readEntry) {
+    this.readEntry = readEntry;
     this.directory = directory;
     this.attempt = attempt;
     queue = directory.getRoutes(Validation.checkQueue(request.getQueue()));
@@ -97,20 +103,16 @@ final class MessageListing {
    * Each round reads the catalog, because moves can have reached partitions beyond an older span.
    */
   private void startRound() {
-    attempt.sendCommand(
-        RootId.CATALOG,
-        QueueDirectory.newCommand(queue.entry().getName())
-            .setFindQueue(Command.Empty.getDefaultInstance()),
-        attempt.onSuccess(
-            reply -> {
-              queue = directory.updateQueue(reply.getQueues(0));
-              if (token.hasStart() && token.getPartition() < queue.entry().getSpan()) {
-                readPartitions(
-                    List.of(new Read(token.getPartition(), pageSize)), token.getPartition() + 1);
-              } else {
-                estimateCounts();
-              }
-            }));
+    readEntry.accept(
+        entry -> {
+          queue = directory.updateQueue(entry);
+          if (token.hasStart() && token.getPartition() < queue.entry().getSpan()) {
+            readPartitions(
+                List.of(new Read(token.getPartition(), pageSize)), token.getPartition() + 1);
+          } else {
+            estimateCounts();
+          }
+        });
   }
 
   private static MessagePageToken.Builder parseToken(

@@ -30,6 +30,7 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.QueueCounts;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -79,29 +80,47 @@ final class QueueAdministration {
         });
   }
 
-  /** A deleted queue is reported for as long as messages wait in it. */
   void getQueue(Attempt attempt, GetQueueRequest request) {
+    findQueue(
+        attempt,
+        Validation.checkQueue(request.getQueue()),
+        reply ->
+            countMessages(
+                attempt,
+                reply,
+                counts -> attempt.sendResponse(Response.newBuilder().setGetQueue(counts))));
+  }
+
+  /** Reports the catalog's reply if it has an entry, which may be that of a deleted queue. */
+  private static void findQueue(Attempt attempt, String name, Consumer<Reply> onFound) {
     attempt.sendCommand(
         RootId.CATALOG,
-        QueueDirectory.newCommand(Validation.checkQueue(request.getQueue())).setFindQueue(EMPTY),
+        QueueDirectory.newCommand(name).setFindQueue(EMPTY),
         reply -> {
           if (reply.getQueuesCount() == 0) {
             attempt.sendFailure(reply.getFailure());
-            return;
+          } else {
+            onFound.accept(reply);
           }
-          runPartitionSteps(
-              attempt,
-              reply,
-              /* maxSpan= */ Integer.MAX_VALUE,
-              Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
-              (queue, replies) -> {
-                GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
-                long waitingCount =
-                    counts.getReadyCount() + counts.getDelayedCount() + counts.getDeadCount();
-                return reply.hasFailure() && waitingCount == 0
-                    ? Response.newBuilder().setFailure(reply.getFailure())
-                    : Response.newBuilder().setGetQueue(counts);
-              });
+        });
+  }
+
+  /** Fails {@code attempt} for a deleted queue, unless messages wait in it. */
+  private void countMessages(
+      Attempt attempt, Reply catalogReply, Consumer<GetQueueResponse> onCounts) {
+    runPartitionSteps(
+        attempt,
+        catalogReply,
+        /* maxSpan= */ Integer.MAX_VALUE,
+        Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
+        (queue, replies) -> {
+          GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
+          if (catalogReply.hasFailure()
+              && counts.getReadyCount() + counts.getDelayedCount() + counts.getDeadCount() == 0) {
+            attempt.sendFailure(catalogReply.getFailure());
+          } else {
+            onCounts.accept(counts);
+          }
         });
   }
 
@@ -122,7 +141,19 @@ final class QueueAdministration {
   }
 
   void listMessages(Attempt attempt, ListMessagesRequest request) {
-    new MessageListing(directory, attempt, request).start();
+    Consumer<Consumer<QueueEntry>> readEntry =
+        onEntry ->
+            findQueue(
+                attempt,
+                request.getQueue(),
+                reply -> {
+                  if (reply.hasFailure()) {
+                    countMessages(attempt, reply, _ -> onEntry.accept(reply.getQueues(0)));
+                  } else {
+                    onEntry.accept(reply.getQueues(0));
+                  }
+                });
+    new MessageListing(directory, attempt, request, readEntry).start();
   }
 
   void deleteMessages(Attempt attempt, DeleteMessagesRequest request) {
@@ -202,7 +233,14 @@ final class QueueAdministration {
         RootId.CATALOG,
         catalogCommand,
         attempt.onSuccess(
-            reply -> runPartitionSteps(attempt, reply, maxSpan, partitionCommand, createResponse)));
+            reply ->
+                runPartitionSteps(
+                    attempt,
+                    reply,
+                    maxSpan,
+                    partitionCommand,
+                    (queue, replies) ->
+                        attempt.sendResponse(createResponse.apply(queue, replies)))));
   }
 
   private void runPartitionSteps(
@@ -210,7 +248,7 @@ final class QueueAdministration {
       Reply catalogReply,
       int maxSpan,
       Command.Builder command,
-      BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
+      BiConsumer<QueueRoutes, List<Reply>> onReplies) {
     QueueEntry entry = catalogReply.getQueues(0);
     // A record of format 1 has no span. That queue's partitions are its initial ones.
     int span =
@@ -218,8 +256,7 @@ final class QueueAdministration {
             ? catalogReply.getOutcome().getSpan()
             : entry.getInitialPartitionCount();
     QueueRoutes queue = directory.updateQueue(entry);
-    Consumer<List<Reply>> respond =
-        all -> attempt.sendResponse(createResponse.apply(queue.withEntry(entry), all));
+    Consumer<List<Reply>> respond = all -> onReplies.accept(queue.withEntry(entry), all);
     sendToPartitions(
         attempt,
         queue,

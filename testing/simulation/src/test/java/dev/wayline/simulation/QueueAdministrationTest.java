@@ -14,6 +14,7 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
@@ -172,6 +173,20 @@ final class QueueAdministrationTest {
 
     assertThat(listQueues()).containsExactly(QUEUE);
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+  }
+
+  @Test
+  void deletedQueueIsListedOnlyWhileAMessageWaitsInIt() {
+    script.enqueueMessage("key");
+    Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    script.clients.createCall(DeleteQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
+    var list =
+        Request.newBuilder().setListMessages(ListMessagesRequest.newBuilder().setQueue(QUEUE));
+    assertThat(script.sendUnrecorded(list).getFailure().getCode()).isEqualTo(FailureCode.NOT_FOUND);
+
+    script.createNack(task, 0).awaitSuccess();
+
+    assertThat(script.sendUnrecorded(list).getListMessages().getMessagesCount()).isOne();
   }
 
   @Test
