@@ -8,3 +8,6 @@ A server of 0.3.0 removes a disabled setting before it calls the catalog, where 
 A program that relied on the reset must now send `false` or 0. The CLI and the Python client already do.
 
 `QueueSettingsTest.orderAndLimitStayUntilTheyAreDisabled` fails without the fix.
+
+A model found as a tester that this fix made a retry's reply mix its own settings with a later request's `ordered_by_key` and `max_in_flight`. The catalog's request record now has the stored settings.
+`QueueSettingsTest.retryReturnsTheFirstSettingsAfterAnotherChange` shows that.

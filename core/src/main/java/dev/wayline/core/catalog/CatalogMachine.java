@@ -108,7 +108,7 @@ public final class CatalogMachine implements StateMachine {
     Outcome result =
         next.getVersion() == 0
             ? Outcomes.createRefusal(FailureCode.NOT_FOUND)
-            : Outcome.newBuilder().setSpan(next.getSpan()).build();
+            : describeResult(command, next);
     Supplier<Outcome> store =
         () -> {
           if (next.getVersion() != queue.getVersion()) {
@@ -136,6 +136,11 @@ public final class CatalogMachine implements StateMachine {
               FailureCode.NOT_FOUND, "The " + call.describeSubject() + " does not exist"));
     }
     root.confirmReply(call, reply.build());
+  }
+
+  private static Outcome describeResult(Command command, QueueEntry queue) {
+    Outcome.Builder result = Outcome.newBuilder().setSpan(queue.getSpan());
+    return (command.hasConfigureQueue() ? result.setSettings(queue.getSettings()) : result).build();
   }
 
   private void listQueues(Call call, RowKind kind, ListQueuesRequest request) {

@@ -61,23 +61,33 @@ final class QueueAdministration {
     Validation.checkRange("max_attempts", settings.getMaxAttempts(), 0, Integer.MAX_VALUE);
     Validation.checkRange(
         "max_messages_per_item", settings.getMaxMessagesPerItem(), 0, Integer.MAX_VALUE);
-    runSteps(
-        attempt,
+    attempt.sendCommand(
+        RootId.CATALOG,
         QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(settings),
-        /* maxSpan= */ Integer.MAX_VALUE,
-        Command.newBuilder().setUpdateQueue(EMPTY),
-        (queue, _) -> {
-          // After a retry, the entry can have a later request's settings.
-          QueueSettings.Builder applied =
-              QueueSettingsRules.omitDisabled(
-                  QueueSettingsRules.addOmitted(settings, queue.entry().getSettings()))
-                  .toBuilder();
-          if (settings.getPartitions() == 0) {
-            applied.setPartitions(queue.entry().getSettings().getPartitions());
-          }
-          return Response.newBuilder()
-              .setConfigureQueue(describeQueue(queue.entry()).toBuilder().setSettings(applied));
-        });
+        attempt.onSuccess(
+            reply ->
+                runPartitionSteps(
+                    attempt,
+                    reply,
+                    /* maxSpan= */ Integer.MAX_VALUE,
+                    Command.newBuilder().setUpdateQueue(EMPTY),
+                    (_, _) -> attempt.sendResponse(describeConfiguration(settings, reply)))));
+  }
+
+  /**
+   * After a retry, the entry can have a later request's settings, so the record has the kept ones.
+   */
+  private static Response.Builder describeConfiguration(QueueSettings requested, Reply reply) {
+    QueueEntry entry = reply.getQueues(0);
+    QueueSettings.Builder applied =
+        QueueSettingsRules.omitDisabled(
+            QueueSettingsRules.addOmitted(requested, reply.getOutcome().getSettings()))
+            .toBuilder();
+    if (requested.getPartitions() == 0) {
+      applied.setPartitions(entry.getSettings().getPartitions());
+    }
+    return Response.newBuilder()
+        .setConfigureQueue(describeQueue(entry).toBuilder().setSettings(applied));
   }
 
   void getQueue(Attempt attempt, GetQueueRequest request) {

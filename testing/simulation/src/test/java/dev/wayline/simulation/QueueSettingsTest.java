@@ -43,7 +43,8 @@ final class QueueSettingsTest {
                 .setSettings(settings));
     assertThat(call.awaitSuccess().getConfigureQueue().getSettings()).isEqualTo(settings);
 
-    script.configureQueue(QueueSettings.newBuilder().setPartitions(1));
+    script.configureQueue(
+        QueueSettings.newBuilder().setPartitions(1).setOrderedByKey(true).setMaxInFlight(2));
 
     assertThat(call.awaitSuccess().getConfigureQueue().getSettings()).isEqualTo(settings);
   }
