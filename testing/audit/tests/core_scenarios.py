@@ -476,9 +476,61 @@ def forge_replay_with_empty_next(history: ForgedHistory, is_violated: bool) -> N
 
 @register_scenario(queues.check_unseen_attempts)
 def forge_attempt_without_delivery(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message()
     code = "UNAVAILABLE" if is_violated else "OUTCOME_UNKNOWN"
     history.add_call("dequeue", {"queue": QUEUE}, {}, code)
     history.dequeue_message("second", attempt=2)
+
+
+@register_scenario(queues.check_unseen_attempts)
+def forge_lost_reply_before_enqueue(history: ForgedHistory, is_violated: bool) -> None:
+    history.add_call("dequeue", {"queue": QUEUE}, {}, "OUTCOME_UNKNOWN")
+    history.add_call(
+        "dequeue", {"queue": QUEUE}, {"messages": []}, "OK" if is_violated else "UNAVAILABLE"
+    )
+    history.make_last_a_retry()
+    history.enqueue_message()
+    history.dequeue_message("second", attempt=2)
+
+
+@register_scenario(queues.check_unseen_attempts)
+def forge_attempt_of_refused_next(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message()
+    request = {"queue": QUEUE, "receipt": "other", "follow_ups": [], "next": {}}
+    history.add_call("complete", request, {}, "OUTCOME_UNKNOWN")
+    history.add_call("complete", request, {}, "FENCED" if is_violated else "OK")
+    history.make_last_a_retry()
+    history.dequeue_message("second", attempt=2)
+
+
+@register_scenario(queues.check_unseen_attempts)
+def forge_two_attempts_of_one_lost_reply(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message()
+    history.add_call("dequeue", {"queue": QUEUE}, {}, "OUTCOME_UNKNOWN")
+    history.dequeue_message("second", attempt=3 if is_violated else 2)
+
+
+@register_scenario(queues.check_no_loss)
+def forge_loss_of_task_that_survived_purge(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message()
+    history.add_call("purge", {"queue": QUEUE}, {})
+    if is_violated:
+        history.dequeue_message("first")
+
+
+@register_scenario(outcomes.check_replays)
+def forge_delivery_after_empty_reply(history: ForgedHistory, is_violated: bool) -> None:
+    history.add_call("dequeue", {"queue": QUEUE}, {"messages": []})
+    history.dequeue_message("first")
+    if is_violated:
+        history.make_last_a_retry()
+
+
+@register_scenario(outcomes.check_store_outages)
+def forge_empty_dequeue_without_store(history: ForgedHistory, is_violated: bool) -> None:
+    history.faults.append({"is_store_outage": True, "start": -1, "end": 1})
+    code = "OK" if is_violated else "UNAVAILABLE"
+    history.add_call("dequeue", {"queue": QUEUE}, {"messages": []}, code)
 
 
 @register_scenario(queues.check_last_errors)

@@ -98,11 +98,11 @@ def check_error_replies(model: Model) -> Iterator[Violation]:
 
 
 def check_store_outages(model: Model) -> Iterator[Violation]:
-    """Every result takes a store write, except an empty dequeue."""
+    """Every result takes a store write."""
     outages = [fault for fault in model.faults if fault["is_store_outage"]]
     for call in model.calls:
         for attempt in call.attempts:
-            if attempt.is_settled and attempt.response.get("messages") != []:
+            if attempt.is_settled:
                 for outage in outages:
                     if outage["start"] < attempt.start and attempt.end < outage["end"]:
                         yield Violation(f"{call.operation} was answered during {outage}", [call])

@@ -116,24 +116,45 @@ def check_attempt_numbers(model: Model) -> Iterator[Violation]:
             yield Violation(f"body {body} has the attempts {numbers}", evidence)
 
 
+def count_unseen_capacity(dequeue: Call) -> int:
+    """Returns how many deliveries `dequeue` can have made without returning them."""
+    unsettled = itertools.takewhile(lambda attempt: not attempt.is_settled, dequeue.attempts)
+    if not dequeue.may_be_applied or not any(each.code in UNKNOWN_CODES for each in unsettled):
+        return 0
+    returned_count = len(dequeue.result.response.get("messages", []))
+    return int(dequeue.request.get("max_messages", 1)) - returned_count
+
+
+def find_unseen_attempts(model: Model) -> Iterator[tuple[Call, Grant]]:
+    """Yields, for each attempt that no client received, the call before it and the next grant."""
+    for message in model.messages:
+        previous_call, previous_number = message.sender, 0
+        for delivery in sorted(message.deliveries, key=lambda each: each.fields["attempt"]):
+            for _ in range(previous_number + 1, delivery.fields["attempt"]):
+                yield previous_call, delivery
+            previous_call, previous_number = delivery.call, delivery.fields["attempt"]
+
+
 def check_unseen_attempts(model: Model) -> Iterator[Violation]:
-    """Only a dequeue with an unknown outcome can use an attempt that no client received."""
-    dequeues = group_by(model.get_calls("dequeue"), lambda call: call.request["queue"])
-    by_queue = group_by(
-        model.deliveries_by_body.values(), lambda each: each[0].call.request["queue"]
-    )
-    for queue, messages in by_queue.items():
-        unseen_count = sum(
-            max(delivery.fields["attempt"] for delivery in deliveries) - len(deliveries)
-            for deliveries in messages
-        )
-        limit = sum(
-            call.request.get("max_messages", 1)
-            for call in dequeues[queue]
-            if any(attempt.code in UNKNOWN_CODES for attempt in call.attempts)
-        )
-        if unseen_count > limit:
-            yield Violation(f"queue {queue} has {unseen_count} unseen attempts, over {limit}", [])
+    """Each attempt that no client received needs a concurrent dequeue whose reply was lost."""
+    capacities = {call: count_unseen_capacity(call) for call in model.get_calls("dequeue")}
+    dequeues = group_by(filter(capacities.get, capacities), lambda call: call.request["queue"])
+    # Taking both sides in the order of their ends finds a complete matching if one exists.
+    for previous, delivery in sorted(
+        find_unseen_attempts(model), key=lambda pair: pair[1].received_at
+    ):
+        candidates = [
+            call
+            for call in dequeues[delivery.call.request["queue"]]
+            if capacities[call] and call.start < delivery.received_at and previous.start < call.end
+        ]
+        if candidates:
+            capacities[min(candidates, key=lambda call: call.end)] -= 1
+        else:
+            yield Violation(
+                f"no lost reply explains an attempt before attempt {delivery.fields['attempt']}",
+                [previous, delivery.call],
+            )
 
 
 def list_earlier_nacks(model: Model, delivery: Grant) -> list[Call]:
@@ -211,7 +232,9 @@ def check_no_loss(model: Model) -> Iterator[Violation]:
     purges = group_purges(model)
     for message in model.messages:
         sender = message.sender
-        if any(each.may_be_applied and sender.start < each.end for each in purges[message.queue]):
+        # A message that is delivered after a purge has survived that purge.
+        seen_at = max([sender.start, *(delivery.call.start for delivery in message.deliveries)])
+        if any(each.may_be_applied and seen_at < each.end for each in purges[message.queue]):
             continue
         if message.is_added and message.earliest_end == math.inf and not message.cancels:
             calls = [call for each in message.deliveries for call in (each.call, *each.uses)]

@@ -67,13 +67,17 @@ class Context:
         return pages
 
     def generate_id_fields(self) -> Json:
-        """With these fields, a task's `next` overlaps its completion."""
+        """With these fields, a task's `next` travels with its completion."""
         request_id = self.client.generate_request_id()
         return {"request_id": request_id, "first_attempt": True} if request_id else {}
 
+    def choose_id_fields(self) -> Json:
+        """Returns a chosen or a generated ID, each with or without `first_attempt`."""
+        fields = self.generate_id_fields() if random.random() < 0.5 else {}
+        return fields | {"first_attempt": random.random() < 0.5}
+
     def call_with_optional_retry(self, operation: str, **fields: Any) -> Attempt:
-        if random.random() < 0.5:
-            fields |= self.generate_id_fields() | {"first_attempt": random.random() < 0.5}
+        fields |= self.choose_id_fields()
         if self.should_misbehave(0.2):
             return self.client.call_once(operation, **fields)
         return self.client.run_operation(operation, is_unreliable=True, **fields)

@@ -21,6 +21,7 @@ def create_message(context: Context, queue: str) -> Json:
 
 def end_deliveries(context: Context, operation: str, queue: str, receipts: list[str]) -> None:
     fields = choose_nack_fields(context) if operation == "nack" else choose_next_field(context)
+    fields |= context.choose_id_fields()
     reply = context.client.run_operation(operation, queue=queue, receipts=receipts, **fields)
     finish_next_messages(context, reply)
 
@@ -74,9 +75,11 @@ def dequeue_messages(context: Context, queue: str, max_messages: int) -> tuple[l
         "wait_ms": random.choice([0, 1000, 1000]),
         "is_unreliable": not context.draining.is_set(),
     }
-    response = context.client.run_operation("dequeue", **fields).response
+    response = context.client.run_operation(
+        "dequeue", **fields, **context.choose_id_fields()
+    ).response
     if not response.get("messages") and "hint_partition" in response:
-        fields["partition"] = response["hint_partition"]
+        fields |= {"partition": response["hint_partition"], **context.choose_id_fields()}
         response = context.client.run_operation("dequeue", **fields).response
     return response.get("messages", []), visibility_ms
 
