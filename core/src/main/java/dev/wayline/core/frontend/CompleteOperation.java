@@ -206,15 +206,14 @@ final class CompleteOperation {
     if (holds.getGroupsCount() > 0 && Failures.isRetryable(code)) {
       // Another attempt can still be applied, and needs the holds.
       report.accept(Outcomes.toUnknown(failure));
-    } else if (mayRelease
-        && (code == FailureCode.INVALID_ARGUMENT || code == FailureCode.REQUEST_ID_CONFLICT)) {
+    } else if (mayRelease && code == FailureCode.INVALID_ARGUMENT) {
       sendHolds(
           attempt,
           queue,
           holds.toBuilder().setIsRelease(true).build(),
           reply -> report.accept(reply.hasFailure() ? Outcomes.toUnknown(failure) : failure));
     } else {
-      // After FENCED, the holds end with the delivery.
+      // The holds end with the delivery. After a conflict they can be an applied request's.
       report.accept(failure);
     }
   }

@@ -105,6 +105,24 @@ final class GroupsTest {
   }
 
   @Test
+  void retryOfACompletionSucceedsAfterAConflictingRequestWithoutItsState() {
+    enqueueTasks("", 1);
+    var complete =
+        CompleteRequest.newBuilder()
+            .setQueue(QUEUE)
+            .setReceipt(dequeueTask().getReceipt())
+            .setRequestId("applied")
+            .setState(script.clients.createPayload(16))
+            .addFollowUps(createFollowUp(GROUP));
+    Response first = script.sendUnrecorded(Request.newBuilder().setComplete(complete));
+    Response other =
+        script.sendUnrecorded(Request.newBuilder().setComplete(complete.clone().clearState()));
+
+    assertThat(other.getFailure().getCode()).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+    assertThat(script.sendUnrecorded(Request.newBuilder().setComplete(complete))).isEqualTo(first);
+  }
+
+  @Test
   void refusedCompletionKeepsNoHoldOnAnotherGroup() {
     enqueueTasks("", 1);
     Delivery task = dequeueTask();
