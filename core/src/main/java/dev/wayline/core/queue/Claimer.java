@@ -6,6 +6,7 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.TakenMessage;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
@@ -20,7 +21,9 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Gives messages to a dequeue call: it acquires the keys of the tasks among them, and then claims
@@ -45,6 +48,9 @@ final class Claimer {
   private final Backlog backlog;
   private final SpeculativeDequeues speculations;
   private final Listener listener;
+
+  /** The calls for which messages have been taken, and keys are being acquired. */
+  private final Set<Call> acquiringCalls = new LinkedHashSet<>(0);
 
   /** Is told how an attempt has ended. */
   interface Listener extends Lane.Listener {
@@ -100,6 +106,20 @@ final class Claimer {
     return prefetcher.getOpenCount() + backlog.getDelayedReturnCount();
   }
 
+  /** Returns whether messages will return to the backlog, because their call can claim nothing. */
+  boolean hasAbandonedMessages() {
+    return acquiringCalls.stream().anyMatch(call -> !root.getDeduplicator().isNew(call));
+  }
+
+  /**
+   * Returns whether messages have been taken for another attempt of the request in {@code call}.
+   */
+  boolean isAcquiringFor(Call call) {
+    long requestHash = call.getCommand().getRequest().getHigh();
+    return acquiringCalls.stream()
+        .anyMatch(other -> other.getCommand().getRequest().getHigh() == requestHash);
+  }
+
   void releaseRetainedLeases() {
     acquirer.releaseRetainedLeases();
   }
@@ -115,10 +135,12 @@ final class Claimer {
    */
   Runnable startDelivery(Call call, List<TakenMessage> messages) {
     call.clearWaitListener();
+    acquiringCalls.add(call);
     List<Candidate> candidates = new ArrayList<>(messages.size());
     Runnable finish =
         Join.afterTwoCalls(
             () -> {
+              acquiringCalls.remove(call);
               candidates.forEach(each -> acquirer.closeClaim(each.message));
               if (partition.scope.isClosed()) {
                 candidates.forEach(each -> acquirer.abandonKey(each.message, each.grant));
@@ -232,8 +254,12 @@ final class Claimer {
 
   private Outcome claimMessages(Call call, List<Candidate> candidates, DequeueReply reply) {
     long deadlineMillis = root.getClockMillis() + call.getCommand().getDequeue().getVisibilityMs();
-    boolean skipsNext = shouldSkipNext(candidates);
-    reply.setTasksSkipNext(skipsNext);
+    Outcome receiptOptions =
+        Outcome.newBuilder()
+            .setSkipsNext(shouldSkipNext(candidates))
+            .setHasQueueDigests(root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4))
+            .build();
+    reply.setReceiptOptions(receiptOptions);
     List<Entry> claimedRows = new ArrayList<>(candidates.size());
     for (Candidate candidate : candidates) {
       TakenMessage message = candidate.message;
@@ -248,9 +274,7 @@ final class Claimer {
       claimedRows.add(claimed);
     }
     prefetcher.recordDemand(call.getCommand().getDequeue(), claimedRows);
-    Outcome outcome = ClaimRules.encodeDeliveries(claimedRows);
-    // The record keeps the flag, because a replay must return identical receipts.
-    return skipsNext ? outcome.toBuilder().setSkipsNext(true).build() : outcome;
+    return receiptOptions.toBuilder().mergeFrom(ClaimRules.encodeDeliveries(claimedRows)).build();
   }
 
   /** A {@code next} is empty among idle consumers, unless its completion is in the same root. */

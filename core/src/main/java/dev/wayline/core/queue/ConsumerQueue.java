@@ -102,7 +102,7 @@ final class ConsumerQueue implements Claimer.Listener {
       long count =
           backlog.countDeliverable()
               + claimer.countPending()
-              + (backlog.blocked.hasUncheckedKeys() || isMovingMessages.getAsBoolean() ? 1 : 0);
+              + (backlog.blocked.hasUncheckedKeys() || hasMessagesInTransit() ? 1 : 0);
       long availableCount = Math.max(0, count - waiters.size());
       long overQuotaCount = backlog.countOverQuota();
       GetQueueResponse.Builder counts =
@@ -398,15 +398,34 @@ final class ConsumerQueue implements Claimer.Listener {
     return isLoading() || backlog.blocked.hasUncheckedKeys() || backlog.hasReady();
   }
 
+  /** Returns whether ready messages are on their way to a backlog, so that none has them now. */
+  private boolean hasMessagesInTransit() {
+    return isMovingMessages.getAsBoolean() || claimer.hasAbandonedMessages();
+  }
+
+  /** The consumer of a cancelled wait may be gone, so the call must take no further message. */
+  private boolean tryEndCancelledWait(Call call) {
+    if (call.isWaitCancelled()) {
+      waiters.remove(getRequestHash(call));
+      responder.replyOnce(call, Outcomes.ACCEPTED);
+    }
+    return call.isWaitCancelled();
+  }
+
   private boolean tryEndWait(Call call, boolean mayDeliver) {
-    if (!call.equals(waiters.get(getRequestHash(call)))) {
+    if (!call.equals(waiters.get(getRequestHash(call))) || tryEndCancelledWait(call)) {
       return true;
     }
-    // A search would find moving messages in no other partition yet.
-    boolean mayHaveMessages = mayDeliver || isMovingMessages.getAsBoolean();
     if (call.getCommand().getDequeue().getIsNext()) {
       waiters.remove(getRequestHash(call));
       endNext(call, mayDeliver);
+      return true;
+    }
+    boolean mayHaveMessages = mayDeliver || hasMessagesInTransit() || claimer.isAcquiringFor(call);
+    if (!mayHaveMessages && partition.isRetired()) {
+      // It may be outside the span, whose size then says nothing about the other partitions.
+      waiters.remove(getRequestHash(call));
+      redirectBySelector(call);
     } else if (!mayHaveMessages
         && (partition.getQueue().getSpan() <= 1 || search.hasFoundNothingFor(call))) {
       waiters.remove(getRequestHash(call));
@@ -453,7 +472,7 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   private void finishSearch(Call call, Reply result) {
-    if (!call.equals(waiters.get(getRequestHash(call)))) {
+    if (!call.equals(waiters.get(getRequestHash(call))) || tryEndCancelledWait(call)) {
       return;
     }
     // Messages can have moved here from a partition that then reported none.
@@ -489,6 +508,9 @@ final class ConsumerQueue implements Claimer.Listener {
       Call call = getFirstWaiter();
       if (!call.isLive()) {
         pollWaiter();
+        continue;
+      }
+      if (tryEndCancelledWait(call)) {
         continue;
       }
       if (backlog.hasReady()

@@ -88,7 +88,7 @@ final class DequeueReplayer {
       return;
     }
     DequeueReply reply = new DequeueReply(partition, keys, call);
-    reply.setTasksSkipNext(outcome.getSkipsNext());
+    reply.setReceiptOptions(outcome);
     boolean isEmpty = true;
     for (CheckedDelivery checked : deliveries) {
       QueuedMessage message = checked.entry.getMessage();

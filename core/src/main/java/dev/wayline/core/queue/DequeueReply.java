@@ -14,6 +14,7 @@ import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.runtime.Call;
@@ -44,11 +45,11 @@ final class DequeueReply {
   private final Map<String, Entry> unreadable = new LinkedHashMap<>(0);
 
   private final long initialUnsentEndCount;
-  private Consumer<Entry> postponeDelivery = _ -> {};
+  private @Nullable Consumer<Entry> postponeDelivery;
   private @Nullable Failure lastReadFailure;
   private long validityEndMillis = Long.MAX_VALUE;
   private @Nullable Failure failure;
-  private boolean tasksSkipNext;
+  private Outcome receiptOptions = Outcome.getDefaultInstance();
 
   /** The commit and each read. */
   private int pendingCount = 1;
@@ -87,7 +88,7 @@ final class DequeueReply {
       }
       return;
     }
-    boolean skipsNext = tasksSkipNext && MessageRules.isTask(entry);
+    boolean skipsNext = receiptOptions.getSkipsNext() && MessageRules.isTask(entry);
     Delivery.Builder delivery =
         addMessage(message, message.getSequence(), skipsNext).setValidForMs(validMillis);
     if (MessageRules.isTask(entry)) {
@@ -107,14 +108,14 @@ final class DequeueReply {
         readFailure -> omitDelivery(entry, delivery, readFailure));
   }
 
-  /** Sets what ends an unreadable delivery that was never sent. By default it is left to expire. */
+  /** Sets what ends an unreadable delivery that was never sent. A replay has none. */
   void setUnreadableHandler(Consumer<Entry> postponeDelivery) {
     this.postponeDelivery = postponeDelivery;
   }
 
-  /** Marks the receipts of the tasks added afterwards, so that their {@code next} is skipped. */
-  void setTasksSkipNext(boolean tasksSkipNext) {
-    this.tasksSkipNext = tasksSkipNext;
+  /** Takes the optional fields of later receipts from the record, so a replay's are identical. */
+  void setReceiptOptions(Outcome outcome) {
+    receiptOptions = outcome;
   }
 
   void sendAfterCommit() {
@@ -122,7 +123,7 @@ final class DequeueReply {
   }
 
   private Delivery.Builder addMessage(QueuedMessage message, long sequence, boolean skipsNext) {
-    Receipt receipt =
+    Receipt.Builder receipt =
         Receipt.newBuilder()
             .setPartition(partition.getIndex())
             .setInShard(partition.getRoutes().isInShard(partition.getIndex()))
@@ -131,13 +132,17 @@ final class DequeueReply {
             .setKey(message.getKey())
             .setGroup(message.getTraits().getGroup())
             .setToken(message.getToken())
-            .setSkipsNext(skipsNext)
-            .setGeneration(partition.root.getFormat().getGeneration())
-            .build();
+            .setSkipsNext(skipsNext);
+    if (receiptOptions.getV1ValuesCount() == 0) {
+      receipt.setGeneration(partition.root.getFormat().getGeneration());
+    }
+    if (receiptOptions.getHasQueueDigests()) {
+      receipt.setQueueDigest(partition.getRoutes().digest().high());
+    }
     Delivery.Builder delivery =
         Delivery.newBuilder()
             .setMessageId(MessageIds.formatId(partition.getIndex(), message, sequence))
-            .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt))
+            .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt.build()))
             .setAttempt(message.getAttempt() - message.getUnsentAttempts());
     if (!receipt.getGroup().isEmpty()) {
       delivery.setGroup(receipt.getGroup());
@@ -178,20 +183,27 @@ final class DequeueReply {
 
   private void omitDelivery(Entry entry, Delivery.Builder delivery, Failure readFailure) {
     unreadable.put(delivery.getMessageId(), entry);
-    lastReadFailure = readFailure;
+    // A transient failure takes precedence, since a retry can then return more.
+    if (lastReadFailure == null || readFailure.getCode() != FailureCode.DATA_CORRUPTED) {
+      lastReadFailure = readFailure;
+    }
     finishStep();
   }
 
   private void removeUnreadable() {
     entries.removeAll(unreadable.values());
     deliveries.removeIf(delivery -> unreadable.containsKey(delivery.getMessageId()));
-    if (entries.isEmpty()) {
+    Consumer<Entry> postpone = partition.scope.isClosed() ? null : postponeDelivery;
+    // A delivery that stays in flight uses its attempt, so the client must retry for it.
+    if (entries.isEmpty()
+        || (postpone == null
+            && requireNonNull(lastReadFailure).getCode() != FailureCode.DATA_CORRUPTED)) {
       failure = lastReadFailure;
     }
     List<Entry> removed = List.copyOf(unreadable.values());
     unreadable.clear();
     pendingCount++;
-    if (partition.scope.isClosed()) {
+    if (postpone == null) {
       finishStep();
       return;
     }
@@ -199,7 +211,7 @@ final class DequeueReply {
         () -> {
           removed.stream()
               .filter(entry -> isInFlight(entry) && partition.unsent.containsDelivery(entry))
-              .forEach(postponeDelivery);
+              .forEach(postpone);
           // Until that is committed, another owner would count an attempt for them.
           sendAfterCommit();
         });

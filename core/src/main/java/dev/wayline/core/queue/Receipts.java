@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Receipts {
   private Receipts() {}
 
-  /** Adds a checksum, which detects a damaged text, and the digest of {@code queue}. */
+  /** Adds a checksum, which detects a damaged text. */
   public static String encodeReceipt(String queue, Receipt receipt) {
-    ByteString data =
-        receipt.toBuilder().setQueueDigest(Digests.hashText(queue).high()).build().toByteString();
+    ByteString data = receipt.toByteString();
     ByteBuffer buffer =
         ByteBuffer.allocate(Integer.BYTES + data.size()).putInt(computeChecksum(queue, data));
     data.copyTo(buffer);

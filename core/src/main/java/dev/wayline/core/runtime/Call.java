@@ -66,6 +66,7 @@ public final class Call {
     call.hopCount = forward.getHopCount();
     call.isFromPeer = true;
     call.isAmbiguous = forward.getAmbiguous();
+    call.isWaitCancelled = forward.getIsWaitCancelled();
     return call;
   }
 
@@ -77,6 +78,7 @@ public final class Call {
         .setDeadlineMs(toReceiverMillis.applyAsLong(getDeadlineMillis() - HOP_MARGIN_MILLIS))
         .setHopCount(hopCount + 1)
         .setAmbiguous(isAmbiguous)
+        .setIsWaitCancelled(isWaitCancelled)
         .build();
   }
 
@@ -193,6 +195,10 @@ public final class Call {
       cancelWait();
       sendFailure(FailureCode.UNAVAILABLE, "was abandoned by the forwarding server");
     }
+  }
+
+  public boolean isWaitCancelled() {
+    return isWaitCancelled;
   }
 
   public boolean isAbandoned() {

@@ -42,7 +42,8 @@ public final class Outcomes {
       case WRITE_STATE, COMPLETE -> named.setVersion(values.getFirst());
       case ENQUEUE -> named.setFirstSequence(values.getFirst());
       case PURGE, REDRIVE -> named.setMessageCount(values.getFirst());
-      case DEQUEUE -> named.addAllDeliveries(values);
+      // The values stay, because they show that the receipts had no generation.
+      case DEQUEUE -> named.addAllDeliveries(values).addAllV1Values(values);
       default -> named.addAllFencedReceiptIndexes(values);
     }
     return named.build();

@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * Verifies that all attempts of one request return the same receipt for a delivery. The history
- * checker does not, because it also runs across upgrades, where the receipt's encoding changes.
+ * checker does not, because it also runs across the upgrade from 0.2.0, whose receipts differ.
  */
 final class ReplayedReceipts {
   private final Map<DeliveryId, String> receipts = new HashMap<>();

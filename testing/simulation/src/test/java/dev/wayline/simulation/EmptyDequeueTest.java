@@ -3,13 +3,19 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.Service;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -52,6 +58,70 @@ final class EmptyDequeueTest {
     assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.UNAVAILABLE);
   }
 
+  @Test
+  void leavesAPartitionThatWasRetiredForASingleOne() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(6));
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(1));
+    script.enqueueMessages(Collections.nCopies(20, ""));
+    // The partitions close, and are not in memory when the dequeues arrive.
+    script.scheduler.runForMillis(120_000);
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(20);
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
+    }
+  }
+
+  @Test
+  void cancelledPollTakesNoLaterMessage() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(4));
+    List<Response> responses = new ArrayList<>();
+    VirtualLoop loop = script.cluster.drawProcess().drawLoop();
+    Service service = loop.getProcess().getNode().getService(loop.getIndex());
+    Request poll = Request.newBuilder().setDequeue(newDequeue(QUEUE).setPartition(1)).build();
+    loop.execute(
+        () -> {
+          Cancellable call = service.call(poll, responses::add);
+          loop.schedule(3_000, call::cancel);
+        });
+    script.scheduler.runForMillis(3_020);
+
+    enqueueTo(1);
+
+    script.measureMillisUntil(() -> !responses.isEmpty());
+    assertThat(responses.getFirst().getDequeue().getMessagesList()).isEmpty();
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+  }
+
+  @Test
+  void retryWaitsForTheMessagesThatItsFirstAttemptHasTaken() {
+    enqueueBatchWithAnUnavailableKey();
+    var dequeue = newDequeue(QUEUE).setMaxMessages(2).setWaitMs(0).setRequestId("dequeue");
+    script.startUnrecorded(Request.newBuilder().setDequeue(dequeue), _ -> {});
+    script.scheduler.runForMillis(500);
+    script.scheduler.scheduleMillis(
+        1_000, () -> script.cluster.setStoreRequestFilter((_, _) -> true));
+
+    Response retry = script.sendUnrecorded(Request.newBuilder().setDequeue(dequeue));
+
+    assertThat(retry.getDequeue().getMessagesList()).hasSize(2);
+  }
+
+  @Test
+  void waitsForAMessageThatATimedOutDequeueHasTaken() {
+    enqueueBatchWithAnUnavailableKey();
+    ClientCall batch = script.clients.createCall(newDequeue(QUEUE).setMaxMessages(2));
+    assertThat(batch.withTimeoutMillis(500).withRetries(false).awaitResponse().hasFailure())
+        .isTrue();
+    script.scheduler.scheduleMillis(
+        1_000, () -> script.cluster.setStoreRequestFilter((_, _) -> true));
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 500", "4, 500", "1, 10000", "4, 10000"})
   void findsAMessageThatAnotherOwnerHasAdded(int partitionCount, int waitMillis) {
@@ -90,6 +160,13 @@ final class EmptyDequeueTest {
       assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).isEmpty();
       script.createAck(QUEUE, deliveries).awaitSuccess();
     }
+  }
+
+  private void enqueueBatchWithAnUnavailableKey() {
+    assumeThat(script.cluster.getScenario().layout()).isEqualTo(Layout.OBJECTS);
+    script.enqueueMessages(List.of("", "key"));
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> request.names().stream().noneMatch(name -> name.contains("/key/")));
   }
 
   private void enqueueTo(int partition) {

@@ -10,13 +10,17 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -78,25 +82,51 @@ final class UndeliveredAttemptTest {
   @Test
   void deliveryOfTimedOutDequeueUsesNoAttempt() {
     ByteString body = script.enqueueMessage("");
-    script.scheduler.runForMillis(1_000);
-    script.cluster.setStoreRequestFilter(
-        (_, request) ->
-            !request.isWrite() || !request.names().getFirst().matches(".*/(queue|shard)/.*"));
-    Response response =
-        script
-            .clients
-            .createCall(newDequeue(QUEUE).setVisibilityMs(5_000))
-            .withTimeoutMillis(200)
-            .withRetries(false)
-            .awaitResponse();
-    script.cluster.setStoreRequestFilter((_, _) -> true);
+    runTimedOutDequeue(/* visibilityMillis= */ 5_000);
 
-    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
     List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(2_000));
     assertThat(deliveries).extracting(Delivery::getBody).containsExactly(body);
     assertThat(deliveries.getFirst().getAttempt()).isEqualTo(1);
     script.scheduler.runForMillis(10_000);
     assertThat(script.getStatistics().getDeadCount()).isEqualTo(1);
+  }
+
+  @Test
+  void deliveryOfTimedOutDequeueUsesNoAttemptAfterACrash() {
+    script.enqueueMessage("");
+    runTimedOutDequeue(/* visibilityMillis= */ 20_000);
+    assertThat(script.getStatistics().getInFlightCount()).isEqualTo(1);
+
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(60_000);
+    long deadCount = script.getStatistics().getDeadCount();
+
+    KnownIssue.expectFailure(() -> assertThat(deadCount).isZero());
+  }
+
+  @Test
+  void retryOmitsNoDeliveryWhoseBodyIsUnavailableForAWhile() {
+    enqueueLargeTask("a");
+    Set<String> unavailableNames = new HashSet<>();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> {
+          if (request.isWrite() && request.names().getFirst().contains("/data/")) {
+            unavailableNames.addAll(request.names());
+          }
+          return true;
+        });
+    enqueueLargeTask("b");
+    ClientCall dequeue = script.clients.createCall(newDequeue(QUEUE).setMaxMessages(2));
+    assertThat(dequeue.awaitSuccess().getDequeue().getMessagesList()).hasSize(2);
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> Collections.disjoint(request.names(), unavailableNames));
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.scheduleMillis(
+        40_000, () -> script.cluster.setStoreRequestFilter((_, _) -> true));
+
+    assertThat(dequeue.awaitSuccess().getDequeue().getMessagesList()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -142,6 +172,29 @@ final class UndeliveredAttemptTest {
   }
 
   /** Like a client library, it drops a delivery whose validity has ended in transit. */
+  private void enqueueLargeTask(String key) {
+    NewMessage.Builder task = NewMessage.newBuilder().setKey(key);
+    task.setBody(script.clients.createPayload(20_000));
+    script.createEnqueue(QUEUE, List.of(task.build())).awaitSuccess();
+  }
+
+  private void runTimedOutDequeue(int visibilityMillis) {
+    script.scheduler.runForMillis(1_000);
+    script.cluster.setStoreRequestFilter(
+        (_, request) ->
+            !request.isWrite() || !request.names().getFirst().matches(".*/(queue|shard)/.*"));
+    Response response =
+        script
+            .clients
+            .createCall(newDequeue(QUEUE).setVisibilityMs(visibilityMillis))
+            .withTimeoutMillis(200)
+            .withRetries(false)
+            .awaitResponse();
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+  }
+
   private final class Worker {
     private final boolean usesNext;
     private final int visibilityMillis;

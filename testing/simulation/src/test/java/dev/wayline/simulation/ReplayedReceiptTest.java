@@ -1,0 +1,73 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wayline.api.v1.Request;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Receipt;
+import dev.wayline.core.proto.RecordLog;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The retry of a dequeue across an upgrade returns the receipt that the earlier release sent. */
+final class ReplayedReceiptTest {
+  @Test
+  void receiptOfLevel2NeverGetsAQueueDigest() throws Exception {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    script.enqueueMessages(List.of("", ""));
+    Receipt first = dequeueReceipt(script, "first");
+    for (String address : script.cluster.getScenario().getAddresses()) {
+      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
+    }
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(90_000);
+
+    assertThat(first.hasQueueDigest()).isFalse();
+    assertThat(dequeueReceipt(script, "first")).isEqualTo(first);
+    assertThat(dequeueReceipt(script, "second").hasQueueDigest()).isTrue();
+  }
+
+  @Test
+  void receiptOfAFormat1RecordHasOnlyTheFieldsOfFormat1() throws Exception {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.enqueueMessage("");
+    Receipt first = dequeueReceipt(script, "first");
+    List<Long> values = List.of(first.getSequence(), 1L);
+    ByteString stored =
+        encodeDelimited(Outcome.newBuilder().addAllDeliveries(values).setHasQueueDigests(true));
+    ByteString format1 = encodeDelimited(Outcome.newBuilder().addAllV1Values(values));
+    script.rewriteRoots(
+        root -> {
+          for (RecordLog.Builder log : root.getRecordLogsBuilderList()) {
+            ByteString tail = log.getTail();
+            if (tail.endsWith(stored)) {
+              log.setTail(tail.substring(0, tail.size() - stored.size()).concat(format1));
+            }
+          }
+        });
+
+    assertThat(dequeueReceipt(script, "first"))
+        .isEqualTo(first.toBuilder().clearGeneration().clearQueueDigest().build());
+  }
+
+  private static ByteString encodeDelimited(Outcome.Builder outcome) {
+    ByteString bytes = outcome.build().toByteString();
+    return ByteString.copyFrom(new byte[] {(byte) bytes.size()}).concat(bytes);
+  }
+
+  private static Receipt dequeueReceipt(ScriptedCluster script, String requestId)
+      throws InvalidProtocolBufferException {
+    var dequeue = Request.newBuilder().setDequeue(newDequeue(QUEUE).setRequestId(requestId));
+    String text = script.sendUnrecorded(dequeue).getDequeue().getMessages(0).getReceipt();
+    // The checksum comes first.
+    return Receipt.parseFrom(HexFormat.of().parseHex(text.substring(2 * Integer.BYTES)));
+  }
+}
