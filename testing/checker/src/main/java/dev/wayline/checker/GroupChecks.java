@@ -107,10 +107,7 @@ final class GroupChecks {
               .formatted(deliveredCount, members.size(), status));
     }
     for (RecordedMessage followUp : followUps) {
-      // A follow-up that joins another group can be cancelled with that.
-      if (followUp.receipts.isEmpty()
-          && followUp.fields.getGroup().isEmpty()
-          && history.getRemovalMicros(followUp) == RecordedRequest.NEVER) {
+      if (followUp.receipts.isEmpty() && !history.mayBeRemoved(followUp)) {
         reportViolation(Check.MESSAGE_LOST, "its follow-up, " + followUp + ", was never delivered");
       }
     }

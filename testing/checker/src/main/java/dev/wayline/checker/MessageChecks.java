@@ -41,7 +41,7 @@ final class MessageChecks {
       }
     }
     this.confirmedAck = findApplied(acks);
-    this.purgeMicros = findPurgeMicros(enqueues, this.purges);
+    this.purgeMicros = findPurgeMicros(enqueues, this.purges, Long.MIN_VALUE);
   }
 
   /** Returns the earliest time at which a purge can have removed the message. */
@@ -168,7 +168,10 @@ final class MessageChecks {
   void checkAfterDrain() {
     Event confirmedEnqueue = findApplied(enqueues);
     boolean isDelivered = !deliveries.isEmpty();
-    boolean mayBePurged = purgeMicros != Long.MAX_VALUE;
+    // A message that is delivered after a purge has survived that purge.
+    long deliveryMicros =
+        deliveries.stream().mapToLong(Events::getFirstSendMicros).max().orElse(Long.MIN_VALUE);
+    boolean mayBePurged = findPurgeMicros(enqueues, purges, deliveryMicros) != Long.MAX_VALUE;
     if (enqueues.size() == 1 && (isDelivered || !mayBePurged)) {
       history.reportCompletionEvidence(
           enqueues.getFirst(),
@@ -230,7 +233,8 @@ final class MessageChecks {
         .toList();
   }
 
-  private static long findPurgeMicros(List<Event> enqueues, Collection<Event> purges) {
+  private static long findPurgeMicros(
+      List<Event> enqueues, Collection<Event> purges, long deliveryMicros) {
     long purgeMicros = Long.MAX_VALUE;
     for (Event purge : purges) {
       for (Event enqueue : enqueues) {
@@ -239,7 +243,8 @@ final class MessageChecks {
             purge.getGroupHash() != 0
                 ? purge.getGroupHash() == enqueue.getGroupHash()
                 : purge.getQueueHash() == enqueue.getQueueHash()
-                    && getLatestEffectMicros(purge) >= getFirstSendMicros(enqueue);
+                    && getLatestEffectMicros(purge)
+                        >= Math.max(deliveryMicros, getFirstSendMicros(enqueue));
         if (isCovered && Events.mayBeApplied(purge)) {
           purgeMicros = Math.min(purgeMicros, getFirstSendMicros(purge));
         }

@@ -1,5 +1,7 @@
 package dev.wayline.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.Request;
@@ -11,9 +13,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Checks groups, unique IDs, {@code ordered_by_key} and {@code max_in_flight}. These promises
- * relate many messages, so unlike the {@link HistoryChecker} it keeps a whole history, of one
- * thread.
+ * Checks groups, unique IDs, {@code ordered_by_key}, {@code max_in_flight} and unreported grants.
+ * These promises relate many messages, so unlike the {@link HistoryChecker} it keeps a whole
+ * history, of one thread.
  */
 public final class PipelineChecker {
   private final Map<String, RecordedRequest> requestsByName = new LinkedHashMap<>();
@@ -46,12 +48,20 @@ public final class PipelineChecker {
     }
   }
 
+  /** Notes that the client has cancelled a recorded attempt of {@code requestName}. */
+  public void recordCancellation(String requestName) {
+    requireNonNull(requestsByName.get(requestName)).isCancelled = true;
+  }
+
   /** Checks the history, once every attempt has ended and every queue is empty. */
   public Report checkDrainedHistory() {
     PipelineHistory history = new PipelineHistory(requestsByName.values(), receipts);
     GroupChecks.checkGroups(history);
     UniqueIdChecks.checkUniqueIds(history);
     QueueSettingChecks.checkQueues(history);
+    EmptyDequeueChecks.checkDequeues(history);
+    UnreportedGrantChecks.checkOwners(history);
+    UnreportedGrantChecks.checkAttempts(history);
     return Report.newBuilder()
         .setViolationCount(history.violations.size())
         .addAllViolations(history.violations)

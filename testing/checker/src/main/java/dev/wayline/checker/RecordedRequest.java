@@ -20,8 +20,17 @@ final class RecordedRequest {
   /** When the first success was received, or {@link #NEVER}. */
   long confirmationMicros = NEVER;
 
+  /** When the last failure of an attempt was received. */
+  long lastFailureMicros = Long.MIN_VALUE;
+
+  /** Whether the client has cancelled an attempt, whose empty reply then proves nothing. */
+  boolean isCancelled;
+
   Response response = Response.getDefaultInstance();
-  private boolean hasUnknownOutcome;
+  boolean hasUnknownOutcome;
+
+  /** Whether an attempt got a refusal that holds for every attempt. */
+  private boolean isRefused;
 
   RecordedRequest(Request request, List<Delivery> deliveries) {
     this.request = request;
@@ -30,8 +39,12 @@ final class RecordedRequest {
 
   void addAttempt(long sendMicros, long receiveMicros, Response attemptResponse) {
     firstSendMicros = Math.min(firstSendMicros, sendMicros);
-    hasUnknownOutcome |= attemptResponse.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN;
-    if (!attemptResponse.hasFailure() && !isConfirmed()) {
+    FailureCode code = attemptResponse.getFailure().getCode();
+    hasUnknownOutcome |= code == FailureCode.OUTCOME_UNKNOWN;
+    isRefused |= code == FailureCode.LEASE_HELD || code == FailureCode.FENCED;
+    if (attemptResponse.hasFailure()) {
+      lastFailureMicros = receiveMicros;
+    } else if (!isConfirmed()) {
       confirmationMicros = receiveMicros;
       response = attemptResponse;
     }
@@ -42,7 +55,20 @@ final class RecordedRequest {
   }
 
   boolean mayBeApplied() {
-    return isConfirmed() || hasUnknownOutcome;
+    return isConfirmed() || (hasUnknownOutcome && !isRefused);
+  }
+
+  /** Returns how many messages of {@code queue} the dequeue or its {@code next} may take. */
+  int getMaxDeliveryCount(String queue) {
+    if (request.getDequeue().getQueue().equals(queue)) {
+      return Math.max(1, request.getDequeue().getMaxMessages());
+    }
+    if (request.getAck().hasNext() && request.getAck().getQueue().equals(queue)) {
+      return Math.max(1, request.getAck().getNext().getMaxMessages());
+    }
+    return request.getComplete().hasNext() && request.getComplete().getQueue().equals(queue)
+        ? Math.max(1, request.getComplete().getNext().getMaxMessages())
+        : 0;
   }
 
   boolean precedes(RecordedRequest other) {

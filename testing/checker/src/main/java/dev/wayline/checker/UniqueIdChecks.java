@@ -60,13 +60,7 @@ final class UniqueIdChecks {
         }
       }
     }
-    boolean mayBeRemoved =
-        messages.stream()
-            .anyMatch(
-                message ->
-                    !message.fields.getGroup().isEmpty()
-                        || history.getRemovalMicros(message) != RecordedRequest.NEVER);
-    if (!mayBeRemoved) {
+    if (messages.stream().noneMatch(history::mayBeRemoved)) {
       Sets.difference(addedMicrosById.keySet(), originalsById.keySet())
           .forEach(
               id ->

@@ -111,6 +111,14 @@ final class MessageChecksTest {
   }
 
   @Test
+  void detectsLossOfTaskThatSurvivedPurge() {
+    recordEnqueue("key: 'k'", ENQUEUED);
+    calls.recordCall(PURGE, "purge_queue {}");
+    recordDelivery(1, "key: 'k' token: 1 attempt: 1 valid_for_ms: 1000");
+    assertThat(calls.findViolations()).containsExactly(Check.MESSAGE_LOST);
+  }
+
+  @Test
   void detectsLossAfterDeadlineOfUnknownPurge() {
     calls.recordExpiredCall(PURGE);
     recordEnqueue("", ENQUEUED);

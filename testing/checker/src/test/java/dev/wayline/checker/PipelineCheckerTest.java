@@ -3,17 +3,23 @@ package dev.wayline.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.CancelGroupRequest;
 import dev.wayline.api.v1.CloseGroupRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.FollowUp;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
@@ -25,6 +31,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each history passes until its last step. Its calls do not overlap. */
 final class PipelineCheckerTest {
@@ -48,12 +55,13 @@ final class PipelineCheckerTest {
     assertOnlyViolation(Check.WRONG_GROUP_COUNTS, () -> closeGroup("finished", 2));
   }
 
-  @Test
-  void findsALostFollowUp() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "next stage"})
+  void findsALostFollowUp(String followUpGroup) {
     var creation =
         CreateGroupRequest.newBuilder()
             .setGroup(GROUP)
-            .addFollowUps(FollowUp.newBuilder().setQueue(QUEUE));
+            .addFollowUps(FollowUp.newBuilder().setQueue(QUEUE).setGroup(followUpGroup));
     recordCall(Request.newBuilder().setCreateGroup(creation), Response.newBuilder());
     assertOnlyViolation(Check.MESSAGE_LOST, () -> closeGroup("finished", 0));
   }
@@ -85,10 +93,53 @@ final class PipelineCheckerTest {
     assertOnlyViolation(Check.DUPLICATE_ADDED, () -> deliverTask(enqueueTask("3", message)));
   }
 
-  @Test
-  void findsADuplicateWithoutAnOriginal() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", GROUP})
+  void findsADuplicateWithoutAnOriginal(String group) {
     assertOnlyViolation(
-        Check.MESSAGE_LOST, () -> enqueueTask("1", NewMessage.newBuilder().setUniqueId("id")));
+        Check.MESSAGE_LOST,
+        () -> enqueueTask("1", NewMessage.newBuilder().setUniqueId("id").setGroup(group)));
+  }
+
+  @Test
+  void findsALossDespiteTheDeletionOfAnotherMessage() {
+    deliverTask(enqueueTask("1", NewMessage.newBuilder()));
+    assertOnlyViolation(
+        Check.MESSAGE_LOST,
+        () -> {
+          enqueueTask("2", NewMessage.newBuilder().setUniqueId("id"));
+          var deletion = DeleteMessagesRequest.newBuilder().setQueue(QUEUE).addMessageIds("1");
+          recordCall(Request.newBuilder().setDeleteMessages(deletion), Response.newBuilder());
+        });
+  }
+
+  @Test
+  void findsAHolderWhoseAcquisitionWasNotApplied() {
+    recordAcquisition("first", FailureCode.OUTCOME_UNKNOWN);
+    recordLeaseRead("first");
+    recordAcquisition("second", FailureCode.UNAVAILABLE);
+    assertOnlyViolation(Check.UNEXPLAINED_EFFECT, () -> recordLeaseRead("second"));
+  }
+
+  @Test
+  void findsAnAttemptThatNoLostReplyExplains() {
+    Delivery task = enqueueTask("1", NewMessage.newBuilder());
+    recordDequeue(createFailure(FailureCode.OUTCOME_UNKNOWN));
+    deliverTask(task.toBuilder().setAttempt(2).build());
+    recordDequeue(createFailure(FailureCode.UNAVAILABLE));
+    assertOnlyViolation(
+        Check.UNEXPLAINED_EFFECT, () -> deliverTask(task.toBuilder().setAttempt(4).build()));
+  }
+
+  @Test
+  void findsAnEmptyDequeueWhileAMessageIsReady() {
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
+    enqueue.addMessagesBuilder().setBody(ByteString.copyFromUtf8("plain"));
+    recordCall(Request.newBuilder().setEnqueue(enqueue), Response.newBuilder());
+    recordDequeue(Response.newBuilder().setDequeue(DequeueResponse.getDefaultInstance()));
+    assertOnlyViolation(
+        Check.EMPTY_WHILE_READY,
+        () -> deliverTask(Delivery.newBuilder().setBody(enqueue.getMessages(0).getBody()).build()));
   }
 
   @ParameterizedTest
@@ -137,10 +188,29 @@ final class PipelineCheckerTest {
   }
 
   private Delivery deliverTask(Delivery task) {
-    recordCall(
-        Request.newBuilder().setDequeue(DequeueRequest.newBuilder().setQueue(QUEUE)),
-        Response.newBuilder().setDequeue(DequeueResponse.newBuilder().addMessages(task)));
+    recordDequeue(Response.newBuilder().setDequeue(DequeueResponse.newBuilder().addMessages(task)));
     return task;
+  }
+
+  private void recordDequeue(Response.Builder response) {
+    recordCall(
+        Request.newBuilder().setDequeue(DequeueRequest.newBuilder().setQueue(QUEUE)), response);
+  }
+
+  private void recordAcquisition(String owner, FailureCode code) {
+    recordCall(
+        Request.newBuilder().setAcquire(AcquireRequest.newBuilder().setOwner(owner)),
+        createFailure(code));
+  }
+
+  private void recordLeaseRead(String owner) {
+    recordCall(
+        Request.newBuilder().setGetLease(GetLeaseRequest.getDefaultInstance()),
+        Response.newBuilder().setGetLease(GetLeaseResponse.newBuilder().setOwner(owner)));
+  }
+
+  private static Response.Builder createFailure(FailureCode code) {
+    return Response.newBuilder().setFailure(Failure.newBuilder().setCode(code));
   }
 
   private void acknowledgeTask(Delivery task) {

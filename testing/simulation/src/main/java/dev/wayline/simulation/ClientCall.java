@@ -202,6 +202,7 @@ final class ClientCall {
     HistoryRecorder.Attempt attempt = beginAttempt(request);
     long sendMicros = scheduler.getMicros();
     clients.addOpenAttempts(1);
+    boolean isCancelled = clients.drawCancellation();
     ObjLongConsumer<Response> onEnd =
         (response, deadlineMicros) -> {
           scheduler.traceEvent(name, "sent at", sendMicros / 1e6, "receives", response);
@@ -217,10 +218,13 @@ final class ClientCall {
               .getPipelineChecker()
               .recordAttempt(
                   name, request, deliveries, sendMicros, scheduler.getMicros(), response);
+          if (isCancelled) {
+            clients.getPipelineChecker().recordCancellation(name);
+          }
           clients.checkHistory();
           handler.accept(response);
         };
-    new ClientConnection(scheduler, cluster, request, isStreamed, clients.drawCancellation(), onEnd)
+    new ClientConnection(scheduler, cluster, request, isStreamed, isCancelled, onEnd)
         .sendRequest(
             name,
             idKind == IdKind.CHOSEN ? Network.Traffic.CHOSEN_ID_REQUEST : Network.Traffic.OTHER);

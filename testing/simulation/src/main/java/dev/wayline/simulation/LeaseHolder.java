@@ -26,6 +26,7 @@ final class LeaseHolder {
         .createCall(
             AcquireRequest.newBuilder()
                 .setKey(key)
+                .setOwner(workload.createOwner())
                 .setTtlMs(workload.drawKeyTtlMillis(key))
                 .setWaitMs(workload.drawWaitMillis())
                 .setWaiterId(waiterId))

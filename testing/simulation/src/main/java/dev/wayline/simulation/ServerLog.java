@@ -6,6 +6,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import com.google.common.base.VerifyException;
+import dev.wayline.core.objectstore.StoreClient;
 import java.util.Objects;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,7 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
         event.getThrowableProxy() instanceof ThrowableProxy proxy ? proxy.getThrowable() : null;
     boolean isExpected =
         cause == null
-            ? FaultInjector.hasFrequentDamage(scheduler)
+            ? (FaultInjector.hasFrequentDamage(scheduler) && isCorruptionReport(event))
                 || RollingUpgrade.isFencedWitnessReport(scheduler, event.getFormattedMessage())
                 || RollbackRun.isExpectedAlarm(scheduler, event.getMessage())
             : cause instanceof TaskFaults.InjectedException;
@@ -50,5 +51,9 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
             throw new VerifyException("A server logged " + event, cause);
           });
     }
+  }
+
+  private static boolean isCorruptionReport(ILoggingEvent event) {
+    return event.getLoggerName().equals(StoreClient.class.getName());
   }
 }

@@ -89,8 +89,11 @@ final class SuspendingJob {
     long startMillis = simulation.scheduler.getMillis();
     ClientCall call = simulation.clients.createCall(dequeue);
     Response response = call.awaitSuccess();
-    boolean wasRetried = call.getAttemptMillis() > startMillis;
-    if (wasRetried && response.getDequeue().getMessagesCount() == 0) {
+    boolean mayHaveExpired =
+        call.getAttemptMillis() > startMillis
+            && simulation.scheduler.getMillis() - startMillis
+                >= dequeue.getVisibilityMs() * (1 - Limits.CLOCK_DRIFT_MARGIN);
+    if (mayHaveExpired && response.getDequeue().getMessagesCount() == 0) {
       response = simulation.clients.createCall(dequeue).awaitSuccess();
     }
     List<Delivery> deliveries = response.getDequeue().getMessagesList();

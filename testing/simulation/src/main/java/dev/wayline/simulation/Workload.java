@@ -47,6 +47,7 @@ final class Workload {
   private long idleStartMillis;
   private long idleEndMillis;
   private boolean isStopped;
+  private int ownerCount;
   private double newKeyFraction;
 
   Workload(VirtualScheduler scheduler, Clients clients) {
@@ -133,6 +134,11 @@ final class Workload {
         .withIdKind(random.drawElement(idKinds))
         .withoutWaitForUpgrade()
         .withRetries(!random.drawBoolean(singleAttemptFraction));
+  }
+
+  /** Returns a unique owner, by which the checker recognizes an acquisition in a lease read. */
+  String createOwner() {
+    return "o" + ++ownerCount;
   }
 
   String drawKey() {
