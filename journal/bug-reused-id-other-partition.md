@@ -6,6 +6,8 @@ Records are kept by partition. An ID that the caller chose was first reserved in
 that names a partition or has unique IDs is reserved there. That costs it a second write, in sequence, unless it goes to its home partition anyway.
 
 Two cases remain, and each needs a caller that sends different requests under one ID, which no library does. One is an enqueue with a generated ID that is routed by its `partition_count`. The other is a dequeue that names a partition.
-The same reservation would fix them. I did not try it: every queue that has grown by itself has partition 0 as its only home, so all enqueues and dequeues of the libraries would pass through one loop, which is what partitions exist to avoid.
+The same reservation would fix them, and I tried it for enqueues. The conflict was reported. In the job cycle's model at 7,500 cycles a second (`packed`, virtual clock), the rate held, and the median cycle rose from 227 to 332 ms.
+I did not keep it. A queue that has grown by itself has partition 0 as its only home, so every enqueue of the libraries would pass through one loop, and past the windows that keep [a sudden load](sudden-load.md) from collapsing it.
+I did not measure that overload. A complete fix needs reservations in roots that depend on the ID alone. `RequestIdTest` expects both failures.
 
 `RequestIdTest.enqueueWithAReusedGeneratedIdConflictsWhateverPartitionItNames` shows it.

@@ -1,0 +1,74 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.KnownIssue.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A call waits on one server, while another that it cannot reach writes and releases the key. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class StaleOwnerWaitTest {
+  private static final String KEY = "key";
+  private static final int WAIT_MILLIS = 20_000;
+
+  private final ScriptedCluster script;
+  private final List<Response> responses = new ArrayList<>();
+
+  StaleOwnerWaitTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+    script.clients.flagAllFirstAttempts();
+  }
+
+  @Test
+  void waiterGetsTheKeyByTheEndOfItsWait() {
+    startWaitAndRelease(AcquireRequest.newBuilder().setKey(KEY).setWaitMs(WAIT_MILLIS));
+    script.measureMillisUntil(() -> !responses.isEmpty());
+
+    assertThat(responses.getFirst().getAcquire().getToken()).isEqualTo(2);
+  }
+
+  @Test
+  void watchGetsTheStateByTheEndOfItsWait() {
+    startWaitAndRelease(
+        GetStateRequest.newBuilder().setKey(KEY).setAfterVersion(0).setWaitMs(WAIT_MILLIS));
+    script.measureMillisUntil(() -> !responses.isEmpty());
+
+    assertThat(responses.getFirst().getGetState().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void waiterGetsTheKeySoonAfterItsRelease() {
+    startWaitAndRelease(AcquireRequest.newBuilder().setKey(KEY).setWaitMs(WAIT_MILLIS));
+    script.scheduler.runForMillis(WAIT_MILLIS / 2);
+
+    expectFailure(() -> assertThat(responses).isNotEmpty());
+  }
+
+  private void startWaitAndRelease(Message.Builder waitingCall) {
+    script.acquireKeys(List.of(KEY));
+    List<String> addresses = script.cluster.getScenario().getAddresses();
+    for (String source : addresses) {
+      for (String destination : addresses) {
+        script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
+      }
+    }
+    script.scheduler.runForMillis(10_000);
+    script.cluster.restrictClientsTo(addresses.getFirst());
+    script.clients.createCall(waitingCall).withRetries(false).start(responses::add);
+    script.scheduler.runForMillis(2_000);
+    script.cluster.restrictClientsTo(addresses.getLast());
+    var write = PutStateRequest.newBuilder().setKey(KEY).setToken(1).setRelease(true);
+    script.clients.createCall(write.setData(script.clients.createPayload(16))).awaitSuccess();
+  }
+}
