@@ -5,4 +5,4 @@ A model found this as a tester, without any fault. After a queue had shrunk from
 A dequeue starts at a partition that depends on the queue's initial count, so it can reach a closed one. If its wait ended there before the redirect, the partition took a span of 1 to mean that it was the only one.
 A retired partition without messages now redirects such a call too. That takes the redirect's write, as a longer wait always did.
 
-`EmptyDequeueTest.leavesAPartitionThatWasRetiredForASingleOne` fails without the fix. The simulation's checker now also reports every dequeue that is empty while a plain message is ready.
+`EmptyDequeueTest.leavesAPartitionThatWasRetiredForASingleOne` fails without the fix.

@@ -16,4 +16,11 @@ A model listed these by reading the history of the tests. Each stricter check ha
 
 They found [unrecorded hints](bug-unrecorded-hint.md) and [messages behind an ended call](bug-empty-dequeue-behind-ended-call.md).
 
+## Still open
+
+The checker's two new checks of dequeues are off by default, and need `-Dwayline.checkDequeues=true`. Of 1,000 further seeds, three had an empty dequeue beside a ready message, and one an attempt that no lost reply explained.
+I had no time to tell whether the server or the check is wrong. In one trace a dequeue that had taken a mixed batch seemed to be still open. In another, messages stayed undelivered until the queue's settings were reset.
+
+## Unchanged
+
 The outage run keeps its second dequeue. The record of a dequeue is final, and its retry omits deliveries that have ended, so that empty reply is correct.

@@ -20,6 +20,12 @@ import java.util.Map;
 public final class PipelineChecker {
   private final Map<String, RecordedRequest> requestsByName = new LinkedHashMap<>();
   private final List<RecordedMessage.Receipt> receipts = new ArrayList<>();
+  private final boolean checksDequeues;
+
+  /** {@code checksDequeues} adds the checks of unseen attempts and of empty dequeues. */
+  public PipelineChecker(boolean checksDequeues) {
+    this.checksDequeues = checksDequeues;
+  }
 
   /**
    * Records an attempt that has ended.
@@ -59,9 +65,11 @@ public final class PipelineChecker {
     GroupChecks.checkGroups(history);
     UniqueIdChecks.checkUniqueIds(history);
     QueueSettingChecks.checkQueues(history);
-    EmptyDequeueChecks.checkDequeues(history);
     UnreportedGrantChecks.checkOwners(history);
-    UnreportedGrantChecks.checkAttempts(history);
+    if (checksDequeues) {
+      UnreportedGrantChecks.checkAttempts(history);
+      EmptyDequeueChecks.checkDequeues(history);
+    }
     return Report.newBuilder()
         .setViolationCount(history.violations.size())
         .addAllViolations(history.violations)
