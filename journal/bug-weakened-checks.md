@@ -19,7 +19,13 @@ They found [unrecorded hints](bug-unrecorded-hint.md) and [messages behind an en
 ## Still open
 
 The checker's two new checks of dequeues are off by default, and need `-Dwayline.checkDequeues=true`. Of 1,000 further seeds, three had an empty dequeue beside a ready message, and one an attempt that no lost reply explained.
-I had no time to tell whether the server or the check is wrong. In one trace a dequeue that had taken a mixed batch seemed to be still open. In another, messages stayed undelivered until the queue's settings were reset.
+I read three traces:
+
+| Trace | Reading |
+|---|---|
+| An open dequeue kept a batch for 8 s while it waited for a task's key | Other dequeues were empty although the batch had a plain message. Only ended calls' batches count as in transit |
+| An ordered queue with a dead letter answered empty for 30 s beside two ready messages | Probably `KeyOrder.isFull`, which stops all new messages while memory is short; not confirmed |
+| An attempt was unseen after several changes of owner | Unexplained; the server or the check can be wrong |
 
 ## Unchanged
 
