@@ -1,6 +1,7 @@
 """The backup process, and workers whose handlers hold the GIL until they read a byte."""
 
 import contextlib
+import errno
 import os
 import signal
 import subprocess
@@ -210,6 +211,16 @@ def test_killed_backup_process_is_restarted(fake_client, monkeypatch):
         killed_process = backup.process
         killed_process.kill()
         wait_until(lambda: backup.process is not killed_process, timeout=20)
+
+
+def test_backup_process_ends_if_the_worker_may_not_signal_it(fake_client, monkeypatch):
+    def refuse_signal(*arguments):
+        raise PermissionError(errno.EPERM, "as after os.setuid, which only root may call")
+
+    with fake_client._backup.reserve_slot():
+        process = fake_client._backup._processes[os.getpid()].process
+        monkeypatch.setattr(os, "kill", refuse_signal)
+    assert process.wait(60) == 0
 
 
 def test_fork_waits_while_the_backup_process_starts(fake_client, monkeypatch):

@@ -254,6 +254,24 @@ def test_error_survives_pickling():
     )
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=wayline.AccessDeniedError,
+    reason="one address counts as one server, even if it is a load balancer's",
+)
+def test_certificate_of_one_server_behind_a_load_balancer_is_not_final(fake, monkeypatch):
+    def refuse_certificate_once(*arguments):
+        monkeypatch.undo()
+        error = wayline.AccessDeniedError("verify failed", "CERTIFICATE_REFUSED")
+        raise wayline._transport.AttemptError(error)
+
+    fake.set_replies("leases", {})
+    with wayline.Client(fake.endpoints[:1]) as client:
+        client.get_lease("key")
+        monkeypatch.setattr(client._caller._endpoints[0], "send_request", refuse_certificate_once)
+        client.get_lease("key")
+
+
 def test_certificate_of_one_server_does_not_turn_an_outage_into_a_refusal(fake, monkeypatch):
     def refuse_certificate(*arguments):
         error = wayline.AccessDeniedError("verify failed", "CERTIFICATE_REFUSED")

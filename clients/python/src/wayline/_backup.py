@@ -44,6 +44,7 @@ _HEARTBEAT_INDEX = _MAX_SLOT_COUNT * _RECORDS_PER_SLOT
 _RECORD_HEADER = struct.Struct("II")  # The CRC-32 and the length of the JSON that follows.
 _POLL_INTERVAL = 0.1
 _MIN_STALL_DURATION = 0.5
+_EXIT_TIMEOUT = 2.0
 _MIN_RESTART_INTERVAL = 5.0
 _PROGRAM = "import sys; sys.path.append(sys.argv[1]); import wayline._backup as b; b.run_backup()"
 
@@ -166,8 +167,15 @@ class _BackupProcess:
         with self._lock, self._file:
             self._is_closed = True
             self._notifier.notify_all()
-            self.process.kill()
-            self.process.wait()
+            try:
+                self.process.kill()
+            except PermissionError:
+                # After `os.setuid`. The process exits by itself once the file is unlocked.
+                fcntl.lockf(self._file, fcntl.LOCK_UN)
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    self.process.wait(_EXIT_TIMEOUT)
+            else:
+                self.process.wait()
 
     def _start_process(self) -> None:
         self._started_at = read_clock()
