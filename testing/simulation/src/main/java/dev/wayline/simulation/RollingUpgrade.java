@@ -7,7 +7,6 @@ import dev.wayline.core.objectstore.FeatureLevel;
  * faults continue. An old server is this release with a lower maximum level.
  */
 final class RollingUpgrade {
-  private static final String FENCE_COUNTER = "old server paused";
   private static final int SEED_INTERVAL = 8;
   private static final int MAX_UPGRADE_MILLIS = 20_000;
   private static final int ACTIVATION_MILLIS = 50_000;
@@ -25,13 +24,10 @@ final class RollingUpgrade {
     return seed % SEED_INTERVAL == 7 && seed % RollbackRun.SEED_INTERVAL != 0;
   }
 
-  /** Call this when a server of feature level 1 is paused for the whole upgrade. */
-  static void expectFencedWitness(VirtualScheduler scheduler) {
-    scheduler.incrementCounter(FENCE_COUNTER);
-  }
-
   static boolean isFencedWitnessReport(VirtualScheduler scheduler, String message) {
-    return scheduler.getCounters().contains(FENCE_COUNTER)
+    ServerProcess fenced = scheduler.getFencedProcess();
+    return fenced != null
+        && fenced.getLoops().stream().anyMatch(fenced::isRunning)
         && message.matches("The stored object ./witness/.*");
   }
 
@@ -44,6 +40,10 @@ final class RollingUpgrade {
       scheduler.scheduleMillis(
           random.nextInt(MAX_UPGRADE_MILLIS),
           () -> {
+            if (address.equals(pausedAddress)
+                && cluster.getMaxFeatureLevel(address) < FeatureLevel.RELEASE_0_3) {
+              scheduler.setFencedProcess(cluster.getProcess(address));
+            }
             cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
             if (address.equals(pausedAddress)) {
               cluster.getProcess(address).pauseForMillis(LONG_PAUSE_MILLIS);
@@ -52,9 +52,6 @@ final class RollingUpgrade {
               cluster.startServer(address);
             }
           });
-    }
-    if (pausesServer && cluster.getMaxFeatureLevel(pausedAddress) < FeatureLevel.RELEASE_0_3) {
-      expectFencedWitness(scheduler);
     }
     if (pausesServer) {
       // Faults during the whole pause would nearly always kill the server before it resumes.

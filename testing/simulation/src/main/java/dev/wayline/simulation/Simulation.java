@@ -143,7 +143,8 @@ final class Simulation {
       new OutageRun(this).runRandomOutage();
     }
     workload.getPipelines().finishGroups(audit);
-    drainQueues(workload.getQueues());
+    // The checkpoints of the drain must be read before they expire.
+    drainAndReadKeys(workload.getKeys(), workload.getQueues());
     keyOperator.awaitExpiry(Set.of());
     finishAudit(workload.getKeys(), workload.getQueues());
     // Last, because servers may report corruption from here on. It needs the newest feature level.
@@ -154,15 +155,15 @@ final class Simulation {
     }
   }
 
-  private void drainQueues(List<String> queues) {
+  private void drainAndReadKeys(List<String> keys, List<String> queues) {
     audit.drainQueues(Stream.concat(queues.stream(), Stream.of(Workload.SINK_QUEUE)).toList());
-  }
-
-  void finishAudit(List<String> keys, List<String> queues) {
-    drainQueues(queues);
     // Before the keys are acquired, because that ends their tokens and so helps the cleanup.
     audit.awaitCleanup();
     audit.readKeys(keys);
+  }
+
+  void finishAudit(List<String> keys, List<String> queues) {
+    drainAndReadKeys(keys, queues);
     audit.awaitWakeUp(queues.getFirst(), keys.getFirst());
     NextAudit nextAudit = new NextAudit(this, queues.getFirst(), keys.getFirst());
     nextAudit.verifyRefusedCompletion();

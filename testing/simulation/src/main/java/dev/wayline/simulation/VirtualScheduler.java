@@ -22,6 +22,7 @@ final class VirtualScheduler implements Scheduler {
   private final RandomSource random;
   private final @Nullable Consumer<String> traceSink;
   private final @Nullable CpuModel cpuModel;
+  private @Nullable ServerProcess fencedProcess;
   private long nowMicros;
   private long eventCount;
 
@@ -44,6 +45,15 @@ final class VirtualScheduler implements Scheduler {
 
   @Nullable CpuModel getCpuModel() {
     return cpuModel;
+  }
+
+  @Nullable ServerProcess getFencedProcess() {
+    return fencedProcess;
+  }
+
+  /** Names the server of feature level 1 that is paused for a whole upgrade. */
+  void setFencedProcess(ServerProcess process) {
+    fencedProcess = process;
   }
 
   long drawTaskDelayMicros() {

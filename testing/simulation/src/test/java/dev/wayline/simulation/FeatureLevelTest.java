@@ -101,7 +101,7 @@ final class FeatureLevelTest {
   void oldServerThatResumesAfterTheActivationExits() throws Exception {
     ServerProcess paused = cluster.getProcesses().getFirst();
     paused.pauseForMillis(300_000);
-    RollingUpgrade.expectFencedWitness(scheduler);
+    scheduler.setFencedProcess(paused);
     cluster.getProcesses().subList(1, 3).forEach(this::upgradeServer);
     scheduler.runForMillis(150_000);
     assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
@@ -116,7 +116,7 @@ final class FeatureLevelTest {
     ServerProcess paused = cluster.getProcesses().getFirst();
     paused.pauseForMillis(400_000);
     cluster.getProcesses().subList(1, 3).forEach(this::upgradeServer);
-    RollingUpgrade.expectFencedWitness(scheduler);
+    scheduler.setFencedProcess(paused);
     cluster.setStoreRequestFilter(
         (process, request) ->
             !process.equals(paused) || !request.names().contains(ObjectNames.MEMBERS));

@@ -22,6 +22,7 @@ final class HotLeaseTest {
   private static final String KEY = "hot";
   private static final int SHORT_WAIT_MILLIS = 1_000;
   private static final int LONG_WAIT_MILLIS = 20_000;
+  private static final int RESERVATION_MILLIS = 250;
 
   private final Simulation simulation = Simulations.createSimulation(1);
   private final VirtualScheduler scheduler = simulation.scheduler;
@@ -80,10 +81,35 @@ final class HotLeaseTest {
 
     createRelease(firstToken + 1).start(_ -> {});
     scheduler.runForMillis(150);
+    startMillis = scheduler.getMillis();
     startAcquire("second", SHORT_WAIT_MILLIS);
     assertThat(awaitGrant("second")).isEqualTo(firstToken + 2);
-    createRelease(firstToken + 2).awaitSuccess();
+    assertThat(scheduler.getMillis() - startMillis).isLessThan(100);
+
+    startMillis = scheduler.getMillis();
+    createRelease(firstToken + 2).start(_ -> {});
     assertThat(awaitGrant("third")).isEqualTo(firstToken + 3);
+    assertThat(scheduler.getMillis() - startMillis).isLessThan(100);
+  }
+
+  @Test
+  void secondUnusedReservationDelaysTheNextWaiterByOneTimeout() {
+    startAcquire("first", SHORT_WAIT_MILLIS);
+    awaitRefusal("first");
+    createRelease(firstToken).awaitSuccess();
+    startAcquire("poller", 0);
+    assertThat(awaitGrant("poller")).isEqualTo(firstToken + 1);
+    simulation.cluster.getStore().setProfile(Profile.S3_EXPRESS);
+    startAcquire("second", SHORT_WAIT_MILLIS);
+    scheduler.runForMillis(100);
+    startAcquire("third", LONG_WAIT_MILLIS);
+    awaitRefusal("second");
+
+    long startMillis = scheduler.getMillis();
+    createRelease(firstToken + 1).start(_ -> {});
+
+    assertThat(awaitGrant("third")).isEqualTo(firstToken + 2);
+    assertThat(scheduler.getMillis() - startMillis).isLessThan(RESERVATION_MILLIS + 100);
   }
 
   @Test

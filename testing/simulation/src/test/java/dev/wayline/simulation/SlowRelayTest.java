@@ -24,6 +24,9 @@ import org.junit.jupiter.api.Test;
 final class SlowRelayTest {
   private static final int MESSAGE_COUNT = Limits.MAX_BATCH_COUNT;
 
+  /** Allows one change of the destination's owner. */
+  private static final int MAX_EPOCH_COUNT = 2;
+
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
   private final Set<String> writtenNames = new HashSet<>();
 
@@ -40,7 +43,7 @@ final class SlowRelayTest {
     }
     script.clients.createCall(complete).withDeliveries(List.of(task)).awaitSuccess();
 
-    script.scheduler.runForMillis(120_000);
+    script.scheduler.runForMillis(90_000);
 
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(MESSAGE_COUNT);
     // A new owner starts again, under a new epoch. The name's last part is the object's nonce.
@@ -50,7 +53,14 @@ final class SlowRelayTest {
                 groupingBy(
                     name -> name.substring(name.lastIndexOf('/'), name.lastIndexOf('-')),
                     counting()));
-    assertThat(Collections.max(countsByEpoch.values()))
+    String largestEpoch =
+        Collections.max(countsByEpoch.entrySet(), Map.Entry.comparingByValue()).getKey();
+    String destinationPrefix = largestEpoch.substring(0, largestEpoch.lastIndexOf('_') + 1);
+    assertThat(countsByEpoch.keySet())
+        .filteredOn(epoch -> epoch.startsWith(destinationPrefix))
+        .hasSizeLessThanOrEqualTo(MAX_EPOCH_COUNT);
+    assertThat(writtenNames.size()).isLessThanOrEqualTo(MAX_EPOCH_COUNT * MESSAGE_COUNT + 500);
+    assertThat(countsByEpoch.get(largestEpoch))
         .isBetween((long) MESSAGE_COUNT, MESSAGE_COUNT + 500L);
   }
 
