@@ -9,6 +9,6 @@ Sorting the one lane by priority would have starved `low` tasks of a busy key.
 
 **Cost.** About 1.5 KB of memory for each further priority of a held key.
 
-**Still open.** A task whose key has become free, or that was prefetched, goes before higher tasks of other keys. Each holds memory or a lease that only its delivery frees, and a full server relies on those going first.
+**Still open.** [Tasks of freed keys, and prefetched ones, overtake higher priorities](bug-freed-task-overtakes-priority.md).
 
 **Test.** `BlockedPriorityTest`.

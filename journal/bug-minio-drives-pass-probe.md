@@ -7,6 +7,6 @@ No S3 request produces such an object, so no trial can show the defect. But MinI
 On another store that path is an object of somebody's bucket. So the probe asks only an endpoint that calls itself MinIO, or whose `If-Match` creates a missing object, which a proxy cannot hide.
 
 It costs one or two requests at each start on a custom endpoint. A cluster on such a MinIO no longer starts, and neither does one on a later build that has the upstream fix; none was available to test.
-A proxy that blocks the health path still hides the drives.
+A proxy that blocks the health path [still hides the drives](bug-minio-drives-behind-proxy.md).
 
 `DoctorTest.rejectsMinioWithSeveralDrives` shows it.

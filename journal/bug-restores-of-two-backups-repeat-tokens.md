@@ -13,11 +13,11 @@ so a key's token rises by less than one a millisecond, and the later restore sta
 `--min-generation` is still needed in these cases:
 
 - The other backup's restore had a higher generation, because it was its second or followed a recovery. Tokens then do not repeat, but are lower.
-- The backup is from release 0.3.0, whose servers refuse the new field.
+- [The backups are from release 0.3.0](bug-restores-of-old-backups-repeat-tokens.md), whose servers refuse the new field.
 - The clock went back between the restores, or crossed a multiple of 2^39 ms, which it next does in 2039.
 - Versions or message IDs rose by over 1,000 a second on average, for one key or partition. Those can repeat.
 
 Taking the generation itself from the clock would order all restores only if none were ever ahead of the clock. But a repeated restore must add a generation without trusting any clock, and 8,191 of them
 allow at most one a day.
 
-**Test.** `RestoreGenerationTest` shows the fix and the first remaining case.
+**Test.** `RestoreGenerationTest` shows the fix, and the first two remaining cases as expected failures.

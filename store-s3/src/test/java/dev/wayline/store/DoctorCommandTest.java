@@ -1,6 +1,7 @@
 package dev.wayline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import picocli.CommandLine;
@@ -89,6 +91,42 @@ final class DoctorCommandTest {
   void operationThatFailsOnOneEndpointOfFourFails() throws Exception {
     assertThat(runDoctorWithLastEndpoint(head -> head.contains("list-type=2"))).isOne();
     assertThat(output.toString()).containsPattern("(?s)Endpoint at index 3.*list +0 +4 ");
+  }
+
+  @Test
+  void minioWithSeveralDrivesFails() throws Exception {
+    assertThat(runDoctorOnMinioWithFourDrives(/* forwardsHealthPath= */ true)).isOne();
+    assertThat(output.toString()).contains("MinIO with several drives");
+  }
+
+  @Test
+  void minioWithSeveralDrivesBehindAProxyThatForwardsOnlyTheBucketFails() throws Exception {
+    int exitCode = runDoctorOnMinioWithFourDrives(/* forwardsHealthPath= */ false);
+
+    assertThatThrownBy(
+            () -> assertThat(exitCode).isOne(),
+            "the known issue is fixed; remove its mark and its README line")
+        .isInstanceOf(AssertionError.class);
+    Assumptions.abort("Expected failure of a known issue");
+  }
+
+  private int runDoctorOnMinioWithFourDrives(boolean forwardsHealthPath) throws IOException {
+    String health =
+        forwardsHealthPath
+            ? MockServer.formatResponse(200, "", "x-minio-write-quorum: 3")
+            : MockServer.formatResponse(404, "");
+    try (MockServer server =
+        new MockServer(
+            request -> {
+              String body = request.readBody();
+              request.writeText(
+                  request.head().startsWith("GET " + Endpoint.MINIO_HEALTH_PATH)
+                      ? health
+                      : answerRequest(request.head(), body)
+                          .replaceFirst("\r\n", "\r\nServer: MinIO\r\n"));
+            })) {
+      return runDoctor(server.getUrl());
+    }
   }
 
   private int runDoctor() throws IOException {

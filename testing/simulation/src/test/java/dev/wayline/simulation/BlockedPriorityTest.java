@@ -37,6 +37,27 @@ final class BlockedPriorityTest {
     assertThat(bodies).isEqualTo(expectedBodies);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void taskOfAReleasedKeyFollowsAHigherPriorityOfAnotherKey(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.acquireKeys(List.of(KEY));
+    enqueueBlockedTasks(script, "low", 1);
+    for (String key : List.of("first", "second")) {
+      NewMessage high = script.createMessage(key).toBuilder().setPriority("high").build();
+      script.createEnqueue(QUEUE, List.of(high)).awaitSuccess();
+    }
+    script.createRelease(KEY, 1).awaitSuccess();
+    script.scheduler.runForMillis(5_000);
+
+    List<String> keys =
+        IntStream.range(0, 3)
+            .mapToObj(_ -> script.dequeueMessages(newDequeue(QUEUE)).getFirst().getKey())
+            .toList();
+
+    KnownIssue.expectFailure(() -> assertThat(keys).containsExactly("first", "second", KEY));
+  }
+
   private static List<ByteString> enqueueBlockedTasks(
       ScriptedCluster script, String priority, int count) {
     List<NewMessage> tasks =

@@ -72,6 +72,16 @@ final class PrefetchTest {
   }
 
   @Test
+  void prefetchedTaskFollowsAHigherPriority() {
+    var high = script.createMessage("other").toBuilder().setPriority("high").build();
+    script.createEnqueue(QUEUE, List.of(high)).awaitSuccess();
+
+    String nextKey = ackWithNext(VISIBILITY_MILLIS).getFirst().getKey();
+
+    KnownIssue.expectFailure(() -> assertThat(nextKey).isEqualTo("other"));
+  }
+
+  @Test
   void consumerWithAnotherVisibilityGetsANewLease() {
     Delivery next = ackWithNext(5_000).getFirst();
 

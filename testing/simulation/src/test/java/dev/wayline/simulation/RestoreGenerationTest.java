@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Alarm;
@@ -83,6 +84,20 @@ final class RestoreGenerationTest {
     stopped.backUp();
     restoreAgain(0);
     stopped.restored.objects.clear();
+    long first = acquireAfterRestore(stopped);
+
+    long second = acquireAfterRestore(createOtherBackup());
+
+    KnownIssue.expectFailure(() -> assertThat(second).isGreaterThan(first));
+  }
+
+  @Test
+  void restoresOfTwoBackupsOfFeatureLevel2IssueDifferentTokens() {
+    ScriptedCluster old = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    stopped.bucket.objects.clear();
+    stopped.bucket.objects.putAll(StoppedBucket.stopServers(old).bucket.objects);
+    assertThat(stopped.getFormat().getFeatureLevel()).isEqualTo(FeatureLevel.RELEASE_0_3);
+    stopped.backUp();
     long first = acquireAfterRestore(stopped);
 
     long second = acquireAfterRestore(createOtherBackup());
