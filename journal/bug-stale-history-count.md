@@ -7,7 +7,7 @@ A long poll cannot prove that nothing has changed. So a server now drops or hide
 is acknowledged 3.15 s after its commit. Servers confirm on demand, once a second (`PolicyRefresher`).
 
 A write without such policies does not wait, because an unavailable catalog would then stop all writes of state. It keeps the version, and a second commit drops it once the policies are confirmed.
-If that takes over 10 s or the root is lost meanwhile, the hidden version stays until the key's next write or its expiry.
+If the root is lost meanwhile, the hidden version stays until the key's next write or its expiry.
 
 The costs apply also to a bucket without policies: a write of the catalog each second for each server that is replacing states, and the second commit for the first writes after 3 s without any.
 A read of a history can wait for a write of the catalog, and is `UNAVAILABLE` after 2 s without one. `StateVersionsTest` delays the polls, and shows the second commit.

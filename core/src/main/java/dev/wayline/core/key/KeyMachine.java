@@ -90,8 +90,8 @@ public final class KeyMachine {
     }
   }
 
-  public boolean hasExpiryMarks() {
-    return marks != null && !marks.isEmpty();
+  public boolean hasBackgroundWork() {
+    return (marks != null && !marks.isEmpty()) || writer.hasPendingTrim(root);
   }
 
   public void expireLease(KeyRow key) {

@@ -1,5 +1,7 @@
 package dev.wayline.core.key;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.index.IndexWriter;
@@ -25,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyWriter {
   private static final long TRIM_POLL_MILLIS = 250;
-  private static final int MAX_TRIM_POLL_COUNT = 40;
   private static final int MAX_PENDING_TRIM_COUNT = 10_000;
 
   /** The {@code idle_since_ms} of a held key whose idle time must not start at its deadline. */
@@ -34,7 +35,7 @@ public final class KeyWriter {
   private final PolicyCache policies;
   private final PolicyRefresher refresher;
   private final IndexWriter index;
-  private int pendingTrimCount;
+  private final SetMultimap<Root, RowKey> pendingTrims = HashMultimap.create();
 
   public KeyWriter(PolicyCache policies, CommandSender sender, IndexWriter index) {
     this.policies = policies;
@@ -98,8 +99,8 @@ public final class KeyWriter {
       HistoryLimit limit = HistoryRules.selectLimit(key.getState(), valid);
       replaceValue(key, limit);
       setLimit(state, limit);
-      if (valid == null && pendingTrimCount < MAX_PENDING_TRIM_COUNT) {
-        scheduleTrim(key.getRoot(), key.getRowKey(), state.getName(), MAX_TRIM_POLL_COUNT);
+      if (valid == null && pendingTrims.size() < MAX_PENDING_TRIM_COUNT) {
+        scheduleTrim(key.getRoot(), key.getRowKey(), state.getName());
       }
     }
     key.putEntry(next.toBuilder().setKey(state).build());
@@ -148,22 +149,30 @@ public final class KeyWriter {
         : KeyPolicies.getDefaultInstance();
   }
 
-  /** Drops what a write kept for lack of valid policies. Failing that, the next write does. */
-  private void scheduleTrim(Root root, RowKey rowKey, String name, int remainingCount) {
-    pendingTrimCount++;
+  boolean hasPendingTrim(Root root) {
+    return pendingTrims.containsKey(root);
+  }
+
+  /**
+   * Drops what a write kept for lack of valid policies. If the root is lost, the next write does.
+   */
+  private void scheduleTrim(Root root, RowKey rowKey, String name) {
+    if (!pendingTrims.put(root, rowKey)) {
+      return;
+    }
     Runnable poll =
         () -> {
           if (refresher.getValidPolicies(root.getLoop()) != null) {
             KeyRow.loadWithHistory(root, rowKey, name, this::trimHistory, _ -> {});
-          } else if (remainingCount > 1) {
-            scheduleTrim(root, rowKey, name, remainingCount - 1);
+          } else {
+            scheduleTrim(root, rowKey, name);
           }
         };
     root.getLoop()
         .schedule(
             TRIM_POLL_MILLIS,
             () -> {
-              pendingTrimCount--;
+              pendingTrims.remove(root, rowKey);
               root.getScope().runTask(poll);
             });
   }

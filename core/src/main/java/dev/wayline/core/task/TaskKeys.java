@@ -115,7 +115,7 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
 
   @Override
   public boolean hasBackgroundWork() {
-    return !results.isEmpty() || keys.hasExpiryMarks();
+    return !results.isEmpty() || keys.hasBackgroundWork();
   }
 
   @Override

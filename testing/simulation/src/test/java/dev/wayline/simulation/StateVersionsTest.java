@@ -87,6 +87,37 @@ final class StateVersionsTest {
   }
 
   @Test
+  void versionThatWasKeptDuringALongOutageOfTheCatalogIsDeleted() {
+    replaceLargeValueWithoutCatalog();
+    scripted.scheduler.runForMillis(30_000);
+
+    assertThat(countLargeObjectsAfterOutage()).isZero();
+  }
+
+  @Test
+  void versionThatWasKeptBeforeARestartIsDeleted() {
+    replaceLargeValueWithoutCatalog();
+    keys.restartServers();
+
+    long objectCount = countLargeObjectsAfterOutage();
+    KnownIssue.expectFailure(() -> assertThat(objectCount).isZero());
+  }
+
+  private void replaceLargeValueWithoutCatalog() {
+    keys.writeState(KEY, 100_000);
+    restartWithoutCatalog();
+    keys.writeState(KEY, 100);
+  }
+
+  private long countLargeObjectsAfterOutage() {
+    scripted.cluster.setStoreRequestFilter((_, _) -> true);
+    scripted.scheduler.runForMillis(120_000);
+    return scripted.cluster.getStore().listObjects("").stream()
+        .filter(object -> object.size() >= 100_000)
+        .count();
+  }
+
+  @Test
   void serverThatCannotReadThePoliciesShowsNoHiddenVersion() {
     keys.putPolicy("k", 2, 0);
     List.of(100, 200).forEach(size -> keys.writeState(KEY, size));
