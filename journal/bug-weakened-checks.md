@@ -18,14 +18,16 @@ They found [unrecorded hints](bug-unrecorded-hint.md) and [messages behind an en
 
 ## Still open
 
-The checker's two new checks of dequeues are off by default, and need `-Dwayline.checkDequeues=true`. Of 1,000 further seeds, three had an empty dequeue beside a ready message, and one an attempt that no lost reply explained.
-I read three traces:
+The checker's two new checks of dequeues are off by default, and need `-Dwayline.checkDequeues=true`. Of seeds 1 to 1,200 at commit 13f80577, four fail them. The server is wrong in each:
 
-| Trace | Reading |
+| Seeds | Bug |
 |---|---|
-| An open dequeue kept a batch for 8 s while it waited for a task's key | Other dequeues were empty although the batch had a plain message. Only ended calls' batches count as in transit |
-| An ordered queue with a dead letter answered empty for 30 s beside two ready messages | Probably `KeyOrder.isFull`, which stops all new messages while memory is short; not confirmed |
-| An attempt was unseen after several changes of owner | Unexplained; the server or the check can be wrong |
+| 248, 1104 | [A dequeue is empty for 5 s after a failed read](bug-empty-dequeue-after-failed-read.md) |
+| 135 | [An ordered queue at its limit of key locks answers as empty](bug-empty-dequeue-at-lock-limit.md) |
+| 791 | [A successful dequeue uses the attempt of a task that it omits](bug-omitted-delivery-uses-attempt.md) |
+| None; from an earlier trace | [A dequeue is empty while an open call has a plain message](bug-empty-dequeue-behind-open-batch.md). `EmptyDequeueChecks.overlapsAbandonedBatch` excuses this case |
+
+CI runs seeds 1 to 400, so the checks cannot be on while these bugs are open.
 
 ## Unchanged
 

@@ -40,6 +40,7 @@ final class ServerProcess {
   private long pausedUntilMicros;
   private long totalPauseMicros;
   private double countedCpuMicros;
+  private boolean continuesAfterInjectedException;
   private boolean isAlive = true;
   private @Nullable VirtualLoop runningLoop;
 
@@ -176,9 +177,20 @@ final class ServerProcess {
         });
   }
 
+  /** Makes a loop run its next task after an uncaught injected exception, as Netty's does. */
+  void continueAfterInjectedExceptions() {
+    continuesAfterInjectedException = true;
+  }
+
   void runTask(VirtualLoop loop, Runnable task) {
     runningLoop = loop;
-    task.run();
+    try {
+      task.run();
+    } catch (TaskFaults.InjectedException exception) {
+      if (!continuesAfterInjectedException) {
+        throw exception;
+      }
+    }
     runningLoop = null;
     if (scheduler.getCpuModel() != null) {
       double totalMicros = CpuModel.computeTotalMicros(node.getCounters());

@@ -16,12 +16,15 @@ import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Service;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dequeue is answered as empty only if no message is ready. */
 @ParameterizedClass
@@ -120,6 +123,56 @@ final class EmptyDequeueTest {
         1_000, () -> script.cluster.setStoreRequestFilter((_, _) -> true));
 
     assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
+  }
+
+  @Test
+  void waitsForAMessageThatAnOpenDequeueHasTaken() {
+    enqueueBatchWithAnUnavailableKey();
+    List<Response> batchResponses = new ArrayList<>();
+    ClientCall batch = script.clients.createCall(newDequeue(QUEUE).setMaxMessages(2));
+    batch.withTimeoutMillis(2_000).withRetries(false).start(batchResponses::add);
+    script.scheduler.runForMillis(500);
+    script.scheduler.scheduleMillis(
+        2_500, () -> script.cluster.setStoreRequestFilter((_, _) -> true));
+
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0));
+
+    script.measureMillisUntil(() -> !batchResponses.isEmpty());
+    assertThat(batchResponses.getFirst().getFailure().getCode()).isEqualTo(FailureCode.UNAVAILABLE);
+    KnownIssue.expectFailure(() -> assertThat(deliveries).hasSize(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void waitsForMessagesThatWereUnavailableForAnEarlierDequeue(int partitionCount) {
+    assumeThat(script.cluster.getScenario().layout()).isEqualTo(Layout.OBJECTS);
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(0);
+    for (int count = 0; count < 10; count++) {
+      enqueue.addMessagesBuilder().setBody(script.clients.createPayload(20_000));
+    }
+    Set<String> payloadNames = new HashSet<>();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> {
+          if (request.isWrite() && request.names().getFirst().contains("/data/")) {
+            payloadNames.addAll(request.names());
+          }
+          return true;
+        });
+    script.clients.createCall(enqueue).awaitSuccess();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> Collections.disjoint(request.names(), payloadNames));
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(30_000);
+    ClientCall first = script.clients.createCall(newDequeue(QUEUE).setPartition(0));
+    assertThat(first.withRetries(false).awaitResponse().getFailure().getMessage())
+        .contains("The store did not return the object");
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0));
+
+    KnownIssue.expectFailure(() -> assertThat(deliveries).hasSize(1));
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.core.port.Layout;
@@ -30,6 +31,32 @@ final class KnownOrderIssuesTest {
     ByteString firstBody = dequeueMessage().getBody();
 
     expectFailure(() -> assertThat(firstBody).isEqualTo(highBody));
+  }
+
+  @Test
+  void queueAtItsLimitOfKeyLocksDeliversAPlainMessage() {
+    // This budget allows 125 locks, which only the order of feature level 2 needs.
+    var oldScript =
+        new ScriptedCluster(
+            Layout.OBJECTS,
+            cluster -> {
+              cluster.setScenario(cluster.getScenario().withStateBytes(1_000_000));
+              cluster.useRelease03();
+            });
+    oldScript.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+    DequeueRequest.Builder dequeue = newDequeue(QUEUE).setWaitMs(200);
+    for (int index = 0; index < 125; index++) {
+      NewMessage task = oldScript.createMessage(KEY + index);
+      oldScript
+          .createEnqueue(QUEUE, List.of(task.toBuilder().setDelayMs(86_400_000).build()))
+          .awaitSuccess();
+      assertThat(oldScript.dequeueMessages(dequeue)).isEmpty();
+    }
+    oldScript.enqueueMessage("");
+
+    List<Delivery> deliveries = oldScript.dequeueMessages(dequeue);
+
+    expectFailure(() -> assertThat(deliveries).hasSize(1));
   }
 
   @Test

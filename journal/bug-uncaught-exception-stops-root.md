@@ -1,0 +1,16 @@
+# An exception outside a root's rules can stop the root
+
+A model saw this when it [injected exceptions](simulating-late-requests.md) into the router and the store client, and then restricted the injection to rules. No known input causes such an exception; it takes another defect.
+
+`TaskScope` reloads a root after an exception in its rules. The callbacks of the router, the store client and `Committer` run outside that scope. The event loop logs their exceptions and continues, with the step half done.
+
+| One injected exception | Result in the simulation |
+|---|---|
+| Below `Committer.onCommitted`, during the first enqueue of a queue | All of 20 enqueues fail, in both layouts |
+| Below `Router.submitCall` | In some runs, a call gets no answer by its deadline |
+| Below `StoreRequest.handleResult`, `passBarrier` or `Router.receiveForward` | An enqueue 10 minutes later succeeds |
+
+The bug is open, and no fix was tried. A guard around each callback cannot restore the shared counts of the request scheduler. The general fix is to exit on any uncaught exception of a loop,
+which turns a defect that one request triggers into a crash of every server, and so needs its own tests.
+
+`UncaughtExceptionTest` has the first row, and is expected to fail. `ServerProcess.continueAfterInjectedExceptions` gives it the real loop's behavior; elsewhere an uncaught exception still fails the run.

@@ -1,0 +1,71 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.KnownIssue.expectFailure;
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A server forwards a dequeue again after the owner's crash, and the client sees no failure. */
+final class OmittedDeliveryTest {
+  @Test
+  void successfulDequeueUsesNoAttemptOfATaskThatItOmits() {
+    // Whether a task's lease ends before the second forward depends on the time of the crash.
+    List<Long> unseenCounts =
+        Stream.of(200, 300, 400, 500, 600, 800)
+            .map(OmittedDeliveryTest::countUnseenDeadLetters)
+            .toList();
+
+    expectFailure(() -> assertThat(unseenCounts).containsOnly(0L));
+  }
+
+  /** Pauses the owner while the store applies its claim, and kills it {@code delayMillis} later. */
+  private static long countUnseenDeadLetters(int delayMillis) {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.clients.flagAllFirstAttempts();
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
+    List<ServerProcess> writers = new ArrayList<>();
+    script.cluster.setStoreRequestFilter(
+        (writer, request) -> {
+          if (request.isWrite() && request.names().getFirst().contains("/queue/")) {
+            writers.add(writer);
+          }
+          return true;
+        });
+    script.enqueueMessages(List.of("", "a", "b", "c", "d", "e"));
+    script.scheduler.runForMillis(1_000);
+    ServerProcess owner = writers.getLast();
+    List<ServerProcess> otherServers = new ArrayList<>(script.cluster.getProcesses());
+    otherServers.remove(owner);
+    script.cluster.restrictClientsTo(otherServers.getFirst().getAddress());
+    AtomicBoolean hasKeyWrite = new AtomicBoolean();
+    script.cluster.setStoreRequestFilter(
+        (writer, request) -> {
+          String name = request.isWrite() ? request.names().getFirst() : "";
+          if (name.contains("/key/")) {
+            hasKeyWrite.set(true);
+          } else if (name.contains("/queue/")
+              && writer.equals(owner)
+              && hasKeyWrite.getAndSet(false)) {
+            owner.pauseForMillis(10_000);
+            script.scheduler.scheduleMillis(delayMillis, owner::kill);
+          }
+          return true;
+        });
+    var dequeue = newDequeue(QUEUE).setMaxMessages(6).setVisibilityMs(100);
+
+    Response response = script.clients.createCall(dequeue).withRetries(false).awaitSuccess();
+
+    script.scheduler.runForMillis(30_000);
+    assertThat(owner.isAlive()).isFalse();
+    return script.getStatistics().getDeadCount() - response.getDequeue().getMessagesCount();
+  }
+}
