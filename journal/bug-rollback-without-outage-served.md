@@ -42,3 +42,5 @@ changed can also go back during one commit. Only the rejected write after each c
 written to it, with their correct tokens, until the next poll.
 
 `RollbackDetectionTest` has the emptied store, the root that lost nothing, and the stale read. The first two failed before; the third fails without the check after the answer.
+
+The planted bug `rollback-ignores-silence` was no longer caught in 300 rollback seeds, because the read checks also cover a silence. It now removes them too, and the write check of the first commit after an idle second.

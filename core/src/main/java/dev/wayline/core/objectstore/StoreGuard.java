@@ -28,6 +28,9 @@ public interface StoreGuard {
         }
 
         @Override
+        public void recordCommit() {}
+
+        @Override
         public void recordPeerCommit() {}
 
         @Override
@@ -45,8 +48,6 @@ public interface StoreGuard {
     void recordAnswer(long nowMillis);
 
     void recordFailure();
-
-    void recordCommit();
 
     /** Returns whether every interruption has had its verdict. */
     boolean isOpen();
@@ -83,6 +84,9 @@ public interface StoreGuard {
 
   /** Runs {@code task} once a new check of each endpoint, and each interruption, has a verdict. */
   void awaitAllEndpoints(Loop loop, Runnable task);
+
+  /** A commit may reference new objects on any endpoint, so each endpoint's witness follows it. */
+  void recordCommit();
 
   /** An idle server inherits an alarmed peer's roots, so its witnesses must be as recent. */
   void recordPeerCommit();

@@ -210,7 +210,7 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   private void passBarrier(Barrier endpointBarrier, R result, long checkNumber) {
     endpointBarrier.recordAnswer(context.loop.getMonotonicMillis());
     if (operation.isCommit) {
-      endpointBarrier.recordCommit();
+      context.guard.recordCommit();
     }
     boolean isInterrupted = operation.isCommit && !endpointBarrier.isOpen();
     if (!isInterrupted && endpointBarrier.hasVerdict(checkNumber)) {

@@ -173,8 +173,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
     interruptionCount.incrementAndGet();
   }
 
-  @Override
-  public void recordCommit() {
+  void recordCommit() {
     if (!hasUncheckedCommit.get() && !hasUncheckedCommit.getAndSet(true)) {
       mainLoop.execute(this::scheduleCheck);
     }

@@ -115,8 +115,13 @@ public final class RollbackDetector implements StoreGuard {
   }
 
   @Override
-  public void recordPeerCommit() {
+  public void recordCommit() {
     barriers.forEach(CommitBarrier::recordCommit);
+  }
+
+  @Override
+  public void recordPeerCommit() {
+    recordCommit();
   }
 
   @Override

@@ -57,6 +57,7 @@ final class Cluster {
   private long witnessWriteCount;
   private long writeDelayMillis;
   private boolean createsOnIfMatch;
+  private int storeEndpointCount = 1;
 
   Cluster(VirtualScheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -217,6 +218,15 @@ final class Cluster {
 
   void setCreatesOnIfMatch(boolean createsOnIfMatch) {
     this.createsOnIfMatch = createsOnIfMatch;
+  }
+
+  int getStoreEndpointCount() {
+    return storeEndpointCount;
+  }
+
+  /** Later processes treat the store as this many endpoints, each with a share of the prefixes. */
+  void setStoreEndpointCount(int storeEndpointCount) {
+    this.storeEndpointCount = storeEndpointCount;
   }
 
   double getWrongListingFraction() {

@@ -113,6 +113,11 @@ final class StoreConnection implements ObjectStore {
         callback);
   }
 
+  @Override
+  public int getEndpointCount() {
+    return cluster.getStoreEndpointCount();
+  }
+
   /** A wrong listing omits and repeats objects, and reports any modification time. */
   private Page toPage(StoreReply.Page page) {
     RandomSource random = scheduler.getRandom();

@@ -139,6 +139,34 @@ final class RollbackDetectionTest {
   }
 
   @Test
+  void loneServerDetectsTheRollbackOfAnEndpointThatTookOnlyChunks() {
+    cluster.setStoreEndpointCount(2);
+    restartServer();
+    assertThat(awaitResponse(createWrite()).hasPutState()).isTrue();
+    scheduler.runForMillis(10_000);
+    long backupMicros = scheduler.getMicros();
+    Request.Builder write = createWrite();
+    write.getPutStateBuilder().setSequence(2).setData(simulation.clients.createPayload(1 << 20));
+    assertThat(awaitResponse(write).hasPutState()).isTrue();
+    scheduler.runForMillis(5_000);
+
+    int rootEndpointIndex = ObjectNames.getEndpointIndex(rootName.charAt(0), 2);
+    List<Runnable> restorations = new ArrayList<>();
+    for (ObjectSummary object : store.listObjects("")) {
+      if (ObjectNames.getEndpointIndex(object.name().charAt(0), 2) == rootEndpointIndex) {
+        Body body = Body.of(requireNonNull(store.readObject(object.name())));
+        restorations.add(() -> store.restoreObject(object, body, scheduler.getMicros()));
+      }
+    }
+    rollBack(backupMicros);
+    restorations.forEach(Runnable::run);
+    scheduler.runForMillis(1_000);
+
+    assertRefusedWithAlarm(
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(1)));
+  }
+
+  @Test
   void writeThatRevealsARollbackIsNotStored() {
     long backupMicros = scheduler.getMicros();
     assertThat(awaitResponse(createWrite()).getPutState().getVersion()).isOne();
