@@ -12,4 +12,6 @@ rejected, because its failure to start the command looks like the command's own.
 
 **Cost.** With an exported `BASHOPTS` the script cannot set `execfail`. A command that exists but cannot be executed then uses its attempt.
 
-**Test.** `CliJobsTest.commandGetsTheShellOptionsOfTheCaller`.
+A second tester found the same with an exported `SHELLOPTS` that has `errexit`, because bash then exits inside `exec`. The script now runs `exec` in an `eval` whose status is tested.
+
+**Tests.** `CliJobsTest.commandGetsTheShellOptionsOfTheCaller`, `GuardedCommandTest.detectsAFailedStartWithExportedShellOptions`.

@@ -440,6 +440,16 @@ def test_next_task_is_refunded_after_an_interrupt_that_follows_its_reply(fake, q
     assert fake.get_values("nack", "refund_attempt") == [True]
 
 
+def test_polled_task_is_refunded_after_an_interrupt_before_its_block(fake, queue, monkeypatch):
+    def raise_interrupt(self, task):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(wayline._worker.Worker, "_process_task", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        queue.run_worker(lambda task: None)
+    wait_until(lambda: fake.get_values("nack", "refund_attempt") == [True], timeout=20)
+
+
 def test_ended_task_has_no_finalizer_that_could_swallow_an_interrupt(queue):
     task = queue.receive_task()
     task.complete()

@@ -64,6 +64,7 @@ class Worker:
     group: WorkerGroup
     backup_slot: Slot | None
     uses_interrupt: bool
+    _polled_task: Task | None = None  # Set until the task's `with` block owns it.
 
     def run(self) -> None:
         if (
@@ -76,9 +77,11 @@ class Worker:
         try:
             self._process_tasks(process_id)
         except BaseException:
-            # An interrupt can come anywhere between a completion's reply and its task's `with`.
+            # An interrupt can come anywhere between a reply and its task's `with`.
             if os.getpid() == process_id:
                 self.consumer.refund_next_task()
+                if task := self._polled_task:
+                    run_cleanup(lambda: task._refund_attempt(None))
             raise
 
     def _process_tasks(self, process_id: int) -> None:
@@ -144,7 +147,8 @@ class Worker:
             while not has_ended and self.group.is_active():
                 notifier.wait_for(lambda: has_ended, _STOP_POLL_INTERVAL)
             if notifier.wait_for(lambda: has_ended, _POLL_DURATION - _STOP_POLL_INTERVAL):
-                return poll.result()
+                self._polled_task = poll.result()
+                return self._polled_task
         except BaseException:
             run_cleanup(refund_late_task, _POLL_DURATION + REFUND_TIMEOUT)
             raise
@@ -154,6 +158,7 @@ class Worker:
     def _process_task(self, task: Task) -> Task | None:
         """Returns the next task, if it came with the completion of `task`."""
         with task:
+            self._polled_task = None
             self.consumer.end_completion()
             task._renewer.set_backup(self.backup_slot, self.task_timeout or math.inf)
             is_claimed = self.backup_slot and not self.backup_slot.end_call()

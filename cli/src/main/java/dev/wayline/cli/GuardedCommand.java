@@ -53,7 +53,7 @@ final class GuardedCommand implements AutoCloseable {
    * Its arguments are the directory, this process's ID, SHELLOPTS, BASHOPTS and the command. The
    * trap runs only if {@code exec} fails, which the exit status cannot tell from a failure inside
    * the command. Bash rewrites those two variables, so it takes on their options before {@code
-   * exec}.
+   * exec}. Under {@code errexit}, a refused {@code exec} outside {@code eval} would skip the trap.
    */
   private static final String START_SCRIPT =
       """
@@ -63,7 +63,7 @@ final class GuardedCommand implements AutoCloseable {
       until test -e "$1/guarded" && test -s "$1/permit"; do kill -0 "$2" && sleep 0.01 || exit; done
       if test "$4"; then shopt -s ${4//:/ } 2>/dev/null; else shopt -s execfail; fi
       set +p ${3:+-o ${3//:/ -o }} -- "${@:5}"
-      exec -- "$@"
+      eval 'exec -- "$@"' || exit
       """;
 
   private final Supplier<Optional<Duration>> remainingTime;

@@ -28,12 +28,13 @@ final class KeyCommand extends ClientCommand {
       @Option(names = "--held", description = "List only held keys.") @Nullable Boolean isHeld,
       @Option(names = "--free", description = "List only free keys.") @Nullable Boolean isFree)
       throws IOException, InterruptedException {
-    checkArgument(isHeld == null || !isHeld.equals(isFree), "give either --held or --free");
+    checkArgument(
+        isHeld == null || isFree == null || !(isHeld && isFree), "give either --held or --free");
     ListKeysRequest.Builder request =
         ListKeysRequest.newBuilder().setPrefix(prefix).setPageSize(Limits.MAX_KEY_PAGE_SIZE);
-    if (isHeld != null) {
+    if (isHeld != null && !isHeld.equals(isFree)) {
       request.setHeld(isHeld);
-    } else if (isFree != null) {
+    } else if (isHeld == null && isFree != null) {
       request.setHeld(!isFree);
     }
     List<KeyDescription> rows = new ArrayList<>();

@@ -193,6 +193,17 @@ class GuardedCommandTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"braceexpand:hashall:interactive-comments", "errexit:nounset:pipefail"})
+  void detectsAFailedStartWithExportedShellOptions(String options) throws Exception {
+    ProcessBuilder command = new ProcessBuilder("./pom.xml");
+    command.environment().put("SHELLOPTS", options);
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(guard.runCommand(command, TTL, TTL)).isEqualTo(126);
+      assertThat(guard.hasStarted()).isFalse();
+    }
+  }
+
   private static GuardedCommand createGuard() throws IOException {
     return new GuardedCommand(() -> Optional.of(TTL), TTL, TTL);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.ListKeysRequest;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -16,5 +17,11 @@ class KeyCommandTest extends CommandTestBase {
     assertThat(getRequests(LIST_KEYS).getFirst().getListKeys())
         .returns(true, ListKeysRequest::hasHeld)
         .returns(expectedHeld, ListKeysRequest::getHeld);
+  }
+
+  @Test
+  void listsEveryKeyIfBothFiltersAreOff() throws IOException {
+    assertThat(runCommand("key list --held=false --free=false")).isZero();
+    assertThat(getRequests(LIST_KEYS).getFirst().getListKeys().hasHeld()).isFalse();
   }
 }

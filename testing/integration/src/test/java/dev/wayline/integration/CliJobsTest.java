@@ -103,6 +103,17 @@ class CliJobsTest extends CliFixture {
   }
 
   @Test
+  void commandGetsTheVariablesOfTheCaller() throws Exception {
+    shell.runScript(
+        """
+        names=(root distribution caller_options option launcher library_directory java_home java
+          class_path cache_prefix throughput_flags large_heap_flags)
+        for name in "${names[@]}"; do export "$name=$name"; done
+        diff <(printenv "${names[@]}") <(wayline lease run variables -- printenv "${names[@]}")
+        """);
+  }
+
+  @Test
   void killsBackgroundProcessesWhenTheCommandExits() throws Exception {
     shell.runScript(
         """
@@ -231,15 +242,19 @@ class CliJobsTest extends CliFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"service,-", "handling-service,exit 1"})
-  void refundsACommandThatEndsByTheSigtermOfItsWorker(String queue, String trap) throws Exception {
+  @CsvSource({
+    "service,kill $PPID $$",
+    "handling-service,trap \"exit 1\" TERM; kill $PPID; sleep 3; kill $$"
+  })
+  void refundsACommandThatEndsByTheSigtermOfItsWorker(String queue, String script)
+      throws Exception {
     shell.setVariable("NAME", queue);
-    shell.setVariable("TRAP", trap);
+    shell.setVariable("SCRIPT", script);
     shell.assertFailure(
         """
         wayline queue configure $NAME --max-attempts 1
         wayline queue enqueue $NAME body
-        exec wayline work $NAME -- sh -c 'trap "$TRAP" TERM; kill $PPID; test "$TRAP" = - || sleep 3; kill $$'
+        exec wayline work $NAME -- sh -c "$SCRIPT"
         """,
         143,
         "");
