@@ -7,6 +7,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.wayline.api.Limits;
+import dev.wayline.server.peer.Handshake.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,12 +19,13 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What both ends of a peer connection share. A frame is its payload's length (4 bytes), its type
- * (1) and a call ID (8), then the payload. The frames of one loop iteration share a buffer and a
- * flush.
+ * (1) and a call ID (8), then the payload. The header and the payload are each followed by a {@link
+ * FrameAuthenticator} tag. The frames of one loop iteration share a buffer and a flush.
  */
 abstract class FramedConnection extends ByteToMessageDecoder {
   static final byte HEARTBEAT = 0;
@@ -47,6 +49,9 @@ abstract class FramedConnection extends ByteToMessageDecoder {
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf batch;
   private boolean authenticated;
+  private FrameAuthenticator outputAuthenticator = FrameAuthenticator.NONE;
+  private FrameAuthenticator inputAuthenticator = FrameAuthenticator.NONE;
+  private boolean isHeaderVerified;
 
   /** Consumes handshake bytes, and calls {@link #finishHandshake} after the last. */
   abstract void readHandshake(ChannelHandlerContext context, ByteBuf input) throws IOException;
@@ -54,7 +59,10 @@ abstract class FramedConnection extends ByteToMessageDecoder {
   /** Handles one frame, and ignores one of an unknown type. */
   abstract void onFrame(byte type, long callId, CodedInputStream payload) throws IOException;
 
-  final void finishHandshake() {
+  final void finishHandshake(SecretKey key, Role ownRole, byte[] callerNonce, byte[] calleeNonce) {
+    Role peerRole = ownRole == Role.CALLER ? Role.CALLEE : Role.CALLER;
+    outputAuthenticator = Handshake.createAuthenticator(key, ownRole, callerNonce, calleeNonce);
+    inputAuthenticator = Handshake.createAuthenticator(key, peerRole, callerNonce, calleeNonce);
     authenticated = true;
   }
 
@@ -69,16 +77,18 @@ abstract class FramedConnection extends ByteToMessageDecoder {
   final void sendFrame(byte type, long callId, MessageLite payload) {
     Channel channel = getChannel();
     int payloadBytes = payload.getSerializedSize();
+    int frameBytes = HEADER_BYTES + payloadBytes + 2 * outputAuthenticator.getTagBytes();
     if (batch == null) {
       channel.eventLoop().execute(this::flushBatch);
-    } else if (batch.writableBytes() < HEADER_BYTES + payloadBytes) {
+    } else if (batch.writableBytes() < frameBytes) {
       var _ = channel.write(batch, channel.voidPromise());
       batch = null;
     }
     if (batch == null) {
-      batch = channel.alloc().heapBuffer(Math.max(BATCH_BYTES, HEADER_BYTES + payloadBytes));
+      batch = channel.alloc().heapBuffer(Math.max(BATCH_BYTES, frameBytes));
     }
     batch.writeInt(payloadBytes).writeByte(type).writeLong(callId);
+    outputAuthenticator.appendTag(batch, HEADER_BYTES);
     CodedOutputStream output =
         CodedOutputStream.newInstance(
             batch.array(), batch.arrayOffset() + batch.writerIndex(), payloadBytes);
@@ -88,6 +98,7 @@ abstract class FramedConnection extends ByteToMessageDecoder {
       throw new UncheckedIOException(exception);
     }
     batch.writerIndex(batch.writerIndex() + payloadBytes);
+    outputAuthenticator.appendTag(batch, payloadBytes);
   }
 
   private void flushBatch() {
@@ -120,19 +131,27 @@ abstract class FramedConnection extends ByteToMessageDecoder {
       readHandshake(context, input);
       return;
     }
-    while (input.readableBytes() >= HEADER_BYTES) {
+    int tagBytes = inputAuthenticator.getTagBytes();
+    while (input.readableBytes() >= HEADER_BYTES + tagBytes) {
+      // With a changed length, the connection would wait for a payload that never ends.
+      if (!isHeaderVerified) {
+        inputAuthenticator.verifyTag(input, HEADER_BYTES);
+        isHeaderVerified = true;
+      }
       int payloadBytes = input.getInt(input.readerIndex());
       if (payloadBytes < 0 || payloadBytes > MAX_PAYLOAD_BYTES) {
         throw new IOException(
             "frame length " + payloadBytes + " is outside 0.." + MAX_PAYLOAD_BYTES);
       }
-      if (input.readableBytes() < HEADER_BYTES + payloadBytes) {
+      if (input.readableBytes() < HEADER_BYTES + payloadBytes + 2 * tagBytes) {
         return;
       }
       byte type = input.skipBytes(Integer.BYTES).readByte();
       long callId = input.readLong();
+      isHeaderVerified = false;
+      inputAuthenticator.verifyTag(input.skipBytes(tagBytes), payloadBytes);
       byte[] payload = payloadBytes <= readArray.length ? readArray : new byte[payloadBytes];
-      input.readBytes(payload, 0, payloadBytes);
+      input.readBytes(payload, 0, payloadBytes).skipBytes(tagBytes);
       onFrame(type, callId, CodedInputStream.newInstance(payload, 0, payloadBytes));
     }
   }

@@ -3,8 +3,10 @@ package dev.wayline.server.peer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import javax.crypto.SecretKey;
@@ -18,12 +20,18 @@ import javax.crypto.SecretKey;
  * callee: nonce, proof
  * caller: proof
  * </pre>
+ *
+ * <p>Frames have authentication tags if both nonces offer them. The proofs of release 0.3.0 cover
+ * only the nonces, so an offer anywhere else could be removed in transit.
  */
 final class Handshake {
   static final String PREFACE = "\0WAYLINE-PEER/1\n";
   static final int NONCE_BYTES = 16;
   static final int PROOF_BYTES = 32;
   static final int HELLO_BYTES = PREFACE.length() + Integer.BYTES + NONCE_BYTES;
+
+  /** The first 4 bytes of a nonce that offers authentication tags: "MAC1". */
+  private static final int TAG_OFFER = 0x4d414331;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -35,16 +43,34 @@ final class Handshake {
 
   private Handshake() {}
 
-  static byte[] createNonce() {
+  static byte[] createNonce(boolean offersTags) {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
+    if (offersTags) {
+      ByteBuffer.wrap(nonce).putInt(TAG_OFFER);
+    }
     return nonce;
   }
 
   static byte[] computeProof(SecretKey key, Role role, byte[] callerNonce, byte[] calleeNonce) {
+    return computeHmac(key, role.name(), callerNonce, calleeNonce);
+  }
+
+  /** Returns the authenticator of the frames that {@code sender} sends. */
+  static FrameAuthenticator createAuthenticator(
+      SecretKey key, Role sender, byte[] callerNonce, byte[] calleeNonce) {
+    return Ints.fromByteArray(callerNonce) == TAG_OFFER
+            && Ints.fromByteArray(calleeNonce) == TAG_OFFER
+        ? FrameAuthenticator.createForKey(
+            computeHmac(key, "FRAMES OF " + sender.name(), callerNonce, calleeNonce))
+        : FrameAuthenticator.NONE;
+  }
+
+  private static byte[] computeHmac(
+      SecretKey key, String label, byte[] callerNonce, byte[] calleeNonce) {
     return Hashing.hmacSha256(key)
         .newHasher()
-        .putString(role.name(), UTF_8)
+        .putString(label, UTF_8)
         .putBytes(callerNonce)
         .putBytes(calleeNonce)
         .hash()

@@ -42,12 +42,14 @@ public final class InboundConnection extends FramedConnection implements DrainLi
   private final Node node;
   private final List<Gateway> gateways;
   private final Map<Long, InboundCall> openCalls = new HashMap<>();
-  private byte @Nullable [] expectedProof;
+  private final byte[] nonce;
+  private byte @Nullable [] callerNonce;
 
   /** {@code gateways} is in the order of the loop indexes. */
   public InboundConnection(PeerNetwork network, Node node, List<Gateway> gateways) {
     this.network = network;
     this.security = network.security;
+    this.nonce = Handshake.createNonce(security.tls() == null);
     this.node = node;
     this.gateways = gateways;
   }
@@ -65,13 +67,15 @@ public final class InboundConnection extends FramedConnection implements DrainLi
 
   @Override
   void readHandshake(ChannelHandlerContext context, ByteBuf input) throws IOException {
-    if (expectedProof == null && input.readableBytes() >= Handshake.HELLO_BYTES) {
+    if (callerNonce == null && input.readableBytes() >= Handshake.HELLO_BYTES) {
       readHello(context, input);
-    } else if (expectedProof != null && input.readableBytes() >= Handshake.PROOF_BYTES) {
-      Handshake.verifyProof(input, expectedProof);
+    } else if (callerNonce != null && input.readableBytes() >= Handshake.PROOF_BYTES) {
+      Handshake.verifyProof(
+          input,
+          Handshake.computeProof(security.peerKey(), Handshake.Role.CALLER, callerNonce, nonce));
+      finishHandshake(security.peerKey(), Handshake.Role.CALLEE, callerNonce, nonce);
       Gateway gateway = gateways.getFirst();
       gateway.getLoop().execute(() -> gateway.addDrainListener(this));
-      finishHandshake();
     }
   }
 
@@ -84,12 +88,9 @@ public final class InboundConnection extends FramedConnection implements DrainLi
       throw new IOException("the peer has no TLS client certificate");
     }
     input.skipBytes(Integer.BYTES);
-    byte[] callerNonce = Handshake.readBytes(input, Handshake.NONCE_BYTES);
-    byte[] nonce = Handshake.createNonce();
+    callerNonce = Handshake.readBytes(input, Handshake.NONCE_BYTES);
     byte[] proof =
         Handshake.computeProof(security.peerKey(), Handshake.Role.CALLEE, callerNonce, nonce);
-    expectedProof =
-        Handshake.computeProof(security.peerKey(), Handshake.Role.CALLER, callerNonce, nonce);
     moveToControlLoop(context, Unpooled.wrappedBuffer(nonce, proof));
   }
 

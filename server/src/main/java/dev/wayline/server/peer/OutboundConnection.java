@@ -9,6 +9,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
+import dev.wayline.server.security.SecurityConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,16 +31,17 @@ final class OutboundConnection extends FramedConnection {
   private final EventLoop eventLoop;
   private final SecretKey peerKey;
   private final Consumer<String> onFailure;
-  private final byte[] nonce = Handshake.createNonce();
+  private final byte[] nonce;
   private final Map<Long, PeerTransport.Callback> openCalls = new HashMap<>();
   private final Map<Long, PeerRequest> unsentRequests = new LinkedHashMap<>();
   private long lastCallId;
   private boolean failed;
 
   /** {@code onFailure} runs once, with the reason, before the open calls fail. */
-  OutboundConnection(EventLoop eventLoop, SecretKey peerKey, Consumer<String> onFailure) {
+  OutboundConnection(EventLoop eventLoop, SecurityConfig security, Consumer<String> onFailure) {
     this.eventLoop = eventLoop;
-    this.peerKey = peerKey;
+    this.peerKey = security.peerKey();
+    this.nonce = Handshake.createNonce(security.tls() == null);
     this.onFailure = onFailure;
   }
 
@@ -103,7 +105,7 @@ final class OutboundConnection extends FramedConnection {
         input, Handshake.computeProof(peerKey, Handshake.Role.CALLEE, nonce, calleeNonce));
     byte[] proof = Handshake.computeProof(peerKey, Handshake.Role.CALLER, nonce, calleeNonce);
     var _ = context.writeAndFlush(Unpooled.wrappedBuffer(proof));
-    finishHandshake();
+    finishHandshake(peerKey, Handshake.Role.CALLER, nonce, calleeNonce);
     unsentRequests.forEach((callId, request) -> sendFrame(REQUEST, callId, request));
     unsentRequests.clear();
   }

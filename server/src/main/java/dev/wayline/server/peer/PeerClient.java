@@ -53,7 +53,7 @@ final class PeerClient implements PeerTransport {
 
   private OutboundConnection openConnection(String address) {
     OutboundConnection connection =
-        new OutboundConnection(eventLoop, security.peerKey(), reason -> onFailure(address, reason));
+        new OutboundConnection(eventLoop, security, reason -> onFailure(address, reason));
     // Name resolution blocks, so it must not run on the loop.
     Thread.startVirtualThread(
         () -> {
