@@ -3,6 +3,7 @@ package dev.wayline.core.lane;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.LaneState;
 import dev.wayline.core.proto.MessageFilter;
@@ -40,6 +41,9 @@ final class LaneSet {
   private final Map<LaneKind, OldestRowFinder> oldestFinders = new EnumMap<>(LaneKind.class);
   private LaneCursor redriven;
   private Lane dead;
+
+  /** Below feature level 3, it is only in memory. */
+  private long lastBackdatedSequence;
 
   LaneSet(
       LaneContext partition,
@@ -93,8 +97,10 @@ final class LaneSet {
     if (kind == LaneKind.FRESH
         && MessageRules.getReadyWallMillis(entry)
             < partition.getWallMillis() - MAX_NEW_RUN_AGE_MILLIS) {
-      partition.state.setLastBackdatedSequence(
-          Math.max(sequence, partition.state.getLastBackdatedSequence()));
+      lastBackdatedSequence = Math.max(sequence, getLastBackdatedSequence());
+      if (partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+        partition.state.setLastBackdatedSequence(lastBackdatedSequence);
+      }
     }
     if (kind == LaneKind.DELAYED) {
       dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
@@ -194,6 +200,10 @@ final class LaneSet {
         .reduce(firstRowMillis, Math::min);
   }
 
+  private long getLastBackdatedSequence() {
+    return Math.max(lastBackdatedSequence, partition.state.getLastBackdatedSequence());
+  }
+
   /** Returns the ready rows of {@code kind} that can be older than their lane's first row. */
   private RowRange getUnsortedRange(LaneKind kind) {
     return switch (kind) {
@@ -201,7 +211,7 @@ final class LaneSet {
           fresh
               .lane
               .getRange()
-              .withMaxEnd(getPrefix(kind).withLong(partition.state.getLastBackdatedSequence() + 1));
+              .withMaxEnd(getPrefix(kind).withLong(getLastBackdatedSequence() + 1));
       case DELAYED ->
           delayed
               .lane

@@ -9,6 +9,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Format;
@@ -154,6 +155,10 @@ final class BucketInvariants implements Persistence {
       }
       setReferences(name, references);
       verifySpaceMap(name, rows);
+      if (version.getFeatureLevel() < FeatureLevel.RELEASE_0_4) {
+        Release03Schema.verifyFields(version);
+        rows.forEach(row -> Release03Schema.verifyFields(row.getEntry()));
+      }
       verify(
           featureLevelsByRoot.merge(name, version.getFeatureLevel(), Math::max)
               == version.getFeatureLevel(),
