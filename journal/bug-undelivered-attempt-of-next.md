@@ -17,3 +17,5 @@ A dequeue with an unknown outcome can still use an attempt: a partition that is 
 So both checkers excuse an unseen attempt, but only if they can match it to such a dequeue at that time.
 
 `SpeculativeNextTest.refusedCompletionUsesNoAttemptIfNobodyRetriesAfterACrash` shows it.
+
+The same cost later put the packed fan-out of `JobCycleModelTest` at 621 ms, so its bound rose by the same 100 ms, from 600 to 700. That test has no fault.

@@ -44,6 +44,9 @@ public final class Router implements CommandSender {
 
   private static final long REROUTE_MILLIS = 20;
 
+  /** How long after its start a server holds calls until its peers' first heartbeats arrive. */
+  private static final long FIRST_VIEW_TIMEOUT_MILLIS = 1000;
+
   private final Loop loop;
   private final Storage storage;
   private final String address;
@@ -56,6 +59,7 @@ public final class Router implements CommandSender {
   private final CallScheduler scheduler;
   private final StoreAdmission storeAdmission;
   private final QueueDirectory directory;
+  private final long firstViewDeadlineMillis;
   private final Set<Forwarding> forwardings = new LinkedHashSet<>();
 
   /** The roots with an open {@link #requestLoad}, and whether it must be repeated. */
@@ -79,6 +83,7 @@ public final class Router implements CommandSender {
     this.routers = routers;
     this.slotLoads = slotLoads;
     this.onUnreachable = onUnreachable;
+    this.firstViewDeadlineMillis = loop.getMonotonicMillis() + FIRST_VIEW_TIMEOUT_MILLIS;
     this.scheduler = new CallScheduler(loop, storage.counters());
     this.directory = new QueueDirectory(loop, format, this);
     this.host = new RootHost(storage, format, machines.apply(this, directory), this::routeCall);
@@ -199,6 +204,8 @@ public final class Router implements CommandSender {
       moveToLoop(findRouter(call.getRootId()), call);
     } else if (owner != null && call.getHopCount() < MAX_HOP_COUNT) {
       new Forwarding(call, owner.nextHop()).start(view.getProcessId(owner.nextHop()));
+    } else if (owner == null && loop.getMonotonicMillis() < firstViewDeadlineMillis) {
+      loop.schedule(REROUTE_MILLIS, () -> routeCall(call));
     } else {
       loop.execute(() -> call.sendFailure(FailureCode.UNAVAILABLE, "has no reachable owner"));
     }

@@ -86,8 +86,14 @@ final class ExpiryTimer implements Cancellable {
     if (clock.isStopped()) {
       return Math.max(remainingMillis, MAX_POLL_MILLIS);
     }
-    return remainingMillis > 0
-        ? remainingMillis
-        : Math.clamp(-remainingMillis / 8, MIN_POLL_MILLIS, MAX_POLL_MILLIS);
+    if (remainingMillis > 0) {
+      return remainingMillis;
+    }
+    long pollMillis = Math.clamp(-remainingMillis / 8, MIN_POLL_MILLIS, MAX_POLL_MILLIS);
+    long nowMillis = loop.getMonotonicMillis();
+    long graceEndMillis = stalls.getGraceEndMillis();
+    return graceEndMillis > nowMillis
+        ? Math.min(pollMillis, graceEndMillis - nowMillis)
+        : pollMillis;
   }
 }

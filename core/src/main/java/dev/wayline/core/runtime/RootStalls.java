@@ -101,6 +101,11 @@ final class RootStalls {
     return deadlineMillis <= Math.max(nowMillis, gracePeriods.getLatestEndMillis());
   }
 
+  /** Returns the end of the root's own last grace period. */
+  long getGraceEndMillis() {
+    return gracePeriods.getLatestEndMillis();
+  }
+
   /** Returns the latest deadline whose row may expire now. */
   long getHorizonMillis(long nowMillis) {
     long timeMillis = Math.max(nowMillis, skippedGraceEndMillis);

@@ -238,7 +238,7 @@ final class RealStoreTest {
     assertThat(report.get("status").getAsString()).isEqualTo("safe");
     assertThat(report.get("has_md5_tags").getAsBoolean()).isTrue();
     assertThat(report.getAsJsonArray("operations"))
-        .hasSize(8)
+        .hasSize(9)
         .allMatch(row -> row.getAsJsonObject().get("success_count").getAsInt() > 0);
     for (int i = 0; i < 16; i++) {
       assertThat(client.listNames(ScratchObjects.getPrefix(i))).isEmpty();

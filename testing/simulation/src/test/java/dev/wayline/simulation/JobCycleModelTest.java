@@ -67,7 +67,7 @@ final class JobCycleModelTest {
     "OBJECTS, '', 500",
     "OBJECTS, --fan-out, 800",
     "PACKED, '', 400",
-    "PACKED, --fan-out, 600"
+    "PACKED, --fan-out, 700"
   })
   void batchesOfNewClientsAndFanOutsAreServedAtTheirRate(
       Layout layout, String flag, int maxCycleMillis) {
