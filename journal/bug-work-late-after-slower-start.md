@@ -1,6 +1,6 @@
 # Work was more than 3 s late after a server's start
 
-CI found it in two cases of `ResumptionTest`, before any release had it. The new checks at a server's start take about 0.7 s more than those of 0.3.0, which exposed two older delays.
+CI found it in two cases of `ResumptionTest`, before any release had it. The new checks at a server's start take about 1 s more than those of 0.3.0, which exposed two older delays.
 
 | Case | Cause | Fix |
 |---|---|---|
@@ -10,4 +10,4 @@ CI found it in two cases of `ResumptionTest`, before any release had it. The new
 Both cases failed before, and the test is unchanged.
 
 The test's 3 s are tighter than what the documents promise: a move just before a deadline alone gives 3 s of grace. With seeds 1 to 40 in place of the test's seed, the first case still exceeds it once (4 times before), and the second 3 times, by at most 85 ms (3 times before, by up to 906 ms).
-In 0.3.0 neither does; its added server takes the key 0.7 s earlier.
+In 0.3.0 neither does; its added server takes the key about 1 s earlier.

@@ -35,8 +35,11 @@ final class Signals {
         .addShutdownHook(
             new Thread(
                 () -> {
-                  thread.interrupt();
-                  ended.acquireUninterruptibly();
+                  // After the action, an interrupt would hit the exit itself.
+                  if (!ended.tryAcquire()) {
+                    thread.interrupt();
+                    ended.acquireUninterruptibly();
+                  }
                   cleanup.run();
                 }));
     try {

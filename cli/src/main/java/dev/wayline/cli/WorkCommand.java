@@ -335,7 +335,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
 
     private boolean reserveDelivery() {
       hasReservation =
-          hasReservation || (!isDraining && dequeueCount.getAndIncrement() < maxMessages);
+          !isDraining && (hasReservation || dequeueCount.getAndIncrement() < maxMessages);
       return hasReservation;
     }
 

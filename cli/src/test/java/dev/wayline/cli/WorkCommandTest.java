@@ -4,6 +4,7 @@ import static dev.wayline.api.v1.Request.OperationCase.ACK;
 import static dev.wayline.api.v1.Request.OperationCase.DEQUEUE;
 import static dev.wayline.api.v1.Request.OperationCase.NACK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
@@ -105,6 +106,30 @@ class WorkCommandTest extends CommandTestBase {
 
     assertThat(runScript("--max-messages 1", "true")).isEqualTo(84);
     assertRefunded("first");
+  }
+
+  @Test
+  void refundsTheNextMessageOfACompletionThatOutlastsSigterm() throws IOException {
+    readyIds.add("second");
+    handlers.put(
+        ACK,
+        _ -> {
+          assertThatCode(WorkCommandTest::deliverSigterm).doesNotThrowAnyException();
+          return Response.newBuilder().setAck(createSuccess().setNext(takeMessage()));
+        });
+
+    assertThat(runScript("--grace-period 10h", "true")).isEqualTo(143);
+    assertRefunded("second");
+  }
+
+  /** Returns once the signal's handler sleeps for the grace period, which outlasts this JVM. */
+  private static void deliverSigterm() throws IOException, InterruptedException {
+    new ProcessBuilder("sh", "-c", "kill $PPID").start().waitFor();
+    while (Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().equals("SIGTERM handler"))
+        .noneMatch(thread -> thread.getState() == Thread.State.TIMED_WAITING)) {
+      Thread.sleep(10);
+    }
   }
 
   private void assertRefunded(String receipt) {

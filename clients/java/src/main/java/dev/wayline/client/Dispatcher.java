@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import io.netty.channel.EventLoop;
@@ -88,7 +89,14 @@ final class Dispatcher {
 
   /** Thread-safe. */
   Call startCall(RetryingCall call) {
-    loop.execute(() -> enqueueWindows.startCall(call));
+    String invalidField = RequestText.findInvalidField(call.getRequest());
+    if (invalidField == null) {
+      loop.execute(() -> enqueueWindows.startCall(call));
+    } else {
+      String message = invalidField + " has an unpaired surrogate";
+      loop.execute(
+          () -> call.failCall(Responses.createFailure(FailureCode.INVALID_ARGUMENT, message)));
+    }
     return call;
   }
 

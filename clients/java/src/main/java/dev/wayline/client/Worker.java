@@ -68,8 +68,9 @@ public final class Worker implements AutoCloseable {
 
   /**
    * Stops the worker, as a shutdown hook should. Handlers that finish within {@code gracePeriod}
-   * are completed. The others are interrupted, and their attempts are refunded once they return,
-   * for which this method waits up to 10 seconds more.
+   * are completed. The others are interrupted, and their attempts are refunded once they return.
+   * This method waits up to 10 seconds more for both, and then refunds a completion that is still
+   * open.
    */
   public void drain(Duration gracePeriod) {
     stop();
@@ -78,6 +79,13 @@ public final class Worker implements AutoCloseable {
       isGracePeriodOver = true;
       threads.forEach(WorkerThread::interruptHandler);
       joinThreads(REFUND_TIMEOUT);
+      List<ReceivedMessage> uncompleted =
+          threads.stream().flatMap(thread -> thread.findHandledMessage().stream()).toList();
+      if (!uncompleted.isEmpty()) {
+        // Only the first of a completion and a refund takes effect.
+        uncompleted.forEach(ReceivedMessage::abandonGrant);
+        queue.client.openReturns.awaitReturns();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -127,7 +135,7 @@ public final class Worker implements AutoCloseable {
   }
 
   /** Returns the next message, if it came with the completion of {@code message}. */
-  private Optional<ReceivedMessage> handleAndComplete(WorkQueue source, ReceivedMessage message)
+  private Optional<ReceivedMessage> handleAndComplete(WorkerThread thread, ReceivedMessage message)
       throws ExecutionException, InterruptedException, IOException, TimeoutException {
     if (!allowsSuspension) {
       message.renewer.forbidSuspension();
@@ -137,6 +145,7 @@ public final class Worker implements AutoCloseable {
             .runHandler(
                 taskTimeout,
                 () -> LOGGER.log(Level.WARNING, describeAttempt(message) + " timed out"));
+    thread.setHandledMessage(message);
     message.renewer.awaitResumption();
     // The handler has ended the message itself, or may have returned early because of its loss,
     // which the servers learn of later.
@@ -144,7 +153,7 @@ public final class Worker implements AutoCloseable {
       return Optional.empty();
     }
     if (!stopping) {
-      return source.completeAndDequeue(message, completion, visibility).getOrThrow();
+      return thread.threadQueue.completeAndDequeue(message, completion, visibility).getOrThrow();
     }
     message.complete(completion).getOrThrow();
     return Optional.empty();
@@ -183,6 +192,10 @@ public final class Worker implements AutoCloseable {
     private boolean polling;
     private boolean hasLastAttemptFailed;
     private volatile @Nullable ReceivedMessage currentMessage;
+    private final Object completionLock = new Object();
+
+    /** The message whose handler has returned, until its completion ends. */
+    private @Nullable ReceivedMessage handledMessage;
 
     WorkerThread(int index) {
       super("wayline-worker-" + index);
@@ -211,12 +224,12 @@ public final class Worker implements AutoCloseable {
 
     private Optional<ReceivedMessage> processMessage(ReceivedMessage message) {
       currentMessage = message;
-      if (isGracePeriodOver) {
+      if (stopping) {
         refundAttempt(message);
         return Optional.empty();
       }
       try {
-        Optional<ReceivedMessage> next = handleAndComplete(threadQueue, message);
+        Optional<ReceivedMessage> next = handleAndComplete(this, message);
         failureBackoff.recordSuccess();
         return next;
       } catch (CancellationException e) {
@@ -232,6 +245,8 @@ public final class Worker implements AutoCloseable {
         failAttempt(
             message, e instanceof ExecutionException ? Objects.requireNonNull(e.getCause()) : e);
         hasLastAttemptFailed = true;
+      } finally {
+        setHandledMessage(null);
       }
       return Optional.empty();
     }
@@ -245,11 +260,25 @@ public final class Worker implements AutoCloseable {
       }
     }
 
-    /** A completion that has been sent goes on. */
+    /** The completion of a handler that has returned goes on, and so do its renewals. */
     void interruptHandler() {
-      ReceivedMessage message = currentMessage;
-      if (message != null) {
-        message.renewer.reportLoss();
+      synchronized (completionLock) {
+        ReceivedMessage message = currentMessage;
+        if (message != null && handledMessage == null) {
+          message.renewer.reportLoss();
+        }
+      }
+    }
+
+    void setHandledMessage(@Nullable ReceivedMessage message) {
+      synchronized (completionLock) {
+        handledMessage = message;
+      }
+    }
+
+    Optional<ReceivedMessage> findHandledMessage() {
+      synchronized (completionLock) {
+        return Optional.ofNullable(handledMessage);
       }
     }
 

@@ -1,16 +1,23 @@
 package dev.wayline.client;
 
+import static dev.wayline.api.v1.Request.OperationCase.COMPLETE;
+import static dev.wayline.api.v1.Request.OperationCase.EXTEND;
 import static dev.wayline.api.v1.Request.OperationCase.NACK;
 import static dev.wayline.api.v1.Request.OperationCase.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.wayline.api.v1.CompleteResponse;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.PutStateResponse;
 import dev.wayline.api.v1.ReleaseResponse;
 import dev.wayline.api.v1.Response;
 import dev.wayline.client.FakeServer.OpenCall;
+import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -96,6 +103,73 @@ final class StopTest extends ClientTestBase {
   }
 
   @Test
+  void workerRefundsTheNextMessageOfACompletionThatOutlastsItsStop() throws Exception {
+    Worker worker = startWorker(createClient());
+    server.takeCall().sendResponse(createDelivery("first", 1, 60_000));
+    OpenCall completion = server.takeCall();
+    server.setHandler(COMPLETE, request -> createCompletion());
+
+    worker.stop();
+    completion.sendResponse(
+        Response.newBuilder()
+            .setComplete(
+                CompleteResponse.newBuilder()
+                    .setNext(createDelivery("second", 1, 60_000).getDequeue())));
+    worker.awaitTermination();
+
+    assertThat(server.getRequests(COMPLETE)).hasSize(1);
+    assertThat(server.getRequests(NACK).get(0).getNack().getRefundAttempt()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainCompletesOrRefundsATaskWhoseCheckpointIsBeingUploaded(boolean doesUploadEnd)
+      throws Exception {
+    CompletableFuture<StreamObserver<PutStateResponse>> upload = new CompletableFuture<>();
+    server.putHandler =
+        responses ->
+            new StreamObserver<>() {
+              @Override
+              public void onNext(PutStateRequest chunk) {}
+
+              @Override
+              public void onError(Throwable cause) {}
+
+              @Override
+              public void onCompleted() {
+                upload.complete(responses);
+              }
+            };
+    server.setHandler(COMPLETE, request -> createCompletion());
+    server.setHandler(
+        EXTEND, request -> Response.newBuilder().setExtend(createReceiptsResponse(6_000)));
+    Completion completion = new Completion().setState(StateSource.ofUtf8("x".repeat(2 << 20)));
+    Worker worker =
+        Worker.newBuilder(createClient().getQueue("queue"), message -> completion)
+            .setVisibility(Duration.ofSeconds(6))
+            .start();
+    server.takeCall().sendResponse(createDelivery("key", 1, 6_000));
+    StreamObserver<PutStateResponse> responses = upload.get();
+
+    Future<Integer> nackCount =
+        startThread(
+            () -> {
+              worker.drain(Duration.ZERO);
+              return server.getRequests(NACK).size();
+            });
+    int extensionCount = server.getRequests(EXTEND).size();
+    waitUntil(() -> server.getRequests(EXTEND).size() > extensionCount);
+    if (doesUploadEnd) {
+      responses.onNext(PutStateResponse.getDefaultInstance());
+      responses.onCompleted();
+    }
+
+    assertThat(nackCount.get()).isEqualTo(doesUploadEnd ? 0 : 1);
+    assertThat(server.getRequests(NACK)).allMatch(request -> request.getNack().getRefundAttempt());
+    assertThat(server.getRequests(COMPLETE)).hasSize(doesUploadEnd ? 1 : 0);
+  }
+
+  @Test
   void workerOfAClosedClientStops() {
     WaylineClient client = createClient();
     client.close();
@@ -103,6 +177,10 @@ final class StopTest extends ClientTestBase {
     assertThatThrownBy(startWorker(client)::awaitTermination)
         .isInstanceOf(WaylineException.class)
         .hasMessageContaining("the client is closed");
+  }
+
+  private static Response.Builder createCompletion() {
+    return Response.newBuilder().setComplete(CompleteResponse.getDefaultInstance());
   }
 
   private static Worker startWorker(WaylineClient client) {
