@@ -11,3 +11,5 @@ I did not keep it. A queue that has grown by itself has partition 0 as its only 
 I did not measure that overload. A complete fix needs reservations in roots that depend on the ID alone. `RequestIdTest` expects both failures.
 
 `RequestIdTest.enqueueWithAReusedGeneratedIdConflictsWhateverPartitionItNames` shows it.
+
+A later tester found a third case with the same cause. `Complete` records its ID in the key's root and `ConfigureQueue` in the catalog, so an enqueue that reuses either gets no conflict. `enqueueWithTheIdOfAConfigurationConflicts` is expected to fail.

@@ -253,3 +253,23 @@ def test_asyncio_call_that_is_interrupted_as_its_thread_starts_is_refunded(fake,
     with pytest.raises(KeyboardInterrupt):
         asyncio.run(receive_task())
     wait_for_refund(fake, "r1")
+
+
+def test_cancelled_asyncio_worker_refunds_a_task_whose_checkpoint_is_being_uploaded(fake):
+    is_refunded = threading.Event()
+    fake.set_replies("dequeue", {"messages": [{**DELIVERY, "valid_for_ms": 900_000}]})
+    fake.set_replies("state", lambda: is_refunded.wait(60) and create_failure("FENCED"))
+    fake.set_replies("nack", lambda: is_refunded.set() or {})
+
+    async def handle_task(task):
+        return wayline.Completion(bytes(2 << 20))
+
+    async def cancel_worker():
+        queue = wayline.aio.Client(fake.endpoints).get_queue("jobs")
+        worker = asyncio.create_task(queue.run_worker(handle_task))
+        await asyncio.to_thread(wait_until, lambda: fake.requests["state"])
+        worker.cancel()
+        await asyncio.wait([worker])
+
+    asyncio.run(cancel_worker())
+    wait_for_refund(fake, "r1")

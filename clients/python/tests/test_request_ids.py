@@ -81,6 +81,16 @@ def test_refused_enqueue_keeps_its_id_because_a_proxy_may_have_sent_it_twice(fak
     assert len(set(fake.get_values("enqueue", "request_id"))) == 1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=wayline.UnavailableError, reason="the client cannot see a proxy's retry"
+)
+def test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused(fake, queue):
+    # The proxy has lost the reply of the applied copy, and passes on that of its retry.
+    fake.set_replies("enqueue", create_failure("UNAVAILABLE", retry_after_ms=3_600_000))
+    with pytest.raises(wayline.OutcomeUnknownError):
+        queue.enqueue(b"")
+
+
 def test_partition_count_of_a_final_refusal_is_used_by_the_next_enqueue(fake, queue):
     refusal = create_failure("OVERLOADED", retry_after_ms=3_600_000, partition_count=48)
     fake.set_replies("enqueue", refusal, ENQUEUED)

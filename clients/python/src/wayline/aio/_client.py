@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import functools
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import Any
 
 from .. import _client, _group, _lease, _queue, _task
-from .._background import REFUND_TIMEOUT, delay_exit, start_thread
+from .._background import REFUND_TIMEOUT, delay_exit, run_cleanup, start_thread
 from .._clock import read_clock
 from .._models import KeyInfo, Message
 from .._protocol import DEFAULT_TTL
@@ -77,6 +78,7 @@ class Queue(Wrapper[_queue.Queue]):
         cancelled = threading.Event()
 
         running_tasks: set[Task] = set()
+        handled_tasks_by_thread: dict[int, _task.Task] = {}
 
         async def track_handler(task: Task) -> object:
             running_tasks.add(task)
@@ -86,7 +88,9 @@ class Queue(Wrapper[_queue.Queue]):
                 running_tasks.discard(task)
 
         def call_handler(task: _task.Task) -> object:
-            return HandlerCall(loop, track_handler, task).run_handler(cancelled)
+            completion = HandlerCall(loop, track_handler, task).run_handler(cancelled)
+            handled_tasks_by_thread[threading.get_ident()] = task
+            return completion
 
         def is_stopping() -> bool:
             return cancelled.is_set() or loop.is_closed() or (stop is not None and stop.is_set())
@@ -118,6 +122,9 @@ class Queue(Wrapper[_queue.Queue]):
                 result.result()
             else:
                 delay_exit(result, REFUND_TIMEOUT)
+                # A completion can outlast the process. Only the first of it and a refund applies.
+                for task in list(handled_tasks_by_thread.values()):
+                    run_cleanup(functools.partial(task._refund_attempt, None))
             raise
 
 

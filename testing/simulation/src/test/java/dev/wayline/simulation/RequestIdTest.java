@@ -100,6 +100,26 @@ final class RequestIdTest {
   }
 
   @Test
+  void enqueueWithTheIdOfAConfigurationConflicts() {
+    ScriptedCluster script = createCluster(Layout.OBJECTS);
+    Request.Builder configure = Request.newBuilder();
+    configure
+        .getConfigureQueueBuilder()
+        .setQueue(QUEUE)
+        .setRequestId("reused")
+        .getSettingsBuilder()
+        .setPartitions(PARTITION_COUNT)
+        .setMaxAttempts(3);
+    assertThat(script.sendUnrecorded(configure).hasFailure()).isFalse();
+
+    Response response = sendEnqueue(script, newEnqueue("").setRequestId("reused"));
+
+    KnownIssue.expectFailure(
+        () ->
+            assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
+  }
+
+  @Test
   void dequeueWithAReusedIdTakesNothingFromAnotherPartition() {
     ScriptedCluster script = createCluster(Layout.OBJECTS);
     for (int index = 0; index < 2; index++) {
