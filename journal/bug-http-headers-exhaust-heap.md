@@ -9,6 +9,4 @@ of 3 bytes, and never ended them, stopped a server with a heap of 192 MiB. They 
 
 **Test.** `HttpTest.refusesTooManyHeadersBeforeTheyHaveEnded` and `abortsAnUploadWithTooManyTrailers`.
 
-**Still open.** A URL and headers of 16 KiB each take more than the 32 KiB of heap for which a connection is allowed, so a server at its default connection limit can
-still crash (`large_headers_exhaust_heap.py`). Netty's decoder does not expose a URL in progress or its line buffer, so a pool needs a decoder of our own.
-A connection limit that covers the worst case would be about an eighth of the present one.
+Long headers needed [a budget for all connections](bug-incomplete-input-exhausts-heap.md).

@@ -23,6 +23,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -55,6 +56,7 @@ final class Listener extends ChannelInitializer<Channel> {
                         gateway.getLoop(),
                         gateways.size(),
                         permits,
+                        config.memory().getInputBudgetBytes(),
                         config.meanConnectionAgeMillis(),
                         metrics)));
   }
@@ -98,7 +100,8 @@ final class Listener extends ChannelInitializer<Channel> {
       manager.queueHandshake(
           connection,
           () -> {
-            channel.pipeline().addLast(tls.createServerHandler(channel));
+            SslHandler tlsHandler = tls.createServerHandler(channel);
+            channel.pipeline().addLast(new TlsRecordAligner(connection, tlsHandler), tlsHandler);
             startReading(connection);
           });
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableMap;
 import dev.wayline.server.connection.ClientConnection;
+import dev.wayline.server.connection.ExactCumulator;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.grpc.GrpcApi;
 import dev.wayline.server.http.HttpApi;
@@ -43,6 +44,7 @@ final class ProtocolSelector extends ByteToMessageDecoder {
     this.gateways = gateways;
     this.httpApi = httpApi;
     this.grpcApi = grpcApi;
+    setCumulator(ExactCumulator.INSTANCE);
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.wayline.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
@@ -39,11 +41,40 @@ class GrpcConformanceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {9_000, 20_000, 100_000, 140_000})
+  @ValueSource(ints = {9_000, 20_000, 100_000, 140_000, 200_000, 20_000_000})
   void oversizedHeadersFailOnlyTheirCall(int byteCount) throws Exception {
     Http2Headers response = client.sendCall(createHeaders().add("padding", "X".repeat(byteCount)));
     assertThat(response.status()).hasToString("431");
     assertSuccess(createHeaders());
+  }
+
+  @Test
+  void oversizedHeadersStillFillTheCompressionTable() throws Exception {
+    Http2Headers headers = createHeaders();
+    for (int index = 0; index < 5000; index++) {
+      headers.add("padding-" + index % 7, index + "x".repeat(index % 600));
+    }
+    assertThat(client.sendCall(headers.add("grpc-encoding", "zstd")).status()).hasToString("431");
+    assertThat(client.sendCall(createHeaders().add("grpc-encoding", "zstd")).get("grpc-message"))
+        .contains("zstd");
+  }
+
+  @Test
+  void oversizedNameAndValueAreSkippedInSmallFrames() throws Exception {
+    ByteBuf block = Unpooled.buffer().writeByte(0x40);
+    for (int count = 0; count < 2; count++) {
+      block.writeInt(0x7f808008).writeZero(127 + (8 << 14));
+    }
+    // An inserted field whose name is illegal, and then one with the path "/x".
+    block.writeBytes(ByteBufUtil.decodeHexDump("4001410161" + "44022f78"));
+    client.openStream(block, 101);
+    assertThat(client.readResponse().status()).hasToString("431");
+
+    // POST, http, the table's newest entry and the content type.
+    block.clear().writeBytes(ByteBufUtil.decodeHexDump("8386be0f1010"));
+    ByteBufUtil.writeAscii(block, "application/grpc");
+    client.openStream(block, 1);
+    assertThat(client.readResponse().get("grpc-message")).startsWith("/x");
   }
 
   @ParameterizedTest

@@ -51,6 +51,15 @@ class HttpTest {
   }
 
   @Test
+  void responseToHeadHasNoBody() throws Exception {
+    http.sendHeaders("HEAD /healthz");
+    http.sendHeaders("GET /healthz", "Connection: close");
+    assertThat(http.readUntilClosed().toStringUtf8())
+        .contains("\r\n\r\nHTTP/1.1 200")
+        .doesNotEndWith("\r\n\r\n");
+  }
+
+  @Test
   void convertsJsonWithSnakeCaseAndZeroValues() throws Exception {
     Reply reply =
         server.callHttp(

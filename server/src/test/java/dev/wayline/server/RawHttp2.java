@@ -52,14 +52,19 @@ final class RawHttp2 implements AutoCloseable {
   /** Returns the ID of the new stream. */
   @CanIgnoreReturnValue
   int openStream(Http2Headers headers) throws IOException, Http2Exception {
-    streamId += 2;
     ByteBuf block = Unpooled.buffer();
-    encoder.encodeHeaders(streamId, headers, block);
+    encoder.encodeHeaders(streamId + 2, headers, block);
+    return openStream(block, Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
+  }
+
+  /** Sends an encoded header block in frames of {@code frameBytes}. */
+  @CanIgnoreReturnValue
+  int openStream(ByteBuf block, int frameBytes) throws IOException {
+    streamId += 2;
     for (byte type = Http2FrameTypes.HEADERS;
         block.isReadable();
         type = Http2FrameTypes.CONTINUATION) {
-      ByteBuf part =
-          block.readSlice(Math.min(block.readableBytes(), Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE));
+      ByteBuf part = block.readSlice(Math.min(block.readableBytes(), frameBytes));
       writeFrame(type, block.isReadable() ? 0 : Http2Flags.END_HEADERS, streamId, part);
     }
     return streamId;
@@ -75,7 +80,7 @@ final class RawHttp2 implements AutoCloseable {
     return dataBytes;
   }
 
-  private Http2Headers readResponse() throws IOException, Http2Exception {
+  Http2Headers readResponse() throws IOException, Http2Exception {
     Http2Headers response = new DefaultHttp2Headers();
     while (true) {
       Frame frame = readFrame();

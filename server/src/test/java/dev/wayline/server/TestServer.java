@@ -35,7 +35,7 @@ final class TestServer implements AutoCloseable {
   static final int TIMEOUT_SECONDS = 60;
   static final Duration DRAIN_DELAY = Duration.ofSeconds(2);
 
-  final TransferMemory memory = TransferMemory.createForHeap(1 << 30);
+  final TransferMemory memory;
   final List<NettyLoop> loops;
   final FakeNode node;
   final WaylineServer server;
@@ -71,6 +71,18 @@ final class TestServer implements AutoCloseable {
       int stallTimeoutMillis,
       long connectionAgeMillis)
       throws IOException {
+    this(security, port, maxConnectionCount, stallTimeoutMillis, connectionAgeMillis, 1 << 30);
+  }
+
+  TestServer(
+      SecurityConfig security,
+      int port,
+      int maxConnectionCount,
+      int stallTimeoutMillis,
+      long connectionAgeMillis,
+      long heapBytes)
+      throws IOException {
+    this.memory = TransferMemory.createForHeap(heapBytes);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     this.loops = NettyLoop.wrapGroup(group);
     this.node = new FakeNode(loops);

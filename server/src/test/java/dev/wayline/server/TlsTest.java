@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.server.security.RefusedException;
@@ -29,6 +30,8 @@ import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class TlsTest {
@@ -47,6 +50,21 @@ class TlsTest {
       assertThat(callPeer(server, SecurityConfig.DISABLED)).isEqualTo(TestPeer.Failed.NOT_SENT);
       assertThatThrownBy(() -> server.callHttp("GET /v1/cluster", ""))
           .isInstanceOf(IOException.class);
+    }
+  }
+
+  /** An incomplete record, and a whole record with an incomplete ClientHello. */
+  @ParameterizedTest(name = "{index}")
+  @ValueSource(strings = {"\26\3\1\100\0", "\26\3\1\76\177\1\0\77\0"})
+  void incompleteHandshakesHaveBoundedMemory(String header) throws Exception {
+    try (TestServer server =
+            InputMemoryTest.startServer(loadSecurity(issueCertificate(AUTHORITY)));
+        Closer connections = Closer.create()) {
+      InputMemoryTest.exceedBudget(server, connections, header + "x".repeat(15_995));
+      try (RawHttp http = new RawHttp(openSocket(server, null))) {
+        http.sendHeaders("GET /metrics");
+        assertThat(http.readReply().getText()).contains("reason=\"memory\"");
+      }
     }
   }
 

@@ -36,4 +36,9 @@ public record TransferMemory(
         new MemoryPool(heapBytes / 8),
         heapBytes / 13);
   }
+
+  /** Returns the further memory for HTTP headers, and for incomplete TLS records and frames. */
+  public long getInputBudgetBytes() {
+    return requests.getCapacityBytes() / 2;
+  }
 }

@@ -1,6 +1,8 @@
 package dev.wayline.server.connection;
 
 import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** One inbound connection's activity and standing. It is used only on its loop. */
@@ -21,16 +23,25 @@ public final class ClientConnection {
   /** Less than this is within the resolution of the {@link PauseDetector}. */
   private static final long MIN_HELD_MILLIS = 4 * PauseDetector.TICK_MILLIS;
 
+  /** The input that the connection limit covers. Ordinary requests stay below it. */
+  private static final int UNCHARGED_INPUT_BYTES = 4 << 10;
+
+  private static final int REFUSED_STREAM_BYTES = 2 << 10;
+
   private final ConnectionManager manager;
   private final Channel channel;
   private final long openedMillis;
   private final long retirementMillis;
   private final float shedThreshold = ThreadLocalRandom.current().nextFloat();
+  private final List<Runnable> inputDiscarders = new ArrayList<>(3);
   private long idleTimeoutMillis = HANDSHAKE_TIMEOUT_MILLIS;
   private long idleSinceMillis;
   private long inputHeldSinceMillis = Long.MAX_VALUE;
   private Runnable onRetired = () -> {};
   private int openCallCount;
+  private int inputBytes;
+  private int refusedStreamCount;
+  private boolean isInputExempt;
   private boolean hasProtocol;
   private boolean wasUsed;
   private boolean isRetired;
@@ -118,6 +129,46 @@ public final class ClientConnection {
       // HTTP/2 and TLS would wait for their streams and their last bytes.
       channel.unsafe().close(channel.voidPromise());
     }
+  }
+
+  /** Counts a stream that has no request memory. Closes the connection if too many exist. */
+  public void addRefusedStream() {
+    refusedStreamCount++;
+    manager.addRefusalBytes(REFUSED_STREAM_BYTES);
+    if (refusedStreamCount * REFUSED_STREAM_BYTES > UNCHARGED_INPUT_BYTES
+        && !manager.hasRefusalSpace()) {
+      manager.abortForMemory(this);
+    }
+  }
+
+  public void removeRefusedStream() {
+    refusedStreamCount--;
+    manager.addRefusalBytes(-REFUSED_STREAM_BYTES);
+  }
+
+  void addInputDiscarder(Runnable discarder) {
+    inputDiscarders.add(discarder);
+  }
+
+  void discardInput() {
+    while (!inputDiscarders.isEmpty()) {
+      inputDiscarders.removeLast().run();
+    }
+  }
+
+  void addInputBytes(int byteCount) {
+    if (!isInputExempt) {
+      inputBytes += byteCount;
+      if (Math.max(inputBytes, inputBytes - byteCount) > UNCHARGED_INPUT_BYTES) {
+        manager.chargeInput(this, inputBytes - UNCHARGED_INPUT_BYTES);
+      }
+    }
+  }
+
+  /** Ends the accounting of a closed connection, or of a peer's, which moves to another loop. */
+  void exemptInput() {
+    isInputExempt = true;
+    manager.chargeInput(this, 0);
   }
 
   void enforceTimeouts(long nowMillis) {

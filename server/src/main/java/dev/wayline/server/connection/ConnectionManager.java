@@ -1,6 +1,7 @@
 package dev.wayline.server.connection;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.wayline.core.port.Loop;
 import dev.wayline.server.metrics.Metrics;
@@ -36,25 +37,45 @@ public final class ConnectionManager {
   /** A handshake takes up to a millisecond, for which the loop's other connections wait. */
   private static final int HANDSHAKES_PER_ITERATION = 16;
 
+  /** Several times what one connection can hold. */
+  private static final long MIN_INPUT_BUDGET_BYTES = 1 << 20;
+
   private final Loop loop;
   private final Semaphore permits;
   private final int maxExcessCount;
+  private final long maxInputBytes;
   private final long meanMaxAgeMillis;
   private final Metrics metrics;
   private final PauseDetector pauseDetector;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
   private final SequencedSet<ClientConnection> excessConnections = new LinkedHashSet<>();
   private final SequencedMap<ClientConnection, Runnable> pendingHandshakes = new LinkedHashMap<>();
+
+  /** The connections whose decoders hold memory, least recently active first. */
+  private final SequencedMap<ClientConnection, Integer> inputBytesByConnection =
+      new LinkedHashMap<>();
+
+  private long inputBytes;
+  private long refusalBytes;
   private @Nullable Iterator<ClientConnection> evictionCandidates;
   private long nextSweepMillis;
   private boolean areHandshakesScheduled;
 
-  /** {@code permits} has one permit for each connection that all loops together may admit. */
+  /**
+   * {@code permits} has one permit for each connection that all loops together may admit, and their
+   * decoders may hold {@code inputBudgetBytes}.
+   */
   public ConnectionManager(
-      Loop loop, int loopCount, Semaphore permits, long meanMaxAgeMillis, Metrics metrics) {
+      Loop loop,
+      int loopCount,
+      Semaphore permits,
+      long inputBudgetBytes,
+      long meanMaxAgeMillis,
+      Metrics metrics) {
     this.loop = loop;
     this.permits = permits;
     this.maxExcessCount = Math.ceilDiv(MAX_EXCESS_COUNT, loopCount);
+    this.maxInputBytes = Math.max(inputBudgetBytes / loopCount, MIN_INPUT_BUDGET_BYTES);
     this.meanMaxAgeMillis = meanMaxAgeMillis;
     this.metrics = metrics;
     this.pauseDetector = new PauseDetector(loop, this::abortConnections);
@@ -125,7 +146,36 @@ public final class ConnectionManager {
     return connection.isAdmitted;
   }
 
+  /** Closes the least recently active holders of input, so that stalled ones block no other. */
+  void chargeInput(ClientConnection connection, int byteCount) {
+    inputBytes -= requireNonNullElse(inputBytesByConnection.remove(connection), 0);
+    if (byteCount > 0) {
+      inputBytesByConnection.put(connection, byteCount);
+      inputBytes += byteCount;
+      while (inputBytes > maxInputBytes) {
+        abortForMemory(requireNonNull(inputBytesByConnection.firstEntry()).getKey());
+      }
+    }
+  }
+
+  /** Refused streams have a budget of their own, because no close frees them at once. */
+  void addRefusalBytes(int byteCount) {
+    refusalBytes += byteCount;
+  }
+
+  boolean hasRefusalSpace() {
+    return refusalBytes <= maxInputBytes;
+  }
+
+  void abortForMemory(ClientConnection connection) {
+    metrics.recordDisconnections("memory", 1);
+    connection.exemptInput();
+    connection.abort();
+    connection.discardInput();
+  }
+
   void removeConnection(ClientConnection connection) {
+    connection.exemptInput();
     connections.remove(connection);
     pendingHandshakes.remove(connection);
     excessConnections.remove(connection);

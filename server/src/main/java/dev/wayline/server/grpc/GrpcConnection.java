@@ -3,6 +3,7 @@ package dev.wayline.server.grpc;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.server.connection.ClientConnection;
+import dev.wayline.server.connection.InputAccount;
 import dev.wayline.server.gateway.DrainListener;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.security.RefusedException;
@@ -13,10 +14,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2ConnectionDecoder;
+import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2LocalFlowController;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
@@ -24,6 +29,7 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
@@ -41,9 +47,12 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
   private static final int WINDOW_BYTES = 2 << 20;
   private static final int MAX_STREAM_COUNT = 10_000;
 
+  /** A stream's slots in Netty's hash table and in ours. Neither table shrinks. */
+  private static final int STREAM_SLOT_BYTES = 64;
+
   /**
    * Headers above a call's limit must be decoded too, because all streams share one compression
-   * table. Netty closes the connection at 1.25 times this size.
+   * table. Above this size, Netty refuses the call itself.
    */
   private static final int MAX_DECODED_HEADER_BYTES = 128 << 10;
 
@@ -58,6 +67,8 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
   private final GrpcApi api;
   private final Http2ConnectionHandler handler;
   private final IntObjectMap<GrpcStream> streams = new IntObjectHashMap<>(2);
+  private final InputAccount streamTables;
+  private int peakStreamCount;
   private Cancellable retirementTimer = Cancellable.NONE;
   private boolean isFlushScheduled;
   private boolean isDraining;
@@ -68,6 +79,7 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
     this.api = api;
     this.client = client;
     this.gateway = gateway;
+    this.streamTables = new InputAccount(client, () -> {});
     this.hasCertificate = Tls.hasVerifiedCertificate(client.getChannel());
     Http2Connection connection = new DefaultHttp2Connection(true);
     // The connection's window refills by itself, so a paused upload blocks no other stream.
@@ -78,27 +90,38 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
         .remote()
         .flowController(new DefaultHttp2RemoteFlowController(connection, distributor));
     connection.addListener(this);
-    this.handler =
-        new Http2ConnectionHandlerBuilder()
-            .connection(connection)
-            .frameListener(this)
-            .initialSettings(
-                Http2Settings.defaultSettings()
-                    .initialWindowSize(WINDOW_BYTES)
-                    .maxHeaderListSize(MAX_DECODED_HEADER_BYTES)
-                    .maxConcurrentStreams(MAX_STREAM_COUNT))
-            // A client may cancel thousands of waits at once. Request memory bounds their work.
-            .decoderEnforceMaxRstFramesPerWindow(0, 0)
-            .encoderEnforceMaxRstFramesPerWindow(0, 0)
-            .gracefulShutdownTimeoutMillis(-1)
-            .build();
-    this.encoder = handler.encoder();
+    // Only the builder can create an encoder that limits queued control frames.
+    this.encoder = createHandlerBuilder().connection(connection).build().encoder();
+    Http2HeadersDecoder headersDecoder =
+        new DefaultHttp2HeadersDecoder(true, MAX_DECODED_HEADER_BYTES);
+    Http2ConnectionDecoder decoder =
+        new DefaultHttp2ConnectionDecoder(
+            connection, encoder, new DefaultHttp2FrameReader(headersDecoder));
+    this.handler = createHandlerBuilder().codec(decoder, encoder).build();
     this.context =
         client
             .getChannel()
             .pipeline()
-            .addLast(new EmptyFlushFilter(), handler, new ErrorHandler())
+            .addLast(
+                new Http2FrameAligner(client, headersDecoder),
+                new EmptyFlushFilter(),
+                handler,
+                new ErrorHandler())
             .context(handler);
+  }
+
+  private Http2ConnectionHandlerBuilder createHandlerBuilder() {
+    return new Http2ConnectionHandlerBuilder()
+        .frameListener(this)
+        .initialSettings(
+            Http2Settings.defaultSettings()
+                .initialWindowSize(WINDOW_BYTES)
+                .maxHeaderListSize(MAX_DECODED_HEADER_BYTES)
+                .maxConcurrentStreams(MAX_STREAM_COUNT))
+        // A client may cancel thousands of waits at once. Request memory bounds their work.
+        .decoderEnforceMaxRstFramesPerWindow(0, 0)
+        .encoderEnforceMaxRstFramesPerWindow(0, 0)
+        .gracefulShutdownTimeoutMillis(-1);
   }
 
   void start() throws Http2Exception {
@@ -225,6 +248,11 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
           new GrpcStream(this, streamId, HealthRpc.PATHS.contains(String.valueOf(headers.path())));
       streams.put(streamId, stream);
       api.startRpc(stream, headers);
+      if (stream.hasEnded()) {
+        stream.recordRefusal();
+      }
+      peakStreamCount = Math.max(peakStreamCount, streams.size());
+      streamTables.setBytes(peakStreamCount * STREAM_SLOT_BYTES);
     }
     stream.receiveData(Unpooled.EMPTY_BUFFER, endOfStream);
   }

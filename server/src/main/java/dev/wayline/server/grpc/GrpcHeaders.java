@@ -32,7 +32,7 @@ final class GrpcHeaders {
    */
   private static final int MAX_MESSAGE_BYTES = 1700;
 
-  private static final int MAX_REQUEST_HEADER_BYTES = 8 << 10;
+  static final int MAX_REQUEST_HEADER_BYTES = 8 << 10;
   private static final Escaper MESSAGE_ESCAPER = new PercentEscaper("-_.,:;'/", false);
 
   private GrpcHeaders() {}
@@ -63,8 +63,7 @@ final class GrpcHeaders {
     if (byteCount > MAX_REQUEST_HEADER_BYTES) {
       return createTrailers(
               Status.RESOURCE_EXHAUSTED,
-              "The headers have %d bytes, and the limit is %d."
-                  .formatted(byteCount, MAX_REQUEST_HEADER_BYTES))
+              "The headers exceed %d bytes.".formatted(MAX_REQUEST_HEADER_BYTES))
           .status("431");
     }
     // A browser cannot send this content type to another origin without a preflight.

@@ -51,6 +51,8 @@ final class GrpcStream {
   private boolean hasSentHeaders;
   private boolean hasEnded;
   private boolean isReleased;
+  private boolean isRefused;
+  private boolean isHandlerClosed;
 
   /** Writes the fields of one message. */
   interface MessageWriter {
@@ -250,8 +252,24 @@ final class GrpcStream {
   /** Runs when the HTTP/2 stream has closed. */
   void releaseResources() {
     isReleased = true;
-    ownMemory.release();
     endRpc();
+    releaseOwnMemory();
+  }
+
+  /** The stream is reachable until Netty has closed it and its deferred task has run. */
+  private void releaseOwnMemory() {
+    if (isReleased && isHandlerClosed) {
+      ownMemory.release();
+      if (isRefused) {
+        connection.client.removeRefusedStream();
+      }
+    }
+  }
+
+  /** Counts a stream whose headers were refused. */
+  void recordRefusal() {
+    isRefused = true;
+    connection.client.addRefusedStream();
   }
 
   /** The time that one message of a long-lived stream took must not count against the next. */
@@ -296,6 +314,8 @@ final class GrpcStream {
           .execute(
               () -> {
                 deframer.releaseMemory();
+                isHandlerClosed = true;
+                releaseOwnMemory();
                 handler.onClosed();
               });
     }

@@ -10,6 +10,9 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 final class BoundedHeaders extends DefaultHttpHeaders {
   static final int MAX_COUNT = 128;
 
+  /** The memory of a decoded header, without its text. */
+  static final int OVERHEAD_BYTES = 100;
+
   static final HttpHeadersFactory FACTORY =
       new HttpHeadersFactory() {
         @Override

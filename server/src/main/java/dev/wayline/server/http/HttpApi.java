@@ -14,7 +14,6 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.function.BooleanSupplier;
 
@@ -48,13 +47,15 @@ public final class HttpApi {
   public void serveConnection(ClientConnection connection, Gateway gateway) {
     Channel channel = connection.getChannel();
     boolean hasCertificate = Tls.hasVerifiedCertificate(channel);
+    HttpConnection handler =
+        new HttpConnection(
+            connection, gateway, call -> handleCall(call, connection, hasCertificate));
     channel
         .pipeline()
         .addLast(
-            // HttpConnection bounds the pipelined requests, by pausing where the codec would close.
-            new HttpServerCodec(DECODER_CONFIG, /* maxPipelineDepth= */ Integer.MAX_VALUE),
-            new HttpConnection(
-                connection, gateway, call -> handleCall(call, connection, hasCertificate)));
+            new AccountedRequestDecoder(connection, DECODER_CONFIG),
+            handler.createEncoder(),
+            handler);
   }
 
   private void handleCall(HttpCall call, ClientConnection connection, boolean hasCertificate) {

@@ -1,6 +1,7 @@
 package dev.wayline.server.http;
 
 import dev.wayline.server.connection.ClientConnection;
+import dev.wayline.server.connection.InputAccount;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.gateway.SendBuffer;
@@ -9,7 +10,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CodecException;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -46,6 +50,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Consumer<HttpCall> handler;
   private final SendBuffer sendBuffer;
   private final RequestMemory queueMemory;
+  private final InputAccount callHeaders;
   private final ArrayDeque<Input> queue = new ArrayDeque<>(2);
   private int queuedBytes;
 
@@ -66,7 +71,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.handler = handler;
     this.sendBuffer = gateway.createSendBuffer(connection::abort);
     this.queueMemory = gateway.openRequestMemory(false);
+    this.callHeaders = new InputAccount(connection, this::discardInput);
     connection.setProtocol(IDLE_TIMEOUT_MILLIS, () -> {});
+  }
+
+  /** Returns an encoder that omits the body of a response to HEAD. */
+  HttpResponseEncoder createEncoder() {
+    return new HttpResponseEncoder() {
+      @Override
+      protected boolean isContentAlwaysEmpty(HttpResponse response) {
+        return (call != null && call.getRequest().method().equals(HttpMethod.HEAD))
+            || super.isContentAlwaysEmpty(response);
+      }
+    };
   }
 
   @Override
@@ -154,6 +171,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     connection.setInputHeldSinceMillis(input.arrivalMillis);
     try {
       if (message instanceof HttpRequest request) {
+        callHeaders.setBytes(input.byteCount);
         call = new HttpCall(connection, gateway, sendBuffer, request, this::processInput);
         handler.accept(call);
       } else if (message instanceof HttpContent content && call != null) {
@@ -175,6 +193,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void releaseCall() {
     HttpCall oldCall = call;
     call = null;
+    callHeaders.setBytes(0);
     if (oldCall != null) {
       oldCall.releaseResources();
     }
@@ -187,6 +206,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    discardInput();
+  }
+
+  private void discardInput() {
     closed = true;
     discardQueue();
     releaseCall();

@@ -73,7 +73,7 @@ public final class Metrics {
   private final Counter disconnections =
       Counter.builder()
           .name("wayline_closed_connections_total")
-          .help("Client connections that the server closed: evicted, excess or stall.")
+          .help("Client connections that the server closed: evicted, excess, memory or stall.")
           .labelNames("reason")
           .withoutExemplars()
           .register(registry);

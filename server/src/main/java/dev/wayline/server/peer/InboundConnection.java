@@ -8,6 +8,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
+import dev.wayline.server.connection.ExactCumulator;
 import dev.wayline.server.gateway.DrainListener;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.security.SecurityConfig;
@@ -52,6 +53,7 @@ public final class InboundConnection extends FramedConnection implements DrainLi
     this.nonce = Handshake.createNonce(security.tls() == null);
     this.node = node;
     this.gateways = gateways;
+    setCumulator(ExactCumulator.INSTANCE);
   }
 
   /** Returns whether a connection that starts with {@code firstBytes} comes from a server. */
@@ -73,6 +75,7 @@ public final class InboundConnection extends FramedConnection implements DrainLi
       Handshake.verifyProof(
           input,
           Handshake.computeProof(security.peerKey(), Handshake.Role.CALLER, callerNonce, nonce));
+      setCumulator(MERGE_CUMULATOR);
       finishHandshake(security.peerKey(), Handshake.Role.CALLEE, callerNonce, nonce);
       Gateway gateway = gateways.getFirst();
       gateway.getLoop().execute(() -> gateway.addDrainListener(this));
