@@ -94,6 +94,25 @@ class TlsTest {
   }
 
   @Test
+  void resumedSessionDoesNotOutliveItsCertificate() throws Exception {
+    try (TestServer server =
+        new TestServer(loadSecurity(issueCertificate(AUTHORITY), "--tls-require-client-cert"))) {
+      Instant expiry = Instant.now().plusSeconds(15);
+      SSLContext context =
+          createContext(
+              new CertificateBuilder()
+                  .subject("CN=client")
+                  .notAfter(expiry)
+                  .buildIssuedBy(AUTHORITY));
+      for (int count = 0; count < 2; count++) {
+        assertThat(callHttps(connectSocket(server, context), "/v1/cluster")).isEqualTo(200);
+      }
+      TestServer.waitUntil(() -> Instant.now().isAfter(expiry.plusSeconds(1)));
+      assertThat(callHttps(connectSocket(server, context), "/v1/cluster")).isEqualTo(401);
+    }
+  }
+
+  @Test
   void peerVerifiesTheServersIssuerAndName() throws Exception {
     X509Bundle certificate = issueCertificate(AUTHORITY);
     try (TestServer server = new TestServer(loadSecurity(certificate));
@@ -190,7 +209,10 @@ class TlsTest {
 
   private static int callHttps(TestServer server, X509Bundle certificate, String path)
       throws Exception {
-    SSLSocket socket = openSocket(server, certificate);
+    return callHttps(openSocket(server, certificate), path);
+  }
+
+  private static int callHttps(SSLSocket socket, String path) throws Exception {
     try (RawHttp http = new RawHttp(socket)) {
       http.sendHeaders("GET " + path);
       assertThat(socket.getApplicationProtocol()).isEqualTo("http/1.1");
@@ -198,11 +220,19 @@ class TlsTest {
     }
   }
 
-  /** Offers the protocols that curl and browsers do. */
   private static SSLSocket openSocket(TestServer server, X509Bundle certificate) throws Exception {
+    return connectSocket(server, createContext(certificate));
+  }
+
+  private static SSLContext createContext(X509Bundle certificate) throws Exception {
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(
         getKeyManagers(certificate), new TrustManager[] {AUTHORITY.toTrustManager()}, null);
+    return context;
+  }
+
+  /** Offers the protocols that curl and browsers do. */
+  private static SSLSocket connectSocket(TestServer server, SSLContext context) throws IOException {
     SSLSocket socket =
         (SSLSocket) context.getSocketFactory().createSocket("127.0.0.1", server.port);
     SSLParameters parameters = socket.getSSLParameters();

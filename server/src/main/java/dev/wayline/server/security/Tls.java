@@ -14,6 +14,9 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -106,9 +109,18 @@ public final class Tls {
   /** Returns whether the remote side of {@code channel} has presented a trusted certificate. */
   public static boolean hasVerifiedCertificate(Channel channel) {
     SslHandler handler = channel.pipeline().get(SslHandler.class);
+    if (handler == null) {
+      return false;
+    }
     try {
-      return handler != null && handler.engine().getSession().getPeerCertificates().length > 0;
-    } catch (SSLPeerUnverifiedException exception) {
+      Certificate[] chain = handler.engine().getSession().getPeerCertificates();
+      if (chain.length > 0 && chain[0] instanceof X509Certificate certificate) {
+        // A resumed session has the certificate of an earlier handshake.
+        certificate.checkValidity();
+        return true;
+      }
+      return false;
+    } catch (SSLPeerUnverifiedException | CertificateException exception) {
       return false;
     }
   }
