@@ -365,7 +365,8 @@ final class RetryingCall implements Call {
    */
   boolean isInGracePeriod(long nowNanos) {
     // Flow control shows an upload's progress only once a megabyte. Its own timeout remains.
-    if (transfer != null && pingTimeoutCount >= PING_TIMEOUTS_OF_SLOW_LINK) {
+    // A wait for a newer state is a transfer too, but is idle.
+    if (transfer != null && waitMillis == 0 && pingTimeoutCount >= PING_TIMEOUTS_OF_SLOW_LINK) {
       return true;
     }
     return pingTimeoutCount > 0

@@ -3,6 +3,7 @@ package dev.wayline.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.v1.Request;
 import org.junit.jupiter.api.Test;
 
 final class SlowLinkTest extends ClientTestBase {
@@ -37,6 +38,22 @@ final class SlowLinkTest extends ClientTestBase {
     assertThat(call.isInGracePeriod(laterNanos)).isFalse();
     call.recordPingTimeout();
     assertThat(call.isInGracePeriod(laterNanos)).isTrue();
+  }
+
+  @Test
+  void waitForStateDoesNotKeepASilentConnectionLikeATransfer() throws Exception {
+    Dispatcher dispatcher = new Dispatcher(createOptions().build());
+    Request.Builder request = Request.newBuilder();
+    request.getGetStateBuilder().setKey("key").setWaitMs(10_000);
+    RetryingCall call =
+        new RetryingCall(
+            dispatcher, request.build(), MINUTE, (channel, sent, callback) -> {}, reply -> {});
+    beginAttempt(dispatcher, call);
+
+    call.recordPingTimeout();
+    call.recordPingTimeout();
+
+    assertThat(call.isInGracePeriod(call.getSentNanos() + SECONDS.toNanos(5))).isFalse();
   }
 
   /** Closes {@code dispatcher} too, so that only the test uses {@code call}. */

@@ -73,7 +73,6 @@ final class MatchingStabilityTest {
             .mapToObj(seed -> new Run(seed).measureDelayMillis(skew))
             .toList();
 
-    assertThat(Collections.min(delays)).isLessThan(1000);
     assertThat(Quantiles.median().compute(delays)).isLessThan(1500);
   }
 

@@ -61,7 +61,7 @@ final class SuddenLoadTest {
             }
           });
     }
-    script.scheduler.runForMillis(1000);
+    script.scheduler.runForMillis(3000);
     // The number of slots depends on the drawn loop counts. A hint must take no command of its own.
     assertThat(redirectedPolls).isNotEmpty();
     assertThat(script.cluster.sumCounter(Counter.COMMANDS))

@@ -1,0 +1,7 @@
+# An open `awaitState` kept a Java client on a silent server
+
+A model found it as a tester, before any release had it. With another thread in `awaitState`, a third failover within seconds took 10.7 s instead of 1.9 s, and one run lost a 10 s lease.
+
+An earlier fix lets a transfer keep its connection after two ping timeouts, because its link may be slow. A wait for a newer state is a transfer too, but moves no data. It is now left out.
+
+`SlowLinkTest.waitForStateDoesNotKeepASilentConnectionLikeATransfer` failed before.
