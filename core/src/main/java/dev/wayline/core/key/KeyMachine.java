@@ -40,6 +40,9 @@ public final class KeyMachine {
   /** Created by the first visit of an expiry pass. */
   private @Nullable ExpiryMarks marks;
 
+  /** Created by the first call of a holder. */
+  private @Nullable IdleTimeGuard idleTimeGuard;
+
   /** Is told about the leases of tasks. */
   public interface TaskLeaseListener {
     /** {@code command} ended the lease that {@code key} had; null stands for its expiry. */
@@ -82,7 +85,7 @@ public final class KeyMachine {
       case GET_KEY_NAME -> KeyReplies.sendName(root, key, call);
       case EXPIRE_KEY ->
           new KeyRemover(
-                  root, writer, getMarks(), taskLeases::hasTaskResult, this::onVersionChanged)
+                  root, writer, getMarks(), this::hasUnconfirmedResult, this::onVersionChanged)
               .expireKey(key.getRowKey(), call);
       case WRITE_STATE, COMPLETE -> loadHistory(key, call, this::applyAsHolder);
       case STAGE_STATE -> stageValue(key, call);
@@ -211,6 +214,18 @@ public final class KeyMachine {
     return marks;
   }
 
+  private IdleTimeGuard getIdleTimeGuard() {
+    if (idleTimeGuard == null) {
+      idleTimeGuard = new IdleTimeGuard(writer);
+    }
+    return idleTimeGuard;
+  }
+
+  private boolean hasUnconfirmedResult(RowKey rowKey) {
+    return taskLeases.hasTaskResult(rowKey)
+        || (idleTimeGuard != null && idleTimeGuard.isUnconfirmed(rowKey));
+  }
+
   private StateReader getReader() {
     if (reader == null) {
       reader = new StateReader(root, writer);
@@ -279,7 +294,7 @@ public final class KeyMachine {
           call,
           KeyReplies.reportValidity(key, call, KeyRules.getHolder(command).getToken()).build());
     } else {
-      root.confirmReply(call, Outcomes.createReply(outcome));
+      getIdleTimeGuard().confirmReply(key, call, Outcomes.createReply(outcome));
     }
   }
 

@@ -2,7 +2,6 @@ package dev.wayline.core.key;
 
 import dev.wayline.core.policy.RetentionRules;
 import dev.wayline.core.proto.ExpiryHint;
-import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
@@ -16,7 +15,7 @@ record KeyRemover(
     Root root,
     KeyWriter writer,
     ExpiryMarks marks,
-    Predicate<RowKey> hasTaskResult,
+    Predicate<RowKey> hasUnconfirmedResult,
     Consumer<KeyRow> onRemoved) {
   /** A root sends its stored results again when it is loaded, so they are settled soon. */
   private static final long SETTLEMENT_CHECK_MILLIS = 100;
@@ -35,7 +34,7 @@ record KeyRemover(
     RetentionRules.Decision decision =
         key.exists()
             ? RetentionRules.decideExpiry(
-                key.getState(), hasTaskResult.test(rowKey), call.getCommand().getExpireKey())
+                key.getState(), hasUnconfirmedResult.test(rowKey), call.getCommand().getExpireKey())
             : RetentionRules.Decision.REMOVE;
     switch (decision) {
       case KEEP -> keepKey(key, call);
@@ -92,11 +91,8 @@ record KeyRemover(
 
   /** The sender replaces a 0 with the present time. */
   private Reply createHint(KeyRow key) {
-    KeyState state = key.getState();
-    long idleSinceMillis =
-        state.hasLease() ? writer.computeIdleSinceMillis(key) : state.getIdleSinceMs();
     return Reply.newBuilder()
-        .setExpiryHint(ExpiryHint.newBuilder().setIdleSinceMs(idleSinceMillis))
+        .setExpiryHint(ExpiryHint.newBuilder().setIdleSinceMs(writer.getIdleSinceMillis(key)))
         .build();
   }
 }

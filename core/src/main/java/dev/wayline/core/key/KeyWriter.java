@@ -9,6 +9,7 @@ import dev.wayline.core.objectstore.Deleter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.policy.PolicyRefresher;
+import dev.wayline.core.policy.PolicyRules;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.HistoryLimit;
@@ -110,7 +111,7 @@ public final class KeyWriter {
    * Returns the idle time's start if the key's lease ends now, or 0 if that is unknown. A lease in
    * a root that was not loaded is ended long after its deadline.
    */
-  long computeIdleSinceMillis(KeyRow key) {
+  private long computeIdleSinceMillis(KeyRow key) {
     long clockMillis = policies.getMaxClockMillis(key.getRoot().getLoop());
     if (clockMillis == 0
         || !key.getState().hasLease()
@@ -119,6 +120,35 @@ public final class KeyWriter {
     }
     long overdueMillis = key.getRoot().getClockMillis() - key.getEntry().getDeadlineMs();
     return Math.clamp(clockMillis - overdueMillis + GracePeriods.MAX_GRACE_MILLIS, 1, clockMillis);
+  }
+
+  /**
+   * Returns whether a reply that is sent now would leave {@code key} too little of its retention.
+   */
+  boolean hasOutdatedIdleTime(KeyRow key) {
+    KeyPolicies cached = policies.getPolicies();
+    long idleSinceMillis = getIdleSinceMillis(key);
+    long idleMillis = policies.getMaxClockMillis(key.getRoot().getLoop()) - idleSinceMillis;
+    return cached != null
+        && idleSinceMillis != 0
+        && idleMillis > PolicyRules.computeMaxReplyDelayMillis(cached, key.getState().getName());
+  }
+
+  /** Starts the idle time in {@code marginMillis}, or for a held key when its lease is ended. */
+  void restartIdleTime(KeyRow key, long marginMillis) {
+    KeyState.Builder state = key.getState().toBuilder();
+    state.setIdleSinceMs(
+        state.hasLease()
+            ? WRITTEN_AFTER_DEADLINE
+            : policies.getMaxClockMillis(key.getRoot().getLoop()) + marginMillis);
+    key.putEntry(key.getEntry().toBuilder().setKey(state).build());
+  }
+
+  /** Returns the idle time's start, for a held key as if its lease expired now, or 0 if unknown. */
+  long getIdleSinceMillis(KeyRow key) {
+    return key.getState().hasLease()
+        ? computeIdleSinceMillis(key)
+        : key.getState().getIdleSinceMs();
   }
 
   /** Removes a free key, whose history is loaded. */

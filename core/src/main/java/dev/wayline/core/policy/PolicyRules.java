@@ -35,6 +35,18 @@ public final class PolicyRules {
     return clockMillis >= policies.getRemovalStartMsOrDefault(policy.getPrefix(), 0);
   }
 
+  /**
+   * Returns how much of its idle time {@code key} may have used when its holder gets a reply: 1% of
+   * its retention, and of any later one that the delay of a new policy does not cover.
+   */
+  public static long computeMaxReplyDelayMillis(KeyPolicies policies, String key) {
+    long retentionMillis = findPolicy(policies, key).getRetentionMs();
+    return (retentionMillis == 0
+            ? MAX_REMOVAL_DELAY_MILLIS
+            : Math.min(retentionMillis, MAX_REMOVAL_DELAY_MILLIS))
+        / 100;
+  }
+
   /** {@code policies} have the change, so the result is the same for a retry of {@code command}. */
   static boolean mayRaiseHistoryCount(KeyPolicies policies, Command command) {
     KeyPolicy policy =

@@ -20,7 +20,10 @@ public final class RetentionRules {
     KEEP,
     /** The end of the key's last lease is unknown, so its idle time starts now. */
     START_IDLE_TIME,
-    /** The key is due, but a partition has not yet confirmed the result of one of its tasks. */
+    /**
+     * The key is due, but its holder's last call, or the result of one of its tasks, is
+     * unconfirmed.
+     */
     AWAIT_SETTLEMENT,
     REMOVE
   }

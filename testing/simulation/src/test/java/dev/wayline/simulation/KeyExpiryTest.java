@@ -8,6 +8,7 @@ import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.Request;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.node.ObjectInspector;
@@ -23,6 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What an expired key leaves, and which keys never expire. */
@@ -82,9 +85,35 @@ final class KeyExpiryTest {
     scripted.scheduler.runForMillis(15_000);
     var acquire = AcquireRequest.newBuilder().setKey(KEY).setTtlMs(1_000);
     scripted.clients.createCall(acquire).awaitSuccess();
+    stallKeyRoot(() -> {});
+    var put = PutStateRequest.newBuilder().setKey(KEY).setToken(1).setRelease(isRelease);
+    scripted.clients.createCall(put.setData(scripted.clients.createPayload(100))).awaitSuccess();
+
+    assertStateExpiresAfterRetention();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 600000", "false, 2000"})
+  void retentionStartsAfterAStalledCommit(boolean isRelease, int ttlMillis) {
+    keys.putPolicy("k", 0, 30_000);
+    scripted.scheduler.runForMillis(15_000);
+    keys.awaitSuccess(AcquireRequest.newBuilder().setKey(KEY).setTtlMs(ttlMillis));
+    var put = PutStateRequest.newBuilder().setKey(KEY).setToken(1).setRelease(isRelease);
+    put.setRequestId("write").setData(ByteString.copyFromUtf8("state"));
+    Request.Builder request = Request.newBuilder().setPutState(put);
+
+    stallKeyRoot(() -> assertThat(scripted.sendUnrecorded(request).hasFailure()).isTrue());
+    assertThat(scripted.sendUnrecorded(request).hasPutState()).isTrue();
+
+    assertStateExpiresAfterRetention();
+  }
+
+  /** Drops the writes of the key's root during {@code onStall}, and for 40 s after it. */
+  private void stallKeyRoot(Runnable onStall) {
     String rootName = ObjectNames.getRootName(RootId.forKey(cluster.getFormat(), KEY));
     cluster.setStoreRequestFilter(
         (_, request) -> !request.isWrite() || !request.names().contains(rootName));
+    onStall.run();
     // Other commits keep the clocks running.
     for (int second = 0; second < 40; second++) {
       for (int index = 0; index < 10; index++) {
@@ -94,9 +123,9 @@ final class KeyExpiryTest {
       scripted.scheduler.runForMillis(1_000);
     }
     cluster.setStoreRequestFilter((_, _) -> true);
-    var put = PutStateRequest.newBuilder().setKey(KEY).setToken(1).setRelease(isRelease);
-    scripted.clients.createCall(put.setData(scripted.clients.createPayload(100))).awaitSuccess();
+  }
 
+  private void assertStateExpiresAfterRetention() {
     scripted.scheduler.runForMillis(20_000);
     assertThat(keys.hasState(KEY)).isTrue();
     scripted.scheduler.runForMillis(90_000);
