@@ -6,7 +6,7 @@ The documents admitted it for a clock that is ahead. A model, as tester, showed 
 which shortened the delays that had begun since the start.
 
 **Fix.** From feature level 3, `clocks` has the cluster time, as a lower bound for the next start. A server without peers also lists the object that it has just written, whose modification time shows the store's clock (`StoreClock`).
-If its own is ahead of that, it takes the store's. So a delay ends early only if both clocks are ahead.
+If its own is ahead of that, it takes the store's. That left [a lag that counted as downtime](bug-restart-recovers-clock-lag.md).
 
 **Cost.** One listing at a start without peers, for which the server waits at most 1 s. A clock that is behind, the store's included, makes delays longer by at most the time without servers.
 

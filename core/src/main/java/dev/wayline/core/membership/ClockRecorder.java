@@ -26,6 +26,7 @@ public final class ClockRecorder {
   private int readCount;
   private long nextWriteMillis;
   private long savedTimeMillis;
+  private long savedWallMillis;
 
   public ClockRecorder(Storage storage) {
     this.storage = storage;
@@ -34,6 +35,11 @@ public final class ClockRecorder {
   /** Returns the highest cluster time that has been read or written, or 0. */
   long getSavedTimeMillis() {
     return savedTimeMillis;
+  }
+
+  /** Returns the wall time of the server that saved {@link #getSavedTimeMillis}, at that moment. */
+  long getSavedWallMillis() {
+    return savedWallMillis;
   }
 
   boolean isLoaded() {
@@ -69,9 +75,13 @@ public final class ClockRecorder {
     nextWriteMillis = storage.loop().getMonotonicMillis() + INTERVAL_MILLIS;
     ClockReadings readings = storage.processClocks().exportReadings(storage.loop());
     if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-      savedTimeMillis =
-          Math.max(savedTimeMillis, storage.clusterClock().getTimeMillis(storage.loop()));
-      readings = readings.toBuilder().setClusterTimeMs(savedTimeMillis).build();
+      updateSavedTime(
+          storage.clusterClock().getTimeMillis(storage.loop()), storage.loop().getWallMillis());
+      readings =
+          readings.toBuilder()
+              .setClusterTimeMs(savedTimeMillis)
+              .setWallOffsetMs(savedWallMillis - savedTimeMillis)
+              .build();
     }
     storage
         .store()
@@ -84,12 +94,20 @@ public final class ClockRecorder {
         .setTimeout(INTERVAL_MILLIS, () -> {});
   }
 
+  private void updateSavedTime(long timeMillis, long wallMillis) {
+    if (timeMillis > savedTimeMillis) {
+      savedTimeMillis = timeMillis;
+      savedWallMillis = wallMillis;
+    }
+  }
+
   private void importReadings(Found found) {
     try {
       ClockReadings readings =
           Envelope.decodeObject(found.body(), Envelope.Kind.CLOCKS, ClockReadings.parser());
       storage.processClocks().importReadings(storage.loop(), readings);
-      savedTimeMillis = Math.max(savedTimeMillis, readings.getClusterTimeMs());
+      updateSavedTime(
+          readings.getClusterTimeMs(), readings.getClusterTimeMs() + readings.getWallOffsetMs());
     } catch (CorruptObjectException e) {
       storage.store().reportCorruption(ObjectNames.CLOCKS, e.getMessage());
     }

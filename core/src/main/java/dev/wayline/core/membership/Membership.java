@@ -231,8 +231,13 @@ public final class Membership {
     phase = Phase.SERVING;
     boolean mayHaveOldPeers = !storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3);
     long savedMillis = clockRecorder.getSavedTimeMillis();
-    long wallMillis = Math.max(savedMillis, storeClock.selectWallMillis(savedMillis));
-    storage.clusterClock().adoptWallTime(loop, wallMillis, mayHaveOldPeers);
+    long wallMillis = loop.getWallMillis();
+    if (savedMillis > 0 && !storage.clusterClock().isSet()) {
+      // The cluster time may have been behind the wall clock already, which is not downtime.
+      long downtimeMillis = storeClock.estimateDowntimeMillis(clockRecorder.getSavedWallMillis());
+      wallMillis = Math.min(wallMillis, savedMillis + downtimeMillis);
+    }
+    storage.clusterClock().adoptWallTime(loop, Math.max(savedMillis, wallMillis), mayHaveOldPeers);
   }
 
   private void detectStall() {

@@ -1,7 +1,9 @@
 package dev.wayline.core.membership;
 
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Page;
+import java.util.function.LongConsumer;
 
 /**
  * The store's wall clock, as the listing of an object that this process has just written shows it.
@@ -17,7 +19,8 @@ final class StoreClock {
   private final long createdMillis;
   private long readStartMillis;
   private long modifiedWallMillis;
-  private boolean isReading;
+  private long clocksModifiedWallMillis = Long.MAX_VALUE;
+  private int pendingReadCount;
 
   /** Must be created before the object is written. */
   StoreClock(Storage storage) {
@@ -27,36 +30,44 @@ final class StoreClock {
 
   void startRead(String objectName) {
     readStartMillis = storage.loop().getMonotonicMillis();
-    isReading = true;
+    readModifiedTime(objectName, millis -> modifiedWallMillis = millis);
+    readModifiedTime(ObjectNames.CLOCKS, millis -> clocksModifiedWallMillis = millis);
+  }
+
+  boolean isReading() {
+    return pendingReadCount > 0
+        && storage.loop().getMonotonicMillis() < readStartMillis + TIMEOUT_MILLIS;
+  }
+
+  /**
+   * Returns the time since {@code clocks} was saved: by the servers' wall clocks, or by the store's
+   * if that is certainly less. A clock that has gone back is ignored.
+   */
+  long estimateDowntimeMillis(long savedWallMillis) {
+    long nowMillis = storage.loop().getMonotonicMillis();
+    long wallElapsedMillis = storage.loop().getWallMillis() - savedWallMillis;
+    // The listed version can be newer than the one that was read, or have been stored late.
+    long intervalMillis = modifiedWallMillis - Math.min(savedWallMillis, clocksModifiedWallMillis);
+    long maxElapsedMillis = intervalMillis + RESOLUTION_MILLIS + nowMillis - createdMillis;
+    boolean usesStoreClock =
+        maxElapsedMillis >= 0 && (wallElapsedMillis < 0 || maxElapsedMillis < wallElapsedMillis);
+    long minElapsedMillis = intervalMillis - RESOLUTION_MILLIS + nowMillis - readStartMillis;
+    return Math.max(0, usesStoreClock ? minElapsedMillis : wallElapsedMillis);
+  }
+
+  private void readModifiedTime(String objectName, LongConsumer onTime) {
+    pendingReadCount++;
     storage
         .store()
         .listObjects(
             objectName,
             null,
             (result, _) -> {
-              isReading = false;
+              pendingReadCount--;
               if (result instanceof Page page && !page.objects().isEmpty()) {
-                modifiedWallMillis = page.objects().getFirst().modifiedWallMillis();
+                onTime.accept(page.objects().getFirst().modifiedWallMillis());
               }
               return true;
             });
-  }
-
-  boolean isReading() {
-    return isReading && storage.loop().getMonotonicMillis() < readStartMillis + TIMEOUT_MILLIS;
-  }
-
-  /**
-   * Returns this server's wall time, or the store's if that is certainly earlier.
-   *
-   * @param savedMillis a past cluster time, or 0. A store's time before it is ignored
-   */
-  long selectWallMillis(long savedMillis) {
-    long nowMillis = storage.loop().getMonotonicMillis();
-    long wallMillis = storage.loop().getWallMillis();
-    long maxStoreMillis = modifiedWallMillis + RESOLUTION_MILLIS + nowMillis - createdMillis;
-    boolean isWallAhead =
-        savedMillis > 0 && savedMillis <= maxStoreMillis && maxStoreMillis < wallMillis;
-    return isWallAhead ? modifiedWallMillis + nowMillis - readStartMillis : wallMillis;
   }
 }

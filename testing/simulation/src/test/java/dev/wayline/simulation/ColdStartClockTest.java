@@ -12,13 +12,16 @@ import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.StoreRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart of all servers with wrong wall clocks shortens no delay. */
 final class ColdStartClockTest {
   private static final int DELAY_MILLIS = 30_000;
   private static final long HOUR_MILLIS = 3_600_000;
+  private static final long STORE_LAG_MILLIS = 20_000;
 
-  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  private ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
   private long enqueueMillis;
 
   @Test
@@ -34,8 +37,7 @@ final class ColdStartClockTest {
   @Test
   void restartWithClocksAheadAndNoListingKeepsAnExistingDelay() {
     enqueueDelayedMessage();
-    script.cluster.setStoreRequestFilter(
-        (_, request) -> !(request instanceof StoreRequest.ListPage));
+    dropListings();
 
     restartServers(HOUR_MILLIS);
 
@@ -57,6 +59,66 @@ final class ColdStartClockTest {
     assertDeliveredOnTime();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lagOfTheClusterTimeDoesNotCountAsDowntime(boolean dropsListings) {
+    script.scheduler.runForMillis(5_000);
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(25_000);
+    restartServers(-20_000);
+    setWallOffsets(script.cluster, 0);
+    script.scheduler.runForMillis(2_000);
+    enqueueDelayedMessage();
+    if (dropsListings) {
+      dropListings();
+    }
+
+    restartServers(0);
+
+    assertDeliveredOnTime();
+  }
+
+  @Test
+  void lagOfTheStoreClockDoesNotCountAsDowntime() {
+    startWithStoreClockBehind();
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(25_000);
+    restartServers(STORE_LAG_MILLIS);
+    enqueueDelayedMessage();
+    dropListings();
+
+    restartServers(STORE_LAG_MILLIS);
+
+    assertDeliveredOnTime();
+  }
+
+  @Test
+  void storeClockThatIsBehindStillLimitsTheDowntime() {
+    startWithStoreClockBehind();
+    enqueueDelayedMessage();
+
+    restartServers(HOUR_MILLIS);
+
+    assertDeliveredOnTime();
+  }
+
+  private void startWithStoreClockBehind() {
+    script =
+        new ScriptedCluster(Layout.OBJECTS, cluster -> setWallOffsets(cluster, STORE_LAG_MILLIS));
+    script.scheduler.runForMillis(5_000);
+  }
+
+  private void dropListings() {
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> !(request instanceof StoreRequest.ListPage));
+  }
+
+  private static void setWallOffsets(Cluster cluster, long offsetMillis) {
+    for (String address : cluster.getScenario().getAddresses()) {
+      cluster.setWallOffsetMillis(address, offsetMillis);
+    }
+  }
+
   private void readLease() {
     script.clients.createCall(GetLeaseRequest.newBuilder().setKey("key")).awaitSuccess();
   }
@@ -69,9 +131,7 @@ final class ColdStartClockTest {
 
   private void restartServers(long wallOffsetMillis) {
     script.cluster.killAllServers();
-    for (String address : script.cluster.getScenario().getAddresses()) {
-      script.cluster.setWallOffsetMillis(address, wallOffsetMillis);
-    }
+    setWallOffsets(script.cluster, wallOffsetMillis);
     script.cluster.startAllServers();
     script.scheduler.runForMillis(5_000);
   }
