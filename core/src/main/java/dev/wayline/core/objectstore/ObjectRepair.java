@@ -4,6 +4,8 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Payload;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Predicate;
@@ -29,6 +31,18 @@ public final class ObjectRepair {
     return Hashing.farmHashFingerprint64().hashBytes(data.toByteArray()).asLong();
   }
 
+  /** Returns whether damage to the payload of {@code entry} would block intact messages too. */
+  public static boolean needsFingerprint(Entry entry) {
+    return entry.getRun().getRemainingCount() > 1;
+  }
+
+  /** Lets readers correct {@code data}, which is at {@code location}. Needs feature level 3. */
+  public static Payload addFingerprint(Payload location, ByteString data) {
+    return location.hasObject()
+        ? location.toBuilder().setFingerprint(computeFingerprint(data)).build()
+        : location;
+  }
+
   /**
    * Returns the range at {@code offset} of an object as it was written, or throws.
    *
@@ -47,7 +61,7 @@ public final class ObjectRepair {
       if (fingerprint == 0 || !tryCorrectByte(bytes, 0, expectedCrc32c, isOriginal)) {
         throw e;
       }
-      logger.warn("A read of a segment had a damaged byte, which was corrected");
+      logger.warn("A read of a data object had a damaged byte, which was corrected");
       return UnsafeByteOperations.unsafeWrap(bytes);
     }
   }

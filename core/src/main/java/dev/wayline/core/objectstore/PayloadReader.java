@@ -139,13 +139,9 @@ public final class PayloadReader {
         ObjectNames.getDataName(first.root, payload.getObject()),
         fetch.range,
         payload.getLength(),
-        data -> {
-          if (!isIntact(payload, data)) {
-            throw new CorruptObjectException(
-                "the checksum at offset " + payload.getOffset() + " does not match");
-          }
-          return data;
-        },
+        data ->
+            ObjectRepair.verifyOrRepairRange(
+                data, payload.getOffset(), payload.getCrc32C(), payload.getFingerprint()),
         data -> {
           cache.putRange(fetch.nonce, payload.getOffset(), data);
           takeReads(fetch).forEach(read -> read.onData.accept(data));

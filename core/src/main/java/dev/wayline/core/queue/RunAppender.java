@@ -9,6 +9,7 @@ import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
@@ -103,6 +104,13 @@ final class RunAppender {
           .setDueWallMs(move.getDueWallMs());
     }
     Entry entry = Entry.newBuilder().setPayload(first.toPayload(data)).setRun(run).build();
+    if (ObjectRepair.needsFingerprint(entry)
+        && partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+      entry =
+          entry.toBuilder()
+              .setPayload(ObjectRepair.addFingerprint(entry.getPayload(), data))
+              .build();
+    }
     boolean hasTasks = Iterables.any(openRuns, located -> located.run.getHasTasks());
     boolean isSplit = Iterables.any(openRuns, located -> mover.isSplitOnArrival(located.run));
     boolean usesSequencer = backlog.order.isEnabled() && tryUseSequencer();

@@ -51,7 +51,11 @@ final class Evacuation {
   private final List<Copy> copies = new ArrayList<>();
   private final List<DataObject> newObjects = new ArrayList<>();
 
-  private record ReadPayload(Reference reference, ByteString data) {}
+  private record ReadPayload(Reference reference, ByteString data) {
+    boolean hasFingerprint() {
+      return reference.payload().getFingerprint() != 0;
+    }
+  }
 
   private record Copy(Reference original, Payload payload) {}
 
@@ -141,7 +145,10 @@ final class Evacuation {
         stager.createBuilder(payloads.stream().mapToInt(read -> read.data.size()).sum());
     List<Copy> newCopies =
         payloads.stream()
-            .map(read -> new Copy(read.reference, builder.appendPayload(read.data)))
+            .map(
+                read ->
+                    new Copy(
+                        read.reference, builder.appendPayload(read.data, read.hasFingerprint())))
             .toList();
     DataObject object = builder.object;
     stager.stageObject(

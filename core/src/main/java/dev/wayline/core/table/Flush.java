@@ -2,6 +2,7 @@ package dev.wayline.core.table;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
@@ -96,7 +97,7 @@ final class Flush {
       }
     }
     List<Payload> recordParts =
-        suffixes.stream().map(suffix -> builder.appendBytes(suffix.data())).toList();
+        suffixes.stream().map(suffix -> builder.appendRecords(suffix.data())).toList();
     Consumer<Boolean> finish =
         isAdopted -> {
           trees.forEach(flush -> flush.absorbedLayers.forEach(layer -> layer.isLocked = false));
@@ -148,7 +149,10 @@ final class Flush {
         ? row
         : new Row(
             row.getKey(),
-            row.getEntry().toBuilder().setPayload(builder.appendPayload(data)).build());
+            row.getEntry().toBuilder()
+                .setPayload(
+                    builder.appendPayload(data, ObjectRepair.needsFingerprint(row.getEntry())))
+                .build());
   }
 
   /** Returns the payload, unless it stays in its row. */

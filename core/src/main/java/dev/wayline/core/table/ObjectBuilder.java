@@ -31,13 +31,20 @@ final class ObjectBuilder {
     this.storesFingerprints = featureLevel >= FeatureLevel.RELEASE_0_4;
   }
 
-  Payload appendPayload(ByteString data) {
+  Payload appendPayload(ByteString data, boolean needsFingerprint) {
     Payload location = appendBytes(data);
     payloadEnd = nextOffset;
-    return location;
+    return storesFingerprints && needsFingerprint
+        ? ObjectRepair.addFingerprint(location, data)
+        : location;
   }
 
-  Payload appendBytes(ByteString data) {
+  Payload appendRecords(ByteString data) {
+    Payload location = appendBytes(data);
+    return storesFingerprints ? ObjectRepair.addFingerprint(location, data) : location;
+  }
+
+  private Payload appendBytes(ByteString data) {
     Payload location = Payloads.createReference(object, nextOffset, data);
     parts.add(data);
     nextOffset += data.size();

@@ -3,6 +3,7 @@ package dev.wayline.core.table;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Payload;
@@ -129,7 +130,9 @@ public final class TableBuilder {
     }
     ObjectBuilder builder = createBuilder(byteCount);
     for (Row row : tree.rowsWithPayloads) {
-      Payload location = builder.appendPayload(row.getEntry().getPayload().getData());
+      Payload location =
+          builder.appendPayload(
+              row.getEntry().getPayload().getData(), ObjectRepair.needsFingerprint(row.getEntry()));
       addEncodedRow(
           tree, new Row(row.getKey(), row.getEntry().toBuilder().setPayload(location).build()));
     }

@@ -10,6 +10,8 @@ import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.CancelGroupRequest;
 import dev.wayline.api.v1.CloseGroupRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GetGroupRequest;
@@ -19,9 +21,13 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.RootVersion;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.ObjectSummary;
 import java.util.List;
@@ -77,6 +83,66 @@ final class DamagedObjectTest {
     script.cluster.startAllServers();
 
     assertThat(new ScriptedKeys(script).acquireKey("key")).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneDamagedByteOfRequestRecordsIsCorrected(Layout layout) throws CorruptObjectException {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    var acquire = AcquireRequest.newBuilder().setKey("key").setTtlMs(600_000);
+    var _ = script.sendUnrecorded(Request.newBuilder().setAcquire(acquire));
+    var write = PutStateRequest.newBuilder().setKey("key").setToken(1);
+    for (int index = 0; index < 4_000; index++) {
+      var _ = script.sendUnrecorded(Request.newBuilder().setPutState(write.setSequence(index + 1)));
+    }
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(5_000);
+    RootId root = RootId.forKey(script.cluster.getFormat(), "key");
+    byte[] body = script.cluster.getStore().readObject(ObjectNames.getRootName(root));
+    List<Payload> parts =
+        Envelope.decodeObject(ByteString.copyFrom(body), Envelope.Kind.ROOT, RootVersion.parser())
+            .getRecordLogsList()
+            .stream()
+            .flatMap(log -> log.getPartsList().stream())
+            .toList();
+    assertThat(parts).isNotEmpty();
+
+    for (Payload part : parts) {
+      String name = ObjectNames.getDataName(root, part.getObject());
+      script.cluster.getStore().corruptObject(name, part.getOffset());
+    }
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+
+    Response response =
+        script.sendUnrecorded(Request.newBuilder().setPutState(write.setSequence(4_001)));
+    assertThat(response.getPutState().getVersion()).as("%s", response).isEqualTo(4_001);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneDamagedByteOfARunIsCorrected(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    List<ByteString> bodies = List.of(createValue(MARKER, 200_000), createValue("", 200_000));
+    var enqueue = EnqueueRequest.newBuilder().setQueue(ScriptedCluster.QUEUE);
+    bodies.forEach(body -> enqueue.addMessagesBuilder().setBody(body));
+    var _ = script.sendUnrecorded(Request.newBuilder().setEnqueue(enqueue));
+    script.scheduler.runForMillis(10_000);
+
+    damageObjects(
+        script,
+        (object, offset) -> {
+          assertThat(object.name()).contains("/data/");
+          damageBytes(script, object, offset, 1);
+        });
+
+    var dequeue =
+        ScriptedCluster.newDequeue(ScriptedCluster.QUEUE).setMaxMessages(2).setWaitMs(5_000);
+    Response response = script.sendUnrecorded(Request.newBuilder().setDequeue(dequeue));
+    assertThat(response.getDequeue().getMessagesList())
+        .hasSize(2)
+        .map(Delivery::getBody)
+        .isEqualTo(bodies);
   }
 
   private static Response acquireKeyOfDamagedRoot(ScriptedCluster script, int damagedByteCount) {
