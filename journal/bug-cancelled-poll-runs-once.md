@@ -1,11 +1,10 @@
-# A poll that is cancelled before its command is sent takes messages
+# A poll that was cancelled before its command was sent took messages
 
-**Open.** A model found it by reading, after [the fix for cancelled waits](bug-cancelled-poll-takes-message.md), and another reproduced it in the simulation.
-A long poll that is cancelled while it waits in `PartitionWindows`, or while a partition commits its redirect, still takes a ready message. That uses an attempt, and hides the message for its visibility timeout.
+A model found it by reading, after [the fix for cancelled waits](bug-cancelled-poll-takes-message.md), and another reproduced it in the simulation.
+A long poll that was cancelled while it waited in `PartitionWindows`, or while a partition committed its redirect, still took a ready message. That used an attempt, and hid the message for its visibility timeout.
 
-**Cause.** `Attempt.cancel` reaches only the open command. A later command of the attempt is a dequeue without a wait, and does not know of the cancel.
+**Cause.** `Attempt.cancel` reached only the open command. A later command of the attempt was a dequeue without a wait, and did not know of the cancel.
 
-**No fix was tried.** The front end cannot answer by itself, because the partition must record the empty result, or replay an earlier one. A cancel that follows the command arrives after the claim.
-What is left is to create the later command's `Call` with `isWaitCancelled` set. That changes the path of every cancelled dequeue, so it needs long runs of the simulation.
+**Fix.** The later command starts with its wait cancelled. It is still sent, because the partition must record the empty result, or replay an earlier one.
 
-**Test.** `CancelledPollTest` has both cases, expected to fail.
+**Test.** The first two tests of `CancelledPollTest` fail without the fix.

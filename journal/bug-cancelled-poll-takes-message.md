@@ -7,6 +7,6 @@ So that reply does not prove that the queue is empty. `UNAVAILABLE` would be mor
 
 A first fix failed whenever the partition was on another server, because a cancel there is a new forward without a wait. The forward now carries a flag, which 0.3.0 ignores.
 
-A cancel does not reach a command that is sent after it. So [a poll that is cancelled in a full window, or during a redirect](bug-cancelled-poll-runs-once.md), still runs once.
+That cancel did not reach a command that is sent after it. So [a poll that is cancelled in a full window, or during a redirect](bug-cancelled-poll-runs-once.md), still ran once.
 
 `EmptyDequeueTest.cancelledPollTakesNoLaterMessage` fails without the fix.

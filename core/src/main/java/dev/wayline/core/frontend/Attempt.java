@@ -35,6 +35,10 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
 
   private static final int MIN_LONG_POLL_MILLIS = 1000;
 
+  private static final Reply DISCONNECTED =
+      Outcomes.createFailureReply(
+          FailureCode.UNAVAILABLE, "The client's connection has closed; retry");
+
   private final Storage storage;
   private final Loop loop;
   private final ClusterClock clusterClock;
@@ -49,6 +53,10 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
   private MemoryPool.@Nullable Reservation responseMemory;
   private Cancellable openWait = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
+
+  /** Set once the client of a dequeue has cancelled it, or has gone. */
+  private @Nullable Reason pollCancelReason;
+
   private boolean hasRequestId;
   private boolean recordMayBeExpired;
   private boolean isWriteSent;
@@ -228,7 +236,12 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
       timer.cancel();
       isWriteSent |= command.hasWriteState();
       command.setRoot(root.toRef()).setWaitMs(waitMillis).setTimeoutMs(getTimeoutMillis());
-      openWait = sender.sendCommand(command.build(), arrivalMillis, onReply);
+      if (pollCancelReason == Reason.DISCONNECTION) {
+        loop.execute(() -> onReply.accept(DISCONNECTED));
+      } else {
+        openWait =
+            sender.sendCommand(command.build(), arrivalMillis, pollCancelReason != null, onReply);
+      }
     }
     return command.getRequest();
   }
@@ -285,9 +298,19 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
 
   @Override
   public void cancel() {
-    // The timeout counts from the wait's end, so that further commands still have time.
-    waitMillis = Math.clamp(getElapsedMillis(), 0, waitMillis);
-    openWait.cancel();
+    cancelWithReason(Reason.CLIENT_REQUEST);
+  }
+
+  @Override
+  public void cancelWithReason(Reason reason) {
+    boolean isPoll = request.hasDequeue() && waitMillis > 0;
+    if (isPoll && pollCancelReason == null && reason != Reason.SHUTDOWN) {
+      pollCancelReason = reason;
+    }
+    // The timeout counts from the wait's end, so that further commands still have time. Those of a
+    // poll keep a wait, without which they could not be cancelled.
+    waitMillis = Math.clamp(getElapsedMillis(), isPoll ? 1 : 0, waitMillis);
+    openWait.cancelWithReason(isPoll ? reason : Reason.CLIENT_REQUEST);
   }
 
   private int getTimeoutMillis() {

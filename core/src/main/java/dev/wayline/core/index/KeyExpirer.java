@@ -167,7 +167,8 @@ final class KeyExpirer {
           }
           callback.accept(reply);
         };
-    sender.sendCommand(command, startMillis, root.getScope().guardCallback(onReply));
+    sender.sendCommand(
+        command, startMillis, /* isWaitCancelled= */ false, root.getScope().guardCallback(onReply));
   }
 
   private void updateRow(RowKey name, Reply reply) {

@@ -14,6 +14,7 @@ import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.proto.Command.Empty;
@@ -21,6 +22,8 @@ import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.proto.QualifiedReceiver;
 import dev.wayline.core.routing.Router;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -57,21 +60,18 @@ final class LoopService implements Service {
   }
 
   /** A cancelled request still starts, because an earlier attempt may have a result to replay. */
-  private static final class DeferredHandle implements Cancellable {
+  private static final class DeferredHandle {
     private Cancellable delegate = Cancellable.NONE;
-    private boolean isCancelled;
+    private final Set<Reason> reasons = EnumSet.noneOf(Reason.class);
 
     void setDelegate(Cancellable started) {
       delegate = started;
-      if (isCancelled) {
-        started.cancel();
-      }
+      reasons.forEach(started::cancelWithReason);
     }
 
-    @Override
-    public void cancel() {
-      isCancelled = true;
-      delegate.cancel();
+    void cancelWithReason(Reason reason) {
+      reasons.add(reason);
+      delegate.cancelWithReason(reason);
     }
   }
 
@@ -128,7 +128,7 @@ final class LoopService implements Service {
         nowMillis - startMillis,
         () -> handle.setDelegate(handlers.startRequest(request, startMillis, callback)),
         () -> callback.accept(ADMISSION_TIMEOUT));
-    return handle;
+    return Cancellable.fromListener(handle::cancelWithReason);
   }
 
   private static void countMessages(Counters counters, int followUpCount, Response response) {

@@ -162,10 +162,14 @@ public final class Router implements CommandSender {
   }
 
   @Override
-  public Cancellable sendCommand(Command command, long arrivalMillis, Consumer<Reply> callback) {
+  public Cancellable sendCommand(
+      Command command, long arrivalMillis, boolean isWaitCancelled, Consumer<Reply> callback) {
     Call call = new Call(loop, command, arrivalMillis, callback);
+    if (isWaitCancelled) {
+      call.cancelWait();
+    }
     routeCall(call);
-    return call::cancelWait;
+    return Cancellable.fromListener(call::endWait);
   }
 
   @Override
@@ -227,9 +231,18 @@ public final class Router implements CommandSender {
     }
     Call copy = call.copyTo(target.loop, reply -> loop.execute(() -> call.sendReply(reply)));
     call.markInFlight();
-    call.setCancelListener(
-        () -> target.loop.execute(call.isAbandoned() ? copy::abandonWait : copy::cancelWait));
+    propagateWaitEnd(call, copy, target.loop);
     target.loop.execute(() -> target.scheduleCall(copy));
+  }
+
+  private static void propagateWaitEnd(Call call, Call copy, Loop copyLoop) {
+    call.setCancelListener(
+        () -> {
+          Cancellable.Reason reason = call.getWaitEndReason();
+          copyLoop.execute(() -> copy.endWait(reason));
+          // The client can still cancel a call whose wait a shutdown has ended.
+          propagateWaitEnd(call, copy, copyLoop);
+        });
   }
 
   private void scheduleCall(Call call) {

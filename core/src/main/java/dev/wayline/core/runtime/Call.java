@@ -8,6 +8,7 @@ import dev.wayline.core.admission.Priorities;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
@@ -36,6 +37,7 @@ public final class Call {
   private boolean isFromPeer;
   private boolean isAmbiguous;
   private boolean isInFlight;
+  private boolean isWaitEnded;
   private boolean isWaitCancelled;
   private boolean isAbandoned;
   private boolean isFinished;
@@ -72,9 +74,17 @@ public final class Call {
 
   /** {@code toReceiverMillis} returns a lower bound of the receiver's clock at a local time. */
   public Forward toForward(LongUnaryOperator toReceiverMillis) {
+    int elapsedMillis = getMillisUntil(loop.getMonotonicMillis());
+    Command forwarded = command;
+    if (isWaitCancelled) {
+      forwarded = command.toBuilder().clearWaitMs().build();
+    } else if (isWaitEnded) {
+      forwarded =
+          command.toBuilder().setWaitMs(Math.min(command.getWaitMs(), elapsedMillis)).build();
+    }
     return Forward.newBuilder()
-        .setCommand(isWaitCancelled ? command.toBuilder().clearWaitMs().build() : command)
-        .setElapsedMs(getMillisUntil(loop.getMonotonicMillis()))
+        .setCommand(forwarded)
+        .setElapsedMs(elapsedMillis)
         .setDeadlineMs(toReceiverMillis.applyAsLong(getDeadlineMillis() - HOP_MARGIN_MILLIS))
         .setHopCount(hopCount + 1)
         .setAmbiguous(isAmbiguous)
@@ -89,6 +99,7 @@ public final class Call {
     copy.hopCount = hopCount;
     copy.isFromPeer = isFromPeer;
     copy.isAmbiguous = isAmbiguous;
+    copy.isWaitEnded = isWaitEnded;
     copy.isWaitCancelled = isWaitCancelled;
     return copy;
   }
@@ -160,7 +171,9 @@ public final class Call {
 
   public long getRemainingWaitMillis() {
     long waitEndMillis = arrivalMillis + command.getWaitMs();
-    return isWaitCancelled ? 0 : Math.max(0, waitEndMillis - loop.getMonotonicMillis());
+    return isWaitEnded || isWaitCancelled
+        ? 0
+        : Math.max(0, waitEndMillis - loop.getMonotonicMillis());
   }
 
   /** Runs {@code listener} when {@code wait_ms} has passed or the caller ends the wait. */
@@ -179,6 +192,27 @@ public final class Call {
     setCancelListener(Runnables.doNothing());
   }
 
+  public void endWait(Reason reason) {
+    switch (reason) {
+      case CLIENT_REQUEST -> cancelWait();
+      case DISCONNECTION -> abandonWait();
+      case SHUTDOWN -> {
+        if (getRemainingWaitMillis() > 0) {
+          isWaitEnded = true;
+          notifyWaitEnd();
+        }
+      }
+    }
+  }
+
+  /** Returns why the wait has ended early. Call it only in a cancel listener. */
+  public Reason getWaitEndReason() {
+    if (isAbandoned) {
+      return Reason.DISCONNECTION;
+    }
+    return isWaitCancelled ? Reason.CLIENT_REQUEST : Reason.SHUTDOWN;
+  }
+
   public void cancelWait() {
     if (command.getWaitMs() > 0 && !isWaitCancelled) {
       isWaitCancelled = true;
@@ -193,16 +227,12 @@ public final class Call {
     if (command.getWaitMs() > 0 && !isFinished) {
       isAbandoned = true;
       cancelWait();
-      sendFailure(FailureCode.UNAVAILABLE, "was abandoned by the forwarding server");
+      sendFailure(FailureCode.UNAVAILABLE, "was abandoned by its sender");
     }
   }
 
   public boolean isWaitCancelled() {
     return isWaitCancelled;
-  }
-
-  public boolean isAbandoned() {
-    return isAbandoned;
   }
 
   /** Counts {@code byteCount} bytes of the reply in {@code pool} until the call finishes. */

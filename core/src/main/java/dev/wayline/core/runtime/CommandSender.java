@@ -12,9 +12,11 @@ public interface CommandSender {
    * Sends {@code command}, whose times count from {@code arrivalMillis}. The callback runs once, on
    * this loop, and never before this method has returned.
    *
+   * @param isWaitCancelled whether the client has already cancelled the command's wait
    * @return a handle that ends the command's wait
    */
-  Cancellable sendCommand(Command command, long arrivalMillis, Consumer<Reply> callback);
+  Cancellable sendCommand(
+      Command command, long arrivalMillis, boolean isWaitCancelled, Consumer<Reply> callback);
 
   /**
    * Sends a command that this server originates now, by default with the standard timeout.

@@ -49,7 +49,8 @@ class QueueDirectoryTest implements CommandSender {
   }
 
   @Override
-  public Cancellable sendCommand(Command command, long arrivalMillis, Consumer<Reply> callback) {
+  public Cancellable sendCommand(
+      Command command, long arrivalMillis, boolean isWaitCancelled, Consumer<Reply> callback) {
     throw new UnsupportedOperationException();
   }
 

@@ -14,6 +14,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestOrBuilder;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
@@ -160,7 +161,7 @@ public final class Gateway {
       return Cancellable.NONE;
     }
     if (draining) {
-      call.handle.cancel();
+      call.handle.cancelWithReason(Reason.SHUTDOWN);
     } else {
       waitingCalls.add(call);
     }
@@ -243,7 +244,7 @@ public final class Gateway {
     draining = true;
     lastActivityMillis = loop.getMonotonicMillis();
     List.copyOf(drainListeners).forEach(DrainListener::onDrainStarted);
-    List.copyOf(waitingCalls).forEach(call -> call.handle.cancel());
+    List.copyOf(waitingCalls).forEach(call -> call.handle.cancelWithReason(Reason.SHUTDOWN));
   }
 
   /** Returns whether no call is open, and no client's call has been for {@code idleMillis}. */

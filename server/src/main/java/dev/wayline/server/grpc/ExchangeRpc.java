@@ -7,6 +7,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.server.gateway.Caller;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.gateway.RequestMemory;
@@ -179,7 +180,7 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
   @Override
   public void onClosed() {
     decoder.releaseMemory();
-    List.copyOf(waitingCalls.values()).forEach(Cancellable::cancel);
+    List.copyOf(waitingCalls.values()).forEach(call -> call.cancelWithReason(Reason.DISCONNECTION));
   }
 
   private void addResponse(long callId, Response.Builder result) {

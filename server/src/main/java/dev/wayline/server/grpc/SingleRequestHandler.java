@@ -3,6 +3,7 @@ package dev.wayline.server.grpc;
 import com.google.protobuf.Message;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ abstract class SingleRequestHandler<T extends Message> extends MessageHandler<T>
     if (requestMemory != null) {
       requestMemory.release();
     }
-    call.cancel();
+    call.cancelWithReason(Reason.DISCONNECTION);
   }
 
   private static RefusedException createCountRefusal() {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.core.port.Service.Upload;
 import dev.wayline.server.gateway.Caller;
 import dev.wayline.server.gateway.Operation;
@@ -59,10 +61,11 @@ final class JsonOperation implements Upload {
       byte[] json = body.toByteArray();
       body = ByteString.EMPTY;
       Request request = RequestParser.parseRequest(operation, target, json, memory);
-      call.cancelOnDisconnect(
+      Cancellable handle =
           call.getGateway()
               .handleRequest(
-                  caller, request, memory, response -> call.sendResult(operation, response)));
+                  caller, request, memory, response -> call.sendResult(operation, response));
+      call.cancelOnDisconnect(() -> handle.cancelWithReason(Reason.DISCONNECTION));
     } catch (RefusedException exception) {
       abort();
       call.sendFailure(exception.getFailure());

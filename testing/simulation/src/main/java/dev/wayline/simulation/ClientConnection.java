@@ -110,7 +110,7 @@ final class ClientConnection {
   void close() {
     if (!isClosed) {
       isClosed = true;
-      handle.cancel();
+      handle.cancelWithReason(Cancellable.Reason.DISCONNECTION);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Service;
@@ -16,9 +17,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Long polls that are cancelled before their command is sent to a partition. */
+/** Long polls whose wait is ended by the client, a closed connection or a shutdown. */
 final class CancelledPollTest {
+  private static final int POLL_COUNT = 12;
+  private static final int WAIT_MILLIS = 40_000;
+
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
   private final VirtualLoop loop = script.cluster.drawProcess().drawLoop();
   private final Service service = loop.getProcess().getNode().getService(loop.getIndex());
@@ -70,9 +76,70 @@ final class CancelledPollTest {
     expectNoDelivery();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 150, 400})
+  void retryAfterADisconnectionGetsAMessage(int delayMillis) {
+    enqueueToLastPartition();
+    for (int index = 0; index < POLL_COUNT; index++) {
+      Request request = runCancelledPoll(index, delayMillis, Reason.DISCONNECTION);
+
+      Response retry = script.sendUnrecorded(request.toBuilder());
+
+      assertThat(retry.getDequeue().getMessagesList()).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 150, 400})
+  void pollOnAStoppingServerGetsAMessage(int delayMillis) {
+    enqueueToLastPartition();
+    for (int index = 0; index < POLL_COUNT; index++) {
+      runCancelledPoll(index, delayMillis, Reason.SHUTDOWN);
+
+      assertThat(responses.getLast().getDequeue().getMessagesList()).hasSize(1);
+    }
+  }
+
+  @Test
+  void shutdownEndsAnIdlePollAsEmpty() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(4));
+    for (int index = 0; index < POLL_COUNT; index++) {
+      long startMillis = script.scheduler.getMillis();
+
+      runCancelledPoll(index, WAIT_MILLIS - 10_000, Reason.SHUTDOWN);
+
+      assertThat(responses.getLast().hasDequeue()).isTrue();
+      assertThat(script.scheduler.getMillis() - startMillis).isLessThan(WAIT_MILLIS);
+    }
+  }
+
+  private void enqueueToLastPartition() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(4));
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(3);
+    for (int count = 0; count < POLL_COUNT; count++) {
+      enqueue.addMessages(script.createMessage(""));
+    }
+    script.clients.createCall(enqueue).awaitSuccess();
+    script.cluster.setWriteDelayMillis(100);
+  }
+
+  /** Runs the first attempt of a poll, and returns the request for its retry. */
+  private Request runCancelledPoll(int index, int delayMillis, Reason reason) {
+    var dequeue = newDequeue(QUEUE).setWaitMs(WAIT_MILLIS).setVisibilityMs(3_600_000);
+    Request retry = Request.newBuilder().setDequeue(dequeue.setRequestId("poll" + index)).build();
+    Request poll = Request.newBuilder().setDequeue(dequeue.setFirstAttempt(true)).build();
+    loop.execute(
+        () -> {
+          Cancellable call = service.call(poll, responses::add);
+          loop.schedule(delayMillis, () -> call.cancelWithReason(reason));
+        });
+    script.measureMillisUntil(() -> responses.size() > index);
+    return retry;
+  }
+
   private void expectNoDelivery() {
     script.measureMillisUntil(() -> !responses.isEmpty());
-    KnownIssue.expectFailure(
-        () -> assertThat(responses.getFirst().getDequeue().getMessagesList()).isEmpty());
+    assertThat(responses.getFirst().hasDequeue()).isTrue();
+    assertThat(responses.getFirst().getDequeue().getMessagesList()).isEmpty();
   }
 }
