@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyHead;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeySequencer implements Lane.Listener {
   private static final int ROWS_PER_STEP = 128;
+  private static final int MAX_ARRIVALS_PER_STEP = 1024;
   private static final int SUCCESSOR_SCAN_BYTES = 512;
   private static final long RETRY_MILLIS = 1000;
 
@@ -55,19 +57,25 @@ public final class KeySequencer implements Lane.Listener {
   private boolean isAdvancing;
   private boolean isClosed;
 
+  /** Whether the last read found damage, so that no wait for the next step would end. */
+  private boolean isStalled;
+
   KeySequencer(LaneContext partition, Lane.Listener listener, Consumer<Entry> addToLanes) {
     this.partition = partition;
     this.listener = listener;
     this.addToLanes = addToLanes;
     prefix = partition.getLanePrefix();
     SequencerState stored = partition.state.getSequencer();
+    // Nearly every step waits for a store read, and each of its lookups can hold a block.
+    long maxLookupCount =
+        partition.getLimits().stateBytes() / 4 / partition.getLimits().blockBytes();
     arrivals =
         new Lane(
             partition,
             this,
             stored.getArrivals(),
             getPrefix(LaneKind.ARRIVED).getPrefixEnd(),
-            ROWS_PER_STEP);
+            Math.clamp(maxLookupCount, ROWS_PER_STEP, MAX_ARRIVALS_PER_STEP));
     endedHeads =
         new Lane(
             partition,
@@ -108,6 +116,7 @@ public final class KeySequencer implements Lane.Listener {
     long replacedTarget = replacedCount + endedHeads.getMessageCount();
     return () ->
         isClosed
+            || isStalled
             || !hasWork()
             || (admittedCount >= admittedTarget
                 && replacedCount >= replacedTarget
@@ -182,6 +191,7 @@ public final class KeySequencer implements Lane.Listener {
 
   @Override
   public void onReadFailure(Failure failure) {
+    isStalled = failure.getCode() == FailureCode.DATA_CORRUPTED;
     listener.onReadFailure(failure);
   }
 
@@ -237,7 +247,7 @@ public final class KeySequencer implements Lane.Listener {
           }
         },
         failure -> {
-          listener.onReadFailure(failure);
+          onReadFailure(failure);
           partition.scope.scheduleTask(
               RETRY_MILLIS,
               () -> {
@@ -248,6 +258,7 @@ public final class KeySequencer implements Lane.Listener {
   }
 
   private void finishStep() {
+    isStalled = false;
     partition.markChanged();
     listener.onMessagesReady();
     if (!isAdvancing) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Enqueuer {
   final RunAppender appender;
+  final ArrivalLimit arrivalLimit;
   private final Partition partition;
   private final Root root;
   private final KeyClient keys;
@@ -55,11 +56,12 @@ final class Enqueuer {
     this.load = load;
     this.onQueueEntry = onQueueEntry;
     appender = new RunAppender(partition, consumers.backlog, mover);
+    arrivalLimit = new ArrivalLimit(partition, consumers.backlog);
     stager = new ItemStager(partition);
   }
 
   boolean isIdle() {
-    return waitingCallCount == 0 && stager.isIdle();
+    return waitingCallCount == 0 && stager.isIdle() && arrivalLimit.isIdle();
   }
 
   void enqueueMessages(Call call) {
@@ -92,6 +94,9 @@ final class Enqueuer {
 
   private void appendMessages(Call call) {
     Command.Enqueue enqueue = call.getCommand().getEnqueue();
+    if (!arrivalLimit.tryAdmitCall(call, enqueue.getRunsList(), () -> enqueueMessages(call))) {
+      return;
+    }
     if (enqueue.getUniqueIdsCount() > 0) {
       appendUniqueMessages(call);
       return;

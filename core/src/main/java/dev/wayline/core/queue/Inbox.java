@@ -84,12 +84,14 @@ final class Inbox {
     parts.forEach(
         part ->
             runs.addAll(Envelope.parseVerified(part.getRuns(), NewRuns.parser()).getRunsList()));
+    Runnable restartRelay =
+        () -> callback.accept(new Arrival(machine, parts.getFirst(), List.of()));
     if (!machine.mayStore(runs)) {
       machine.enqueuer.openPartition(
-          parts.getFirst().getQueue(),
-          !Iterables.all(runs, NewRun::hasMove),
-          call,
-          () -> callback.accept(new Arrival(machine, parts.getFirst(), List.of())));
+          parts.getFirst().getQueue(), !Iterables.all(runs, NewRun::hasMove), call, restartRelay);
+      return;
+    }
+    if (!machine.enqueuer.arrivalLimit.tryAdmitCall(call, runs, restartRelay)) {
       return;
     }
     // A follow-up was counted at its source, so no phase of its group refuses it.

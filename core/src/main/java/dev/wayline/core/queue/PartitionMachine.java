@@ -16,6 +16,7 @@ import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.Outcome;
@@ -32,6 +33,7 @@ import dev.wayline.core.sizing.QueueSizer;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -360,8 +362,20 @@ final class PartitionMachine {
   private void listMessages(Call call) {
     enqueuer.appender.closeRun();
     listingCalls.add(call);
+    BooleanSupplier isSequenced = backlog.getLanes().sequencer.createBarrier();
+    MessageFilter.State state = call.getCommand().getListMessages().getFilter().getState();
     backlog.awaitChecks(
-        () -> new PartitionListing(partition, backlog, call, page -> sendPage(call, page)).start());
+        () -> {
+          if (isSequenced.getAsBoolean()
+              || state == MessageFilter.State.IN_FLIGHT
+              || state == MessageFilter.State.DEAD) {
+            new PartitionListing(partition, backlog, call, page -> sendPage(call, page)).start();
+          } else {
+            // The sequencer would move tasks to rows that the scan has passed.
+            call.sendFailure(
+                FailureCode.UNAVAILABLE, "must wait until its tasks are ordered by key");
+          }
+        });
   }
 
   /** A listing may pass this partition only once the messages that have left it have arrived. */

@@ -5,8 +5,12 @@ import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListedMessage;
@@ -14,6 +18,7 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.ObjectSummary;
@@ -173,6 +178,70 @@ final class KeySequencerTest {
         .containsExactly("high");
 
     assertThat(consumeAll()).isEqualTo(bodies);
+  }
+
+  @Test
+  void concurrentBulkEnqueuesStayWithinTheMemoryBudget() {
+    long budgetBytes = 16 << 20;
+    script.cluster.setScenario(script.cluster.getScenario().withStateBytes(budgetBytes));
+    script.cluster.getBucket().disableChecks();
+    restartServers();
+    enableOrder();
+    List<Response> responses = new ArrayList<>();
+    int enqueueCount = 30;
+
+    for (int index = 0; index < enqueueCount; index++) {
+      script.startUnrecorded(createBulkEnqueue(index), responses::add);
+    }
+
+    while (responses.size() < enqueueCount) {
+      Response status =
+          script.sendUnrecorded(
+              Request.newBuilder()
+                  .setGetClusterStatus(GetClusterStatusRequest.getDefaultInstance()));
+      assertThat(status.getGetClusterStatus().getServersList())
+          .extracting(server -> server.getMemoryBytesOrDefault("roots", 0))
+          .allMatch(byteCount -> byteCount < budgetBytes);
+    }
+    assertThat(responses)
+        .anyMatch(Response::hasEnqueue)
+        .allMatch(
+            response ->
+                response.hasEnqueue() || response.getFailure().getCode() == FailureCode.OVERLOADED);
+  }
+
+  @Test
+  void stalledSequencerRefusesFurtherTasksAndListings() {
+    script.cluster.getBucket().disableChecks();
+    enableOrder();
+    assertThat(script.sendUnrecorded(createBulkEnqueue(0)).hasEnqueue()).isTrue();
+    script.scheduler.runForMillis(10_000);
+    restartServers();
+    script.getStatistics();
+    // The rows of these keys must be read.
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> request.isWrite() || !request.names().getFirst().contains("/data/"));
+    assertThat(script.sendUnrecorded(createBulkEnqueue(0)).hasEnqueue()).isTrue();
+    var list = ListMessagesRequest.newBuilder().setQueue(QUEUE).setState("blocked");
+
+    Response listing = script.sendUnrecorded(Request.newBuilder().setListMessages(list));
+    Response enqueue = script.sendUnrecorded(createBulkEnqueue(1));
+
+    assertThat(List.of(listing, enqueue))
+        .extracting(response -> response.getFailure().getCode())
+        .containsExactly(FailureCode.UNAVAILABLE, FailureCode.OVERLOADED);
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    script.scheduler.runForMillis(20_000);
+    assertThat(listMessages("blocked")).isNotEmpty();
+    assertThat(script.sendUnrecorded(createBulkEnqueue(1)).hasEnqueue()).isTrue();
+  }
+
+  private static Request.Builder createBulkEnqueue(int batchIndex) {
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
+    for (int index = 0; index < Limits.MAX_BATCH_COUNT; index++) {
+      enqueue.addMessagesBuilder().setKey(batchIndex + "-" + index);
+    }
+    return Request.newBuilder().setEnqueue(enqueue);
   }
 
   private List<ByteString> consumeAll() {
