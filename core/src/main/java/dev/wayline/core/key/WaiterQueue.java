@@ -7,7 +7,6 @@ import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Lease;
@@ -15,6 +14,7 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -248,9 +248,15 @@ final class WaiterQueue {
         () -> {
           watchers.remove(call);
           closeIfEmpty();
-          call.sendReply(
-              Reply.newBuilder().setLease(GetLeaseResponse.newBuilder().setHeld(true)).build());
+          root.getScope().executeTask(() -> confirmHeld(call));
         });
+  }
+
+  /** Another server may have released the key, and nothing else may commit this root. */
+  private void confirmHeld(Call watcher) {
+    if (watcher.isLive()) {
+      root.confirmReply(watcher, Outcomes.KEY_HELD);
+    }
   }
 
   private void markOverdue(String waiterId, Position position) {

@@ -3,6 +3,7 @@ package dev.wayline.core.runtime;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
@@ -11,6 +12,10 @@ import java.util.List;
 /** Creates the outcomes that request records hold, and the failures that every root shares. */
 public final class Outcomes {
   public static final Outcome ACCEPTED = Outcome.getDefaultInstance();
+
+  /** Ends a partition's watch of a key that is still held or reserved. */
+  public static final Reply KEY_HELD =
+      Reply.newBuilder().setLease(GetLeaseResponse.newBuilder().setHeld(true)).build();
 
   private Outcomes() {}
 

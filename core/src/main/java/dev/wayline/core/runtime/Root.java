@@ -213,7 +213,9 @@ public final class Root {
 
   /** Makes sure that {@code call} does not start its wait on a stale version. */
   public void checkFreshness(Call call) {
-    if (!isConfirmed || (call.getCommand().hasRequest() && !call.isOnlyAttempt())) {
+    if (!isConfirmed
+        || call.isRepeated()
+        || (call.getCommand().hasRequest() && !call.isOnlyAttempt())) {
       requestCommit();
     }
   }

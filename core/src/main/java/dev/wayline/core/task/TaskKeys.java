@@ -19,6 +19,7 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskResult;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.RowKey;
@@ -92,7 +93,14 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
       case REVOKE -> revokeLease(key, call);
       case AWAIT_RELEASE -> {
         onKeyRequested(key);
-        keys.awaitTurn(key, call);
+        if (key.getState().getLease().hasTask() && call.getCommand().getWaitMs() == 0) {
+          // The verification reveals a stale lease. A commit for each check would keep a second
+          // owner of this root from ending an unclaimed one.
+          root.checkFreshness(call);
+          call.sendReply(Outcomes.KEY_HELD);
+        } else {
+          keys.awaitTurn(key, call);
+        }
       }
       default -> keys.applyCall(key, call);
     }

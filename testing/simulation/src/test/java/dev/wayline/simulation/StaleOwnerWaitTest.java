@@ -1,10 +1,15 @@
 package dev.wayline.simulation;
 
 import static dev.wayline.simulation.KnownIssue.expectFailure;
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Response;
@@ -53,6 +58,31 @@ final class StaleOwnerWaitTest {
     script.scheduler.runForMillis(WAIT_MILLIS / 2);
 
     expectFailure(() -> assertThat(responses).isNotEmpty());
+  }
+
+  @Test
+  void newTaskOfAKeyThatTheOtherServerHasReleasedIsDelivered() {
+    startWaitAndRelease(GetLeaseRequest.newBuilder().setKey(KEY));
+    script.cluster.restrictClientsTo(script.cluster.getScenario().getAddresses().getFirst());
+    // The refusals of the first tasks make the partition set the next ones aside.
+    List<String> heldKeys = List.of("a", "b", "c");
+    script.acquireKeys(heldKeys);
+    heldKeys.forEach(script::enqueueMessage);
+    script.enqueueMessage(KEY);
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(2_000))).hasSize(1);
+  }
+
+  @Test
+  void blockedTaskIsDeliveredByTheEndOfItsPartitionsWatch() {
+    script.enqueueMessage(KEY);
+    startWaitAndRelease(newDequeue(QUEUE).setWaitMs(500));
+    script.cluster.restrictClientsTo(script.cluster.getScenario().getAddresses().getFirst());
+
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(Limits.MAX_WAIT_MILLIS + 10_000);
+
+    assertThat(bodies).hasSize(1);
   }
 
   private void startWaitAndRelease(Message.Builder waitingCall) {
