@@ -1,8 +1,13 @@
-# A dequeue was empty for 5 s after a failed read
+# A dequeue was empty after a failed read
 
-A model found this with the simulation's check of empty dequeues, in seeds 248 and 1104 of commit 13f80577.
+A model found this with the simulation's check of empty dequeues, in seeds 248 and 1104 of commit 13f80577. One dequeue failed, and the next ones were empty although the store had recovered.
 
-The store did not return a run's object, so one dequeue got `UNAVAILABLE`. `Lanes.postponeUnreadable` then hid the run for 5 s, which lets other messages pass.
-Meanwhile the partition answered dequeues as empty, although the store had recovered.
+**Cause.** Three back-offs hide messages after a failed read, so that others can pass: 1 s for a run and the retries behind it, 5 s for a claimed message, and that of a lane whose rows could not be read.
+The partition took each for an absence of messages.
 
-The bug is open. `EmptyDequeueTest.waitsForMessagesThatWereUnavailableForAnEarlierDequeue` is expected to fail.
+**Fix.** Such messages are *withheld*. A dequeue takes other messages, also from other partitions, or waits, and gets `UNAVAILABLE` near its deadline.
+A message that is known to be corrupted is not withheld, so a queue with nothing else is still empty between its turns. A missing object cannot be told from a late one, so its queue is never empty until the message is deleted.
+
+**Still open.** Only the owner's memory tells the 5 s from an ordinary delay. After a change of owner in that time, the message is just delayed, as `GetQueue` reports it, and dequeues are empty.
+
+**Tests.** `EmptyDequeueTest.waitsForMessagesThatWereUnavailableForAnEarlierDequeue`, `DamagedMessageTest.dequeueWaitsForARetryWhoseBodyWasUnavailable` and `corruptedRunHidesNoRetryAndAllowsEmptyReplies` fail without the fix.

@@ -1,12 +1,18 @@
-# A successful dequeue uses the attempt of a task that it omits
+# A successful dequeue used the attempt of a task that it omitted
 
-A model found this with the simulation's check of unseen attempts, in seed 791 of commit 13f80577. The check is right.
+A model found this with the simulation's check of unseen attempts, in seed 791 of commit 13f80577.
 
-The partition's owner committed a claim of several tasks, and crashed before its reply. The server that had forwarded the call sent it to the next owner, which replayed the record without the task whose lease had ended.
-The client saw one successful call, and that task later came with attempt 2. With `max_attempts=1` it becomes a dead letter that no consumer has seen.
+**Cause.** The partition's owner committed a claim of several tasks, and crashed before its reply. The server that had forwarded the call sent it to the next owner, which replayed the record without the task whose lease had ended.
+The client saw one successful call, and that task later came with attempt 2. With `max_attempts=1` it became a dead letter that no consumer had seen.
 
-Only the owner's memory knows [which claims no reply has contained](unsent-deliveries.md), and the crash lost that. The next owner cannot tell this replay from that of a reply which the client has received.
+**Fix of the answer.** Such a replay was already `OUTCOME_UNKNOWN` if it omitted every delivery. Now it is if it omits any, and the client's retry gets those that remain.
+The cost is that a caller that does not retry loses those too.
 
-The bug is open, and no fix was tried. A fix needs the forwarding server to report that it passed on no reply, and the partition to refund a delivery that has already ended.
+**Still open.** The attempt stays used, as for any [unknown dequeue whose partition changes owner](unsent-deliveries.md). A refund on the forwarding server's word was rejected without an implementation, for two reasons:
 
-`OmittedDeliveryTest` is expected to fail. Its client sees no failure, so a retry does not help.
+- That server knows only that *it* passed on no reply. A retry through another server, or a proxy's copy, may have received the task from the old owner, and both histories leave the same bucket.
+- The delivery ends before the replay arrives. By then another consumer can have received attempt 2, or a dead letter can have been reported.
+
+A second write for each delivery only moves the crash point: it either precedes the reply, or follows it.
+
+**Tests.** `OmittedDeliveryTest.successfulDequeueUsesNoAttemptOfATaskThatItOmits` fails without the fix, and `unknownDequeueUsesNoAttempt` is expected to fail.

@@ -16,18 +16,18 @@ A model listed these by reading the history of the tests. Each stricter check ha
 
 They found [unrecorded hints](bug-unrecorded-hint.md) and [messages behind an ended call](bug-empty-dequeue-behind-ended-call.md).
 
-## Still open
+## The checks of dequeues
 
-The checker's two new checks of dequeues are off by default, and need `-Dwayline.checkDequeues=true`. Of seeds 1 to 1,200 at commit 13f80577, four fail them. The server is wrong in each:
+The checker's two new checks of dequeues were off at first. Of seeds 1 to 1,200 at commit 13f80577, four failed them. The server was wrong in each:
 
 | Seeds | Bug |
 |---|---|
 | 248, 1104 | [A dequeue is empty for 5 s after a failed read](bug-empty-dequeue-after-failed-read.md) |
 | 135 | [An ordered queue at its limit of key locks answers as empty](bug-empty-dequeue-at-lock-limit.md) |
 | 791 | [A successful dequeue uses the attempt of a task that it omits](bug-omitted-delivery-uses-attempt.md) |
-| None; from an earlier trace | [A dequeue is empty while an open call has a plain message](bug-empty-dequeue-behind-open-batch.md). `EmptyDequeueChecks.overlapsAbandonedBatch` excuses this case |
+| None; from an earlier trace | [A dequeue is empty while an open call has a plain message](bug-empty-dequeue-behind-open-batch.md) |
 
-CI runs seeds 1 to 400, so the checks cannot be on while these bugs are open.
+These answers are fixed, and both checks always run.
 
 ## Unchanged
 

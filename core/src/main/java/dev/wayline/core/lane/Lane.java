@@ -105,6 +105,11 @@ public final class Lane {
     return messageCount > 0 && head.isEmpty() && phase == Phase.SCANNING;
   }
 
+  /** Returns whether the first row is unknown until a failed read has been repeated. */
+  boolean isBackingOff() {
+    return messageCount > 0 && head.isEmpty() && phase == Phase.BACKING_OFF;
+  }
+
   public void addRow(RowKey key, Entry entry) {
     if (messageCount == 0) {
       headEnd = end;

@@ -3,6 +3,7 @@ package dev.wayline.core.lane;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.port.MemoryPool;
@@ -38,6 +39,7 @@ public final class LaneCursor {
 
   private long openSequence;
   private boolean isReading;
+  private boolean wasLastFailureCorruption;
 
   /** Half of the runs that the last read-ahead covered, so that a busy consumer never waits. */
   private int runsUntilReadAhead;
@@ -53,6 +55,10 @@ public final class LaneCursor {
 
   public boolean isLoading() {
     return isReading || lane.isLoading();
+  }
+
+  boolean wasLastFailureCorruption() {
+    return wasLastFailureCorruption;
   }
 
   /** Removes up to {@code maxCount} messages of the first row. The caller must store them. */
@@ -118,6 +124,7 @@ public final class LaneCursor {
                     failure -> {
                       isReading = false;
                       if (isFirst(sequence)) {
+                        wasLastFailureCorruption = failure.getCode() == FailureCode.DATA_CORRUPTED;
                         onUnreadable.accept(this);
                       }
                       listener.onReadFailure(failure);

@@ -12,8 +12,10 @@ import dev.wayline.core.proto.PriorityCredits;
 import dev.wayline.core.proto.PriorityLanes;
 import dev.wayline.core.table.RowKey;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -35,6 +37,10 @@ public final class Lanes {
 
   /** The normal priority is the first. */
   private final List<LaneSet> laneSets = new ArrayList<>(1);
+
+  /** For each priority, the key from which its retry lane has only corrupted runs. */
+  private final Map<MessagePriority, RowKey> corruptedTailKeys =
+      new EnumMap<>(MessagePriority.class);
 
   private List<LaneCursor> cursors = List.of();
   private Cancellable dueTimer = Cancellable.NONE;
@@ -97,6 +103,9 @@ public final class Lanes {
 
   private RowKey addEntry(Entry entry, LaneKind kind) {
     RowKey key = getLaneSet(entry).addEntry(entry, kind);
+    if (kind == LaneKind.RETRIED && !entry.hasRun()) {
+      corruptedTailKeys.remove(getLaneSet(entry).priority);
+    }
     listener.onMessagesReady();
     return key;
   }
@@ -149,10 +158,7 @@ public final class Lanes {
   /** Returns a lane's first entry if it is in memory and due. The listener is told when it is. */
   public @Nullable Entry peekReady(LaneCursor cursor) {
     Entry first = cursor.lane.peekEntry();
-    if (arePostponedRunsPaused
-        && first != null
-        && first.hasRun()
-        && cursor.equals(getLaneSet(first).retried)) {
+    if (isPaused(cursor)) {
       return null;
     }
     long dueWallMillis = first == null ? 0 : MessageRules.getDueWallMillis(first);
@@ -171,6 +177,27 @@ public final class Lanes {
               });
     }
     return null;
+  }
+
+  private boolean isPaused(LaneCursor cursor) {
+    Entry first = arePostponedRunsPaused ? cursor.lane.peekEntry() : null;
+    return first != null && first.hasRun() && cursor.equals(getLaneSet(first).retried);
+  }
+
+  /** Counts the part of {@link #countReady} that is in or behind a postponed run. */
+  public long countPaused() {
+    return sumCounts(lanes -> isPaused(lanes.retried) ? lanes.retried.lane.getMessageCount() : 0);
+  }
+
+  /** Returns whether a failed read holds back messages that are not known to be corrupted. */
+  public boolean hasWithheldMessages() {
+    return Iterables.any(cursors, cursor -> cursor.lane.isBackingOff())
+        || Iterables.any(laneSets, lanes -> isPaused(lanes.retried) && mayHaveIntactRetries(lanes));
+  }
+
+  private boolean mayHaveIntactRetries(LaneSet lanes) {
+    RowKey corruptedTailKey = corruptedTailKeys.get(lanes.priority);
+    return corruptedTailKey == null || lanes.retried.lane.getStart().isBefore(corruptedTailKey);
   }
 
   public List<TakenMessage> takeMessages(LaneCursor cursor, Entry first, int maxCount) {
@@ -200,6 +227,21 @@ public final class Lanes {
     return laneSets.getFirst().fresh.lane.getMessageCount() == 0;
   }
 
+  /** Returns false if the lanes of new messages are known to have only tasks that are not due. */
+  public boolean mayHaveDueFreshMessages() {
+    return Iterables.any(
+        laneSets, lanes -> countEarly(lanes.fresh.lane) < lanes.fresh.lane.getMessageCount());
+  }
+
+  private long countEarly(Lane lane) {
+    return lane.listHead().stream()
+        .filter(
+            entry ->
+                MessageTraits.getTraits(entry).getNotBeforeWallMs() > partition.getWallMillis())
+        .mapToLong(MessageRules::countMessages)
+        .sum();
+  }
+
   /** Moves a cursor's {@code first} run, which must be due, to the lane of new messages. */
   public void moveToFreshLane(LaneCursor cursor, Entry first) {
     removeFirst(cursor, first);
@@ -221,9 +263,15 @@ public final class Lanes {
     }
     removeFirst(cursor, first);
     // Not the delayed lane, where a jump of the wall clock could hide the run for days.
-    addEntry(
-        first.toBuilder().setRun(first.getRun().toBuilder().clearDueWallMs()).build(),
-        LaneKind.RETRIED);
+    RowKey key =
+        addEntry(
+            first.toBuilder().setRun(first.getRun().toBuilder().clearDueWallMs()).build(),
+            LaneKind.RETRIED);
+    if (cursor.wasLastFailureCorruption()) {
+      corruptedTailKeys.putIfAbsent(getLaneSet(first).priority, key);
+    } else {
+      corruptedTailKeys.remove(getLaneSet(first).priority);
+    }
     if (!arePostponedRunsPaused) {
       arePostponedRunsPaused = true;
       partition.scope.scheduleTask(

@@ -174,6 +174,26 @@ final class Backlog {
     return limit.isEnabled() ? Math.min(countFreeQuota(), countReady()) : countReady();
   }
 
+  /** Counts the ready messages that a failed read or the limit of key locks holds back. */
+  private long countWithheld() {
+    return lanes.countPaused() + countBehindLockLimit();
+  }
+
+  /** Returns whether any message is held back, other than a corrupted one. */
+  boolean hasWithheldMessages() {
+    return countFreeQuota() > 0
+        && (lanes.hasWithheldMessages() || (order.isFull() && lanes.mayHaveDueFreshMessages()));
+  }
+
+  private long countBehindLockLimit() {
+    return order.isFull()
+        ? lanes.listCursors().stream()
+            .filter(lanes::isFresh)
+            .mapToLong(cursor -> cursor.lane.getMessageCount())
+            .sum()
+        : 0;
+  }
+
   /** Estimates the number of ready messages that only {@code max_in_flight} holds back. */
   long countOverQuota() {
     return countReady() - countDeliverable();
@@ -200,10 +220,11 @@ final class Backlog {
   }
 
   private long countReady() {
-    long count = returnedMessages.size() + blocked.getWokenKeyCount() + lanes.countReady();
+    long count =
+        returnedMessages.size() + blocked.getWokenKeyCount() + lanes.countReady() - countWithheld();
     return count == 0
             && (lanes.sequencer.hasWork()
-                || Iterables.any(lanes.listCursors(), cursor -> lanes.peekReady(cursor) != null))
+                || Iterables.any(lanes.listCursors(), cursor -> peekReady(cursor) != null))
         ? 1
         : count;
   }

@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.MessageRules;
@@ -21,9 +22,9 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedMap;
 
 /**
  * Gives messages to a dequeue call: it acquires the keys of the tasks among them, and then claims
@@ -49,8 +50,14 @@ final class Claimer {
   private final SpeculativeDequeues speculations;
   private final Listener listener;
 
-  /** The calls for which messages have been taken, and keys are being acquired. */
-  private final Set<Call> acquiringCalls = new LinkedHashSet<>(0);
+  /** The calls for which keys are being acquired, with the ascending indexes of their batches. */
+  private final SequencedMap<Call, Long> acquiringCalls = new LinkedHashMap<>(0);
+
+  private long batchCount;
+  private long returnCount;
+
+  /** The end of the last delay that follows a transient read failure. */
+  private long unavailableUntilWallMillis;
 
   /** Is told how an attempt has ended. */
   interface Listener extends Lane.Listener {
@@ -108,7 +115,7 @@ final class Claimer {
 
   /** Returns whether messages will return to the backlog, because their call can claim nothing. */
   boolean hasAbandonedMessages() {
-    return acquiringCalls.stream().anyMatch(call -> !root.getDeduplicator().isNew(call));
+    return acquiringCalls.keySet().stream().anyMatch(call -> !root.getDeduplicator().isNew(call));
   }
 
   /**
@@ -116,8 +123,27 @@ final class Claimer {
    */
   boolean isAcquiringFor(Call call) {
     long requestHash = call.getCommand().getRequest().getHigh();
-    return acquiringCalls.stream()
+    return acquiringCalls.keySet().stream()
         .anyMatch(other -> other.getCommand().getRequest().getHigh() == requestHash);
+  }
+
+  long getBatchCount() {
+    return batchCount;
+  }
+
+  /** Returns whether any of the first {@code count} batches still waits for its keys. */
+  boolean hasOpenBatchAmong(long count) {
+    return !acquiringCalls.isEmpty() && acquiringCalls.sequencedValues().getFirst() < count;
+  }
+
+  /** Returns a number that rises whenever a taken message becomes ready again without a claim. */
+  long getReturnCount() {
+    return returnCount;
+  }
+
+  /** Returns whether a message is delayed only because the store did not return its content. */
+  boolean hasUnavailableMessages() {
+    return partition.getWallMillis() < unavailableUntilWallMillis;
   }
 
   void releaseRetainedLeases() {
@@ -135,7 +161,7 @@ final class Claimer {
    */
   Runnable startDelivery(Call call, List<TakenMessage> messages) {
     call.clearWaitListener();
-    acquiringCalls.add(call);
+    acquiringCalls.put(call, batchCount++);
     List<Candidate> candidates = new ArrayList<>(messages.size());
     Runnable finish =
         Join.afterTwoCalls(
@@ -181,6 +207,7 @@ final class Claimer {
   }
 
   private void returnWithLease(Command.Dequeue dequeue, Candidate candidate) {
+    returnCount++;
     acquirer.retainLease(dequeue, candidate.message, candidate.grant);
     backlog.returnDelivery(candidate.message);
   }
@@ -201,8 +228,7 @@ final class Claimer {
     }
     backlog.recordAttempt(claimable.isEmpty() && hasHeldKey);
     DequeueReply reply = new DequeueReply(partition, keys, call);
-    reply.setUnreadableHandler(
-        delivery -> speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS));
+    reply.setUnreadableHandler(this::postponeUnreadable);
     if (!claimable.isEmpty()
         && backlog.limit.mayClaim(
             Lists.transform(claimable, candidate -> candidate.message.entry()))
@@ -218,6 +244,13 @@ final class Claimer {
       listener.onClaimFailure(call, failure);
     } else {
       listener.onNothingClaimed(call);
+    }
+  }
+
+  private void postponeUnreadable(Entry delivery, Failure failure) {
+    speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
+    if (failure.getCode() != FailureCode.DATA_CORRUPTED) {
+      unavailableUntilWallMillis = partition.getWallMillis() + UNREADABLE_DELAY_MILLIS;
     }
   }
 
@@ -244,8 +277,14 @@ final class Claimer {
         partition.replaceDelivery(row, null);
         backlog.blocked.addRefused(row);
       }
-      case RetryNow _ -> backlog.returnDelivery(message);
-      case RetryLater _ -> backlog.returnDeliveryLater(message);
+      case RetryNow _ -> {
+        returnCount++;
+        backlog.returnDelivery(message);
+      }
+      case RetryLater _ -> {
+        returnCount++;
+        backlog.returnDeliveryLater(message);
+      }
       case Drop _ -> backlog.blocked.unlockKey(message.entry());
     }
     acquirer.abandonKey(message, candidate.grant);

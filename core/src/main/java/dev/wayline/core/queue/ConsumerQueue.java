@@ -36,6 +36,9 @@ final class ConsumerQueue implements Claimer.Listener {
   /** A consumer that waits this long for the acquisition window shows a sustained overload. */
   private static final long SATURATION_MILLIS = 2000;
 
+  /** Bounds the time for which one slow key delays a search of all partitions. */
+  private static final long MAX_QUERY_WAIT_MILLIS = 1500;
+
   final Backlog backlog;
   final Claimer claimer;
   final PriorityCounts priorities;
@@ -51,7 +54,10 @@ final class ConsumerQueue implements Claimer.Listener {
   /** By request hash, so that a retry takes the position of its earlier attempt. */
   private final SequencedMap<Long, Call> waiters = new LinkedHashMap<>();
 
-  private final List<Call> endedWaits = new ArrayList<>();
+  private final List<UndecidedCall> endedWaits = new ArrayList<>();
+
+  /** The queries of a {@link MessageSearch} that wait for the claims of this partition's calls. */
+  private final List<UndecidedCall> queries = new ArrayList<>(0);
 
   /** The calls that wait for the commit of their acknowledgement or completion, and no longer. */
   private final List<Call> nextCalls = new ArrayList<>();
@@ -67,6 +73,9 @@ final class ConsumerQueue implements Claimer.Listener {
   private boolean isDispatchScheduled;
 
   private boolean isPaused;
+
+  /** A call that may turn out to find no message. */
+  private record UndecidedCall(Call call, ClaimBarrier barrier) {}
 
   ConsumerQueue(
       Partition partition,
@@ -88,7 +97,7 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   boolean isIdle() {
-    return claimer.isIdle() && search.isIdle();
+    return claimer.isIdle() && search.isIdle() && queries.isEmpty();
   }
 
   /**
@@ -99,26 +108,42 @@ final class ConsumerQueue implements Claimer.Listener {
     if (call.getCommand().getGetCounts().getCoversQueue()) {
       search.findMessages(call::sendReply);
     } else if (root.isConfirmed()) {
-      long count =
-          backlog.countDeliverable()
-              + claimer.countPending()
-              + (backlog.blocked.hasUncheckedKeys() || hasMessagesInTransit() ? 1 : 0);
-      long availableCount = Math.max(0, count - waiters.size());
-      long overQuotaCount = backlog.countOverQuota();
-      GetQueueResponse.Builder counts =
-          GetQueueResponse.newBuilder()
-              .setReadyCount(availableCount + overQuotaCount)
-              .setBlockedCount(overQuotaCount)
-              .setInFlightCount(partition.getInFlightCount());
-      Reply reply = Reply.newBuilder().setCounts(counts).build();
-      if (availableCount > 0) {
-        call.sendReply(reply);
-      } else {
-        root.confirmReply(call, reply);
+      UndecidedCall query = new UndecidedCall(call, new ClaimBarrier(claimer));
+      if (!tryAnswerQuery(query)) {
+        queries.add(query);
+        pauseDispatch();
       }
     } else {
       root.afterCommit(() -> reportAvailableCount(call));
     }
+  }
+
+  private boolean tryAnswerQuery(UndecidedCall query) {
+    Call call = query.call;
+    long count = backlog.countDeliverable() + claimer.countPending();
+    if (backlog.blocked.hasUncheckedKeys() || hasMessagesInTransit()) {
+      count++;
+    }
+    long availableCount = Math.max(0, count - waiters.size());
+    long overQuotaCount = backlog.countOverQuota();
+    GetQueueResponse.Builder counts =
+        GetQueueResponse.newBuilder()
+            .setReadyCount(availableCount + overQuotaCount)
+            .setBlockedCount(overQuotaCount)
+            .setInFlightCount(partition.getInFlightCount());
+    Reply reply = Reply.newBuilder().setCounts(counts).build();
+    if (availableCount > 0) {
+      call.sendReply(reply);
+    } else if (hasWithheldMessages() || hasMessagesInTransit()) {
+      responder.failAsUndecided(call);
+    } else if (query.barrier.tryPass(count == 0)) {
+      root.confirmReply(call, reply);
+    } else if (call.getMillisUntil(root.getLoop().getMonotonicMillis()) > MAX_QUERY_WAIT_MILLIS) {
+      responder.failAsUndecided(call);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   /** Returns whether consumers wait for key acquisitions to start, and not for messages. */
@@ -234,7 +259,7 @@ final class ConsumerQueue implements Claimer.Listener {
 
   void prepareCommit() {
 
-    endedWaits.addAll(nextCalls);
+    nextCalls.forEach(this::addEndedWait);
     nextCalls.clear();
     dispatchMessages(true);
   }
@@ -345,18 +370,22 @@ final class ConsumerQueue implements Claimer.Listener {
     root.checkFreshness(call);
     Runnable endWait =
         () -> {
-          endedWaits.add(call);
+          addEndedWait(call);
           onMessagesReady();
         };
     if (command.getDequeue().hasAfterRequest()) {
       nextCalls.add(call);
       partition.markChanged();
     } else if (command.getDequeue().getIsNext()) {
-      endedWaits.add(call);
+      addEndedWait(call);
     } else {
       call.awaitWaitEnd(endWait);
     }
     onMessagesReady();
+  }
+
+  private void addEndedWait(Call call) {
+    endedWaits.add(new UndecidedCall(call, new ClaimBarrier(claimer)));
   }
 
   private void requestDispatch() {
@@ -382,7 +411,11 @@ final class ConsumerQueue implements Claimer.Listener {
     boolean isLoading = isLoading();
     if (!endedWaits.isEmpty()) {
       boolean mayDeliver = mayDeliver();
-      endedWaits.removeIf(call -> tryEndWait(call, mayDeliver));
+      endedWaits.removeIf(ended -> tryEndWait(ended.call, ended.barrier, mayDeliver));
+    }
+    queries.removeIf(this::tryAnswerQuery);
+    if (!queries.isEmpty()) {
+      pauseDispatch();
     }
     while (!isLoading && partition.isRetired() && !waiters.isEmpty()) {
       redirectBySelector(pollWaiter());
@@ -403,6 +436,11 @@ final class ConsumerQueue implements Claimer.Listener {
     return isMovingMessages.getAsBoolean() || claimer.hasAbandonedMessages();
   }
 
+  /** Returns whether ready messages cannot be delivered now. Other partitions may have some. */
+  private boolean hasWithheldMessages() {
+    return backlog.hasWithheldMessages() || claimer.hasUnavailableMessages();
+  }
+
   /** The consumer of a cancelled wait may be gone, so the call must take no further message. */
   private boolean tryEndCancelledWait(Call call) {
     if (call.isWaitCancelled()) {
@@ -412,7 +450,7 @@ final class ConsumerQueue implements Claimer.Listener {
     return call.isWaitCancelled();
   }
 
-  private boolean tryEndWait(Call call, boolean mayDeliver) {
+  private boolean tryEndWait(Call call, ClaimBarrier barrier, boolean mayDeliver) {
     if (!call.equals(waiters.get(getRequestHash(call))) || tryEndCancelledWait(call)) {
       return true;
     }
@@ -422,18 +460,20 @@ final class ConsumerQueue implements Claimer.Listener {
       return true;
     }
     boolean mayHaveMessages = mayDeliver || hasMessagesInTransit() || claimer.isAcquiringFor(call);
+    boolean isOnlyPartition = partition.getQueue().getSpan() <= 1;
     if (!mayHaveMessages && partition.isRetired()) {
       // It may be outside the span, whose size then says nothing about the other partitions.
       waiters.remove(getRequestHash(call));
       redirectBySelector(call);
-    } else if (!mayHaveMessages
-        && (partition.getQueue().getSpan() <= 1 || search.hasFoundNothingFor(call))) {
+    } else if (isOnlyPartition
+        ? barrier.tryPass(!mayHaveMessages && !hasWithheldMessages())
+        : !mayHaveMessages && search.hasFoundNothingFor(call)) {
       waiters.remove(getRequestHash(call));
       replyEmpty(call);
     } else if (isNearDeadline(call)) {
       waiters.remove(getRequestHash(call));
       responder.failAsUndecided(call);
-    } else if (mayHaveMessages) {
+    } else if (mayHaveMessages || isOnlyPartition) {
       pauseDispatch();
       return false;
     } else {
@@ -475,17 +515,20 @@ final class ConsumerQueue implements Claimer.Listener {
     if (!call.equals(waiters.get(getRequestHash(call))) || tryEndCancelledWait(call)) {
       return;
     }
-    // Messages can have moved here from a partition that then reported none.
-    if (result.getFailure().getCode() == FailureCode.UNAVAILABLE || mayDeliver()) {
-      endedWaits.add(call);
-      pauseDispatch();
-      return;
-    }
-    waiters.remove(getRequestHash(call));
     int[] indexes =
         IntStream.range(0, result.getAvailableCountsCount())
             .filter(index -> index != partition.getIndex() && result.getAvailableCounts(index) > 0)
             .toArray();
+    // Messages can have moved here from a partition that then reported none. A result with only
+    // this partition's messages proves nothing: it omits the failures of the others.
+    if (result.getFailure().getCode() == FailureCode.UNAVAILABLE
+        || mayDeliver()
+        || (indexes.length == 0 && MessageSearch.hasMessages(result))) {
+      addEndedWait(call);
+      pauseDispatch();
+      return;
+    }
+    waiters.remove(getRequestHash(call));
     if (result.hasFailure()) {
       call.sendFailure(result.getFailure());
     } else if (indexes.length == 0) {

@@ -89,18 +89,20 @@ final class DequeueReplayer {
     }
     DequeueReply reply = new DequeueReply(partition, keys, call);
     reply.setReceiptOptions(outcome);
-    boolean isEmpty = true;
+    int omittedCount = ClaimRules.decodeDeliveries(outcome).size();
     for (CheckedDelivery checked : deliveries) {
       QueuedMessage message = checked.entry.getMessage();
       Entry row = partition.findInFlight(message.getSequence(), message.getAttempt());
       if (row != null && (!MessageRules.isTask(row) || checked.lease.reply().getToken() != 0)) {
         reply.addDelivery(renewPlainDelivery(row, call), null, checked.lease);
-        isEmpty = false;
+        omittedCount -= MessageRules.countMessages(row);
       }
     }
     // If a server has repeated this attempt, the client may know of no earlier one, and would take
-    // an empty reply for a call without effect.
-    if (isEmpty && (call.isRepeated() || call.getCommand().getRequest().getFirstAttempt())) {
+    // the reply for the call's whole effect. Its retry gets the deliveries that remain.
+    if (omittedCount > 0
+        && (call.isRepeated() || call.getCommand().getRequest().getFirstAttempt())) {
+      partition.root.requestCommit();
       call.sendFailure(
           FailureCode.OUTCOME_UNKNOWN, "took messages whose visibility ended before the reply");
     } else {

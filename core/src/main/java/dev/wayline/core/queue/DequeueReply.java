@@ -24,7 +24,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the reply to a dequeue. Bodies and states are read while the commit is in flight. */
@@ -45,7 +45,7 @@ final class DequeueReply {
   private final Map<String, Entry> unreadable = new LinkedHashMap<>(0);
 
   private final long initialUnsentEndCount;
-  private @Nullable Consumer<Entry> postponeDelivery;
+  private @Nullable BiConsumer<Entry, Failure> postponeDelivery;
   private @Nullable Failure lastReadFailure;
   private long validityEndMillis = Long.MAX_VALUE;
   private @Nullable Failure failure;
@@ -109,7 +109,7 @@ final class DequeueReply {
   }
 
   /** Sets what ends an unreadable delivery that was never sent. A replay has none. */
-  void setUnreadableHandler(Consumer<Entry> postponeDelivery) {
+  void setUnreadableHandler(BiConsumer<Entry, Failure> postponeDelivery) {
     this.postponeDelivery = postponeDelivery;
   }
 
@@ -193,7 +193,7 @@ final class DequeueReply {
   private void removeUnreadable() {
     entries.removeAll(unreadable.values());
     deliveries.removeIf(delivery -> unreadable.containsKey(delivery.getMessageId()));
-    Consumer<Entry> postpone = partition.scope.isClosed() ? null : postponeDelivery;
+    BiConsumer<Entry, Failure> postpone = partition.scope.isClosed() ? null : postponeDelivery;
     // A delivery that stays in flight uses its attempt, so the client must retry for it.
     if (entries.isEmpty()
         || (postpone == null
@@ -211,7 +211,7 @@ final class DequeueReply {
         () -> {
           removed.stream()
               .filter(entry -> isInFlight(entry) && partition.unsent.containsDelivery(entry))
-              .forEach(postpone);
+              .forEach(entry -> postpone.accept(entry, requireNonNull(lastReadFailure)));
           // Until that is committed, another owner would count an attempt for them.
           sendAfterCommit();
         });

@@ -108,7 +108,7 @@ final class MessageSearch {
     return replies.stream().filter(Reply::hasFailure).findFirst().orElse(combined);
   }
 
-  private static boolean hasMessages(Reply result) {
+  static boolean hasMessages(Reply result) {
     return result.getAvailableCountsList().stream().anyMatch(count -> count > 0);
   }
 

@@ -6,7 +6,6 @@ import dev.wayline.api.v1.Request.OperationCase;
 import dev.wayline.checker.proto.Violation.Check;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Checks that no dequeue is empty while a plain message is ready for its first delivery. */
 final class EmptyDequeueChecks {
@@ -40,8 +39,7 @@ final class EmptyDequeueChecks {
       for (RecordedRequest dequeue : emptyDequeues) {
         if (message.origin.precedes(dequeue)
             && dequeue.confirmationMicros < claimMicros
-            && dequeue.getMaxDeliveryCount(message.queue) > 0
-            && !overlapsAbandonedBatch(history, dequeue, message.queue)) {
+            && dequeue.getMaxDeliveryCount(message.queue) > 0) {
           history.reportViolation(
               Check.EMPTY_WHILE_READY,
               "%s was ready during the empty dequeue from %d to %d us"
@@ -49,21 +47,6 @@ final class EmptyDequeueChecks {
         }
       }
     }
-  }
-
-  /** An open call keeps its batch while it acquires its tasks' keys, even if it then gives up. */
-  private static boolean overlapsAbandonedBatch(
-      PipelineHistory history, RecordedRequest dequeue, String queue) {
-    return Stream.of(OperationCase.DEQUEUE, OperationCase.ACK, OperationCase.COMPLETE)
-        .flatMap(operation -> history.listAllRequests(operation).stream())
-        .filter(other -> other.getMaxDeliveryCount(queue) > 1)
-        .filter(other -> other.firstSendMicros <= dequeue.confirmationMicros)
-        .anyMatch(
-            other ->
-                other.lastFailureMicros >= dequeue.firstSendMicros
-                    || (!other.request.hasDequeue()
-                        && other.isConfirmed()
-                        && !other.precedes(dequeue)));
   }
 
   private static boolean isReadyAfterEnqueue(RecordedMessage message) {

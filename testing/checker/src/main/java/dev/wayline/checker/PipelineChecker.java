@@ -20,12 +20,6 @@ import java.util.Map;
 public final class PipelineChecker {
   private final Map<String, RecordedRequest> requestsByName = new LinkedHashMap<>();
   private final List<RecordedMessage.Receipt> receipts = new ArrayList<>();
-  private final boolean checksDequeues;
-
-  /** {@code checksDequeues} adds the checks of unseen attempts and of empty dequeues. */
-  public PipelineChecker(boolean checksDequeues) {
-    this.checksDequeues = checksDequeues;
-  }
 
   /**
    * Records an attempt that has ended.
@@ -66,10 +60,8 @@ public final class PipelineChecker {
     UniqueIdChecks.checkUniqueIds(history);
     QueueSettingChecks.checkQueues(history);
     UnreportedGrantChecks.checkOwners(history);
-    if (checksDequeues) {
-      UnreportedGrantChecks.checkAttempts(history);
-      EmptyDequeueChecks.checkDequeues(history);
-    }
+    UnreportedGrantChecks.checkAttempts(history);
+    EmptyDequeueChecks.checkDequeues(history);
     return Report.newBuilder()
         .setViolationCount(history.violations.size())
         .addAllViolations(history.violations)

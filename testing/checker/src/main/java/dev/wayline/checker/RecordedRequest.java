@@ -20,9 +20,6 @@ final class RecordedRequest {
   /** When the first success was received, or {@link #NEVER}. */
   long confirmationMicros = NEVER;
 
-  /** When the last failure of an attempt was received. */
-  long lastFailureMicros = Long.MIN_VALUE;
-
   /** Whether the client has cancelled an attempt, whose empty reply then proves nothing. */
   boolean isCancelled;
 
@@ -42,9 +39,7 @@ final class RecordedRequest {
     FailureCode code = attemptResponse.getFailure().getCode();
     hasUnknownOutcome |= code == FailureCode.OUTCOME_UNKNOWN;
     isRefused |= code == FailureCode.LEASE_HELD || code == FailureCode.FENCED;
-    if (attemptResponse.hasFailure()) {
-      lastFailureMicros = receiveMicros;
-    } else if (!isConfirmed()) {
+    if (!attemptResponse.hasFailure() && !isConfirmed()) {
       confirmationMicros = receiveMicros;
       response = attemptResponse;
     }

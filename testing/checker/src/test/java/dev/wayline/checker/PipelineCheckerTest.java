@@ -38,7 +38,7 @@ final class PipelineCheckerTest {
   private static final String QUEUE = "queue";
   private static final String GROUP = "group";
 
-  private final PipelineChecker checker = new PipelineChecker(/* checksDequeues= */ true);
+  private final PipelineChecker checker = new PipelineChecker();
   private long nowMicros;
 
   @Test

@@ -22,8 +22,7 @@ final class Clients {
   private final HistoryChecker onlineChecker = new HistoryChecker();
   private final HistoryChecker finalChecker = new HistoryChecker();
   // Those checks still fail about 4 seeds in 1,000: see journal/bug-weakened-checks.md.
-  private final PipelineChecker pipelineChecker =
-      new PipelineChecker(Boolean.getBoolean("wayline.checkDequeues"));
+  private final PipelineChecker pipelineChecker = new PipelineChecker();
   private final HistoryRecorder recorder;
   private final RequestIdGenerator idGenerator;
   private long lastId;

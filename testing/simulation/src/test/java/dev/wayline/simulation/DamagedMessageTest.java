@@ -11,10 +11,12 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.ObjectSummary;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,11 +40,7 @@ final class DamagedMessageTest {
       script.createEnqueue(QUEUE, List.of(message.build())).awaitSuccess();
     }
     dequeueMessages().forEach(delivery -> script.createNack(delivery, 0).awaitSuccess());
-    script.scheduler.runForMillis(1_000);
-    script.cluster.killAllServers();
-    String damagedName = damageBody(bodies.getFirst());
-    script.cluster.startAllServers();
-    script.scheduler.runForMillis(10_000);
+    String damagedName = restartWithDamagedBody(bodies.getFirst());
 
     assertThat(dequeueMessages())
         .extracting(Delivery::getBody)
@@ -83,6 +81,56 @@ final class DamagedMessageTest {
     assertThat(script.getStatistics().getInFlightCount()).isZero();
 
     assertThat(script.clients.createCall(acquire).awaitResponse().hasAcquire()).isTrue();
+  }
+
+  @Test
+  void dequeueWaitsForARetryWhoseBodyWasUnavailable() {
+    ByteString body = enqueueMessage();
+    script.createNack(dequeueMessages().getFirst(), 0).awaitSuccess();
+    String name = restartWithDamagedBody(body);
+    script.cluster.getStore().repairObject(name);
+    script.cluster.setStoreRequestFilter((_, request) -> !request.names().contains(name));
+    ClientCall first = script.clients.createCall(newDequeue(QUEUE));
+    assertThat(first.withRetries(false).awaitResponse().hasFailure()).isTrue();
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
+  }
+
+  @Test
+  void corruptedRunHidesNoRetryAndAllowsEmptyReplies() {
+    ByteString body = enqueueMessage();
+    Delivery delivery =
+        script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(600_000)).getFirst();
+    restartWithDamagedBody(enqueueMessage());
+    ClientCall first = script.clients.createCall(newDequeue(QUEUE));
+    assertThat(first.withRetries(false).awaitResponse().getFailure().getCode())
+        .isEqualTo(FailureCode.DATA_CORRUPTED);
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).isEmpty();
+    script.createNack(delivery, 0).awaitSuccess();
+
+    Response response = script.clients.createCall(newDequeue(QUEUE).setWaitMs(0)).awaitResponse();
+
+    // The run has its turn first, and the retry follows it.
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.DATA_CORRUPTED);
+    assertThat(dequeueMessages()).extracting(Delivery::getBody).containsExactly(body);
+  }
+
+  private ByteString enqueueMessage() {
+    ByteString body = script.clients.createPayload(500);
+    script
+        .createEnqueue(QUEUE, List.of(NewMessage.newBuilder().setBody(body).build()))
+        .awaitSuccess();
+    return body;
+  }
+
+  private String restartWithDamagedBody(ByteString body) {
+    script.scheduler.runForMillis(1_000);
+    script.cluster.killAllServers();
+    String damagedName = damageBody(body);
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+    return damagedName;
   }
 
   private List<Delivery> dequeueMessages() {

@@ -125,8 +125,10 @@ final class EmptyDequeueTest {
     assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
   }
 
-  @Test
-  void waitsForAMessageThatAnOpenDequeueHasTaken() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void waitsForAMessageThatAnOpenDequeueHasTaken(int partitionCount) {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
     enqueueBatchWithAnUnavailableKey();
     List<Response> batchResponses = new ArrayList<>();
     ClientCall batch = script.clients.createCall(newDequeue(QUEUE).setMaxMessages(2));
@@ -139,7 +141,25 @@ final class EmptyDequeueTest {
 
     script.measureMillisUntil(() -> !batchResponses.isEmpty());
     assertThat(batchResponses.getFirst().getFailure().getCode()).isEqualTo(FailureCode.UNAVAILABLE);
-    KnownIssue.expectFailure(() -> assertThat(deliveries).hasSize(1));
+    assertThat(deliveries).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void isEmptyAlthoughABatchIsAlwaysOpen(int partitionCount) {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
+    script.cluster.setWriteDelayMillis(100);
+    for (int index = 0; index < 300; index++) {
+      script.clients.createCall(newDequeue(QUEUE).setWaitMs(30_000)).start(_ -> {});
+    }
+    for (int index = 0; index < 120; index++) {
+      ClientCall enqueue = script.createEnqueue(QUEUE, List.of(script.createMessage("k" + index)));
+      script.scheduler.scheduleMillis(50L * index, () -> enqueue.start(_ -> {}));
+    }
+    script.scheduler.runForMillis(1_000);
+    ClientCall dequeue = script.clients.createCall(newDequeue(QUEUE).setWaitMs(0));
+
+    assertThat(dequeue.withRetries(false).awaitSuccess().getDequeue().getMessagesList()).isEmpty();
   }
 
   @ParameterizedTest
@@ -172,7 +192,7 @@ final class EmptyDequeueTest {
 
     List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0));
 
-    KnownIssue.expectFailure(() -> assertThat(deliveries).hasSize(1));
+    assertThat(deliveries).hasSize(1);
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,9 +55,12 @@ final class KnownOrderIssuesTest {
     }
     oldScript.enqueueMessage("");
 
-    List<Delivery> deliveries = oldScript.dequeueMessages(dequeue);
+    Response response = oldScript.clients.createCall(dequeue).withRetries(false).awaitResponse();
 
-    expectFailure(() -> assertThat(deliveries).hasSize(1));
+    assertThat(response.hasFailure() || response.getDequeue().getMessagesCount() > 0)
+        .as("the reply is not empty")
+        .isTrue();
+    expectFailure(() -> assertThat(response.getDequeue().getMessagesList()).hasSize(1));
   }
 
   @Test

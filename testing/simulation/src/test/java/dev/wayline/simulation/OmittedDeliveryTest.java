@@ -5,6 +5,7 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
@@ -14,21 +15,33 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A server forwards a dequeue again after the owner's crash, and the client sees no failure. */
+/** A server forwards a dequeue again after the owner's crash. */
 final class OmittedDeliveryTest {
+  private record Result(Response response, long unseenDeadCount) {}
+
   @Test
   void successfulDequeueUsesNoAttemptOfATaskThatItOmits() {
-    // Whether a task's lease ends before the second forward depends on the time of the crash.
-    List<Long> unseenCounts =
-        Stream.of(200, 300, 400, 500, 600, 800)
-            .map(OmittedDeliveryTest::countUnseenDeadLetters)
-            .toList();
+    assertThat(runDequeues())
+        .noneMatch(
+            result ->
+                result.unseenDeadCount != 0
+                    && result.response.getFailure().getCode() != FailureCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void unknownDequeueUsesNoAttempt() {
+    List<Long> unseenCounts = runDequeues().stream().map(Result::unseenDeadCount).toList();
 
     expectFailure(() -> assertThat(unseenCounts).containsOnly(0L));
   }
 
+  private static List<Result> runDequeues() {
+    // Whether a task's lease ends before the second forward depends on the time of the crash.
+    return Stream.of(200, 300, 400, 500, 600, 800).map(OmittedDeliveryTest::runDequeue).toList();
+  }
+
   /** Pauses the owner while the store applies its claim, and kills it {@code delayMillis} later. */
-  private static long countUnseenDeadLetters(int delayMillis) {
+  private static Result runDequeue(int delayMillis) {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     script.clients.flagAllFirstAttempts();
     script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
@@ -62,10 +75,11 @@ final class OmittedDeliveryTest {
         });
     var dequeue = newDequeue(QUEUE).setMaxMessages(6).setVisibilityMs(100);
 
-    Response response = script.clients.createCall(dequeue).withRetries(false).awaitSuccess();
+    Response response = script.clients.createCall(dequeue).withRetries(false).awaitResponse();
 
     script.scheduler.runForMillis(30_000);
     assertThat(owner.isAlive()).isFalse();
-    return script.getStatistics().getDeadCount() - response.getDequeue().getMessagesCount();
+    return new Result(
+        response, script.getStatistics().getDeadCount() - response.getDequeue().getMessagesCount());
   }
 }
