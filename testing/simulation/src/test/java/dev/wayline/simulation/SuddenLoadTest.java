@@ -64,8 +64,7 @@ final class SuddenLoadTest {
     script.scheduler.runForMillis(3000);
     // The number of slots depends on the drawn loop counts. A hint must take no command of its own.
     assertThat(redirectedPolls).isNotEmpty();
-    assertThat(script.cluster.sumCounter(Counter.COMMANDS))
-        .isLessThan(CALL_COUNT - redirectedPolls.size());
+    assertThat(script.cluster.sumCounter(Counter.COMMANDS)).isLessThan(redirectedPolls.size());
     script.scheduler.runForMillis(30_000);
     var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(0);
     script.clients.createCall(enqueue.addMessages(script.createMessage(""))).awaitSuccess();
