@@ -143,7 +143,8 @@ final class Claimer {
 
   /** Returns whether a message is delayed only because the store did not return its content. */
   boolean hasUnavailableMessages() {
-    return partition.getWallMillis() < unavailableUntilWallMillis;
+    return partition.getWallMillis()
+        < Math.max(unavailableUntilWallMillis, partition.state.getUnavailableUntilWallMs());
   }
 
   void releaseRetainedLeases() {
@@ -251,6 +252,10 @@ final class Claimer {
     speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
     if (failure.getCode() != FailureCode.DATA_CORRUPTED) {
       unavailableUntilWallMillis = partition.getWallMillis() + UNREADABLE_DELAY_MILLIS;
+      if (root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+        partition.state.setUnavailableUntilWallMs(unavailableUntilWallMillis);
+        partition.markChanged();
+      }
     }
   }
 

@@ -85,6 +85,21 @@ final class DamagedMessageTest {
 
   @Test
   void dequeueWaitsForARetryWhoseBodyWasUnavailable() {
+    failReadOfRetry();
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
+  }
+
+  @Test
+  void nextOwnerWaitsForARetryWhoseBodyWasUnavailable() {
+    failReadOfRetry();
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
+  }
+
+  private void failReadOfRetry() {
     ByteString body = enqueueMessage();
     script.createNack(dequeueMessages().getFirst(), 0).awaitSuccess();
     String name = restartWithDamagedBody(body);
@@ -93,8 +108,6 @@ final class DamagedMessageTest {
     ClientCall first = script.clients.createCall(newDequeue(QUEUE));
     assertThat(first.withRetries(false).awaitResponse().hasFailure()).isTrue();
     script.cluster.setStoreRequestFilter((_, _) -> true);
-
-    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
   }
 
   @Test
