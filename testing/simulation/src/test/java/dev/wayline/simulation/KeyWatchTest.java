@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,45 @@ final class KeyWatchTest {
   }
 
   /** {@link KeyWatches} fails the run when the polls of discarded roots accumulate. */
+  @Test
+  void shortDequeueGetsATaskWhoseKeyIsReservedForAnIdleQueue() {
+    script.acquireKeys(List.of(KEY));
+    for (String queue : List.of("idle", QUEUE)) {
+      script.createEnqueue(queue, List.of(script.createMessage(KEY))).awaitSuccess();
+      assertThat(script.dequeueMessages(newDequeue(queue).setWaitMs(500))).isEmpty();
+    }
+    script.createRelease(KEY, 1).awaitSuccess();
+
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0));
+
+    KnownIssue.expectFailure(() -> assertThat(deliveries).hasSize(1));
+  }
+
+  @Test
+  void queuesWithTasksOfOneKeyTakeTurns() {
+    List<String> queues = List.of("a", "b", "c", "d");
+    List<String> servedQueues = new ArrayList<>();
+    script.acquireKeys(List.of(KEY));
+    for (String queue : queues) {
+      script
+          .createEnqueue(
+              queue, IntStream.range(0, 20).mapToObj(_ -> script.createMessage(KEY)).toList())
+          .awaitSuccess();
+      script.startConsumer(
+          newDequeue(queue),
+          deliveries -> {
+            servedQueues.add(queue);
+            return script.createAck(queue, deliveries);
+          });
+    }
+    script.scheduler.runForMillis(2_000);
+
+    script.createRelease(KEY, 1).awaitSuccess();
+
+    script.measureMillisUntil(() -> servedQueues.size() >= 3 * queues.size());
+    assertThat(servedQueues).containsAll(queues);
+  }
+
   @Test
   void discardedRootsCancelTheirPolls() {
     List<String> keys = IntStream.range(0, 50).mapToObj(index -> KEY + index).toList();
