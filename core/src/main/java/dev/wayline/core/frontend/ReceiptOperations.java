@@ -326,6 +326,7 @@ final class ReceiptOperations {
   private static boolean isBeforeRecovery(QueueRoutes queue, Receipt receipt) {
     return receipt.hasGeneration()
         ? receipt.getGeneration() != queue.format().getGeneration()
+            || receipt.getNumberOffset() != queue.format().getNumberOffset()
         : Math.max(receipt.getToken(), receipt.getSequence())
             <= Root.getNumberFloor(queue.format());
   }

@@ -135,6 +135,7 @@ final class DequeueReply {
             .setSkipsNext(skipsNext);
     if (receiptOptions.getV1ValuesCount() == 0) {
       receipt.setGeneration(partition.root.getFormat().getGeneration());
+      receipt.setNumberOffset(partition.root.getFormat().getNumberOffset());
     }
     if (receiptOptions.getHasQueueDigests()) {
       receipt.setQueueDigest(partition.getRoutes().digest().high());

@@ -108,6 +108,8 @@ final class PartitionMachine {
 
   /** Resumes the stored work, once the rows are loaded. */
   void start() {
+    // A change of layout copies the catalog's settings without applying them.
+    clearDisabledOrder();
     cleaner.startIfNeeded();
     backlog.getLanes().sequencer.requestAdvance();
     settlement.recoverTasks(_ -> true);
@@ -310,12 +312,16 @@ final class PartitionMachine {
     load.scheduleCheck();
   }
 
+  private void clearDisabledOrder() {
+    if (!backlog.order.isEnabled()) {
+      backlog.order.releaseAllLocks();
+      partition.state.clearUsesSequencer();
+    }
+  }
+
   private void updateQueue(QueueEntry queue) {
     if (!isEvicted && partition.updateQueue(queue)) {
-      if (!backlog.order.isEnabled()) {
-        backlog.order.releaseAllLocks();
-        partition.state.clearUsesSequencer();
-      }
+      clearDisabledOrder();
       backlog.getLanes().sequencer.requestAdvance();
       notifyCoordinator();
       enqueuer.appender.closeRun();
