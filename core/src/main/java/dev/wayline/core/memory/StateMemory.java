@@ -18,6 +18,9 @@ public final class StateMemory {
   /** About one root with its partition or key. */
   private static final int NEW_WORK_BYTES = 4096;
 
+  /** The records of new work, and of the calls that continue and end it. */
+  private static final int WORK_RECORD_BYTES = 4 * RECORD_BYTES;
+
   /** A tenant with less than this has not caused a shortage. */
   private static final int MIN_SHARE_BYTES = 16 << 10;
 
@@ -44,6 +47,7 @@ public final class StateMemory {
   private final MemoryReserve urgentReserve;
   private final MemoryReserve normalReserve;
   private final MemoryReserve fanOutReserve;
+  private final MemoryReserve workRecordReserve;
 
   public StateMemory(long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -60,6 +64,7 @@ public final class StateMemory {
     this.renewalReserve = new MemoryReserve(budgetBytes / 16);
     this.urgentReserve = new MemoryReserve(budgetBytes / 8);
     this.normalReserve = new MemoryReserve(budgetBytes / 16);
+    this.workRecordReserve = new MemoryReserve(budgetBytes / 16);
     this.fanOutReserve = new MemoryReserve(budgetBytes / 16);
   }
 
@@ -170,6 +175,8 @@ public final class StateMemory {
    */
   public boolean tryAdmitWork(long tenantHash, long nowMillis) {
     return isWithinShare(tenantHash)
+        || (tenants.isWithinShare(tenantHash, budgetBytes / 8 - tenants.getTotalBytes())
+            && tryAdmitBeyondRecords(nowMillis))
         || (tenants.getBytes(tenantHash) < MIN_SHARE_BYTES
             && tenants.getTotalBytes() < Math.max(budgetBytes, MIN_SHARE_BYTES)
             && normalReserve.tryTakeBytes(NEW_WORK_BYTES, nowMillis));
@@ -177,7 +184,19 @@ public final class StateMemory {
 
   /** Admits an enqueue, whose messages are in memory only until the next flush. */
   public boolean tryAdmitMessages(long nowMillis) {
-    return !isFull() || normalReserve.tryTakeBytes(NEW_WORK_BYTES, nowMillis);
+    return !isFull()
+        || tryAdmitBeyondRecords(nowMillis)
+        || normalReserve.tryTakeBytes(NEW_WORK_BYTES, nowMillis);
+  }
+
+  /**
+   * While the budget is full only because of records, new work is charged only for the records that
+   * it adds.
+   */
+  private boolean tryAdmitBeyondRecords(long nowMillis) {
+    return !isExhausted()
+        && usedBytes.get() - recordBytes.get() <= budgetBytes
+        && workRecordReserve.tryTakeBytes(WORK_RECORD_BYTES, nowMillis);
   }
 
   /** Admits a hand-over to a full server. One with follow-ups to many queues adds memory. */

@@ -11,6 +11,18 @@ class StateMemoryTest {
   private final StateMemory memory = new StateMemory(BUDGET_BYTES);
 
   @Test
+  void workBeyondRecordsIsBounded() {
+    memory.addBytes(BUDGET_BYTES * 5 / 4);
+    memory.addRecordBytes(BUDGET_BYTES * 5 / 4);
+    for (long nowMillis = 0; memory.tryAdmitWork(1, nowMillis); nowMillis += 1000) {
+      memory.addBytes(1000);
+      memory.getTenants().addBytes(1, 1000);
+    }
+
+    assertThat(memory.getTenants().getTotalBytes()).isBetween(BUDGET_BYTES / 16, BUDGET_BYTES / 8);
+  }
+
+  @Test
   void floodOfUrgentCallsIsBoundedAndLeavesMemoryForRenewals() {
     long recordBytes = 0;
     while (memory.tryAdmitRecord(Priority.URGENT, 0) && recordBytes < 4 * BUDGET_BYTES) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which a limit refuses or delays more than it must, or is missing. */
+/** Cases in which a limit refuses or delays more than it must, or is missing. */
 final class KnownCapacityIssuesTest {
   private final ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
 
@@ -49,7 +49,7 @@ final class KnownCapacityIssuesTest {
     }
     script.measureMillisUntil(script.clients::isIdle);
 
-    expectFailure(() -> assertThat(script.listFailures()).doesNotContain("ACQUIRE OVERLOADED"));
+    assertThat(script.listFailures()).doesNotContain("ACQUIRE OVERLOADED");
   }
 
   @Test
