@@ -10,7 +10,7 @@ A model inferred it from reading, and another showed it: 4,096 connections witho
 |---|---|
 | HTTP | The unparsed bytes, the parsed lines, the line buffer, which never shrinks, and the open call's headers |
 | TLS | The incomplete record, which `FrameAligner` keeps from Netty, and an incomplete handshake's records |
-| HTTP/2 | The incomplete frame and header block, and the tables of streams, which never shrink |
+| HTTP/2 | The incomplete frame and header block, unsent control frames, and the tables of streams, which never shrink |
 
 gRPC streams that are refused for their headers have no request memory, and now have a budget of the same size.
 
@@ -18,9 +18,8 @@ gRPC streams that are refused for their headers have no request memory, and now 
 
 - Closing the holder was not enough. Netty frees a closed channel only after it has read all the other ready ones, so each account now has a callback that frees its memory at once.
 - With 500 refused streams on each connection, bounding the open streams left their hash tables.
+- 600 connections that each sent 9,500 PING frames and read nothing filled the heap with the answers.
 
-**Test.** `InputMemoryTest` and `TlsTest.incompleteHandshakesHaveBoundedMemory`. A real server of 128 MiB survives 4,096 connections with the first input, unfinished header blocks or refused streams.
+**Test.** `InputMemoryTest` and `TlsTest.incompleteHandshakesHaveBoundedMemory`. A real server of 128 MiB survives 4,096 connections with the first input, unfinished header blocks or refused streams, and the PING frames.
 
 **Cost.** In a shortage, a client with long headers or a slow link can lose its connection, and must retry. The CPU cost was not measured.
-
-**Not examined.** Netty queues up to 10,000 answers to PING and SETTINGS for each connection that does not read, and they are in no budget.

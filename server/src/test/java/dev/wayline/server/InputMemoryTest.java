@@ -68,6 +68,22 @@ class InputMemoryTest {
       // POST, http and the path "/", without a content type.
       frames.writeMedium(0x838684);
     }
+    assertClosedForMemory(frames);
+  }
+
+  @Test
+  void unreadAnswersToPingsCloseTheirConnection() throws Exception {
+    ByteBuf frames = Unpooled.buffer();
+    // The answers exceed the kernel's buffers.
+    for (int count = 0; count < 1_000_000; count++) {
+      Http2CodecUtil.writeFrameHeader(
+          frames, Long.BYTES, Http2FrameTypes.PING, new Http2Flags(), 0);
+      frames.writeLong(0);
+    }
+    assertClosedForMemory(frames);
+  }
+
+  private static void assertClosedForMemory(ByteBuf frames) throws Exception {
     try (TestServer server = startServer(SecurityConfig.DISABLED);
         RawHttp http = server.openHttp()) {
       // The server may close the connection before the last frame.

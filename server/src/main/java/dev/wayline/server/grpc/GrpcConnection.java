@@ -105,6 +105,7 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
             .addLast(
                 new Http2FrameAligner(client, headersDecoder),
                 new EmptyFlushFilter(),
+                new ControlFrameCounter(client),
                 handler,
                 new ErrorHandler())
             .context(handler);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes only whole HTTP/2 frames and whole header blocks to Netty. */
 final class Http2FrameAligner extends FrameAligner {
   private static final int PREFACE_BYTES = Http2CodecUtil.connectionPrefaceBuf().readableBytes();
-  private static final int TYPE_OFFSET = 3;
+  static final int TYPE_OFFSET = 3;
   private static final int FLAGS_OFFSET = 4;
   private static final int STREAM_ID_OFFSET = 5;
 
