@@ -68,12 +68,12 @@ final class PeerAdmission {
     return false;
   }
 
+  /** The peer refuses renewals meanwhile, and after an outage rollback checks queue for seconds. */
   private void readProcess(long processId) {
     storage
         .store()
-        .getObject(
+        .getObjectFirst(
             ObjectNames.getProcessName(processId),
-            Priority.URGENT,
             (result, _) -> {
               pendingProcessIds.remove(processId);
               if (result instanceof Found) {

@@ -86,6 +86,13 @@ final class RequestScheduler {
     }
   }
 
+  /** Makes {@code request}, if it is queued, the next of its priority to start. */
+  void moveToFront(Request request) {
+    if (getQueue(request).contains(request)) {
+      getQueue(request).addFirst(request);
+    }
+  }
+
   /** Returns whether {@code request} was queued. */
   @CanIgnoreReturnValue
   boolean removeRequest(Request request) {

@@ -121,6 +121,11 @@ public final class StoreClient {
     return startRequest(createRead(name, null, 0), priority, verifier);
   }
 
+  /** As {@link #getObject}, but the first attempt starts before every queued read. */
+  public void getObjectFirst(String name, Handler<GetResult> handler) {
+    reads.selectScheduler(name).moveToFront(getObject(name, Priority.CONTROL, handler));
+  }
+
   /** The handler of a root's write sees no result of a store that has gone back. */
   public StoreRequest<PutResult> putObject(
       String name,

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Watches the heartbeats of a cluster in which the first server may be unhealthy. */
@@ -78,6 +79,36 @@ final class MembershipTest {
     assertThat(first.isReady()).isFalse();
     assertThat(first.getShedFraction()).isEqualTo(1);
     assertRiseInSteps();
+  }
+
+  /**
+   * The outage lowers the survivor's read rate limit to less than its rollback checks need. After
+   * one of over 1 s the survivor may wait for its peer as well, and then nothing expires.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 600, 700, 800, 900})
+  void serverRestartedAfterAStoreOutageIsAdmittedBeforeItRefusesCalls(int outageMillis) {
+    startCluster(2);
+    List<String> failureMessages = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      ClientCall call =
+          simulation
+              .clients
+              .createCall(GetLeaseRequest.newBuilder().setKey("key" + index))
+              .withRetries(false);
+      simulation.scheduler.scheduleMillis(
+          20L * index,
+          () -> call.start(response -> failureMessages.add(response.getFailure().getMessage())));
+    }
+
+    new OutageRun(simulation).injectOutage(OutageRun.Outage.STORE_AND_ONE_CRASH, outageMillis);
+    simulation.scheduler.runForMillis(20_000);
+
+    assertThat(failureMessages)
+        .hasSize(300)
+        .filteredOn(message -> message.contains("no reachable owner"))
+        .size()
+        .isZero();
   }
 
   @Test
