@@ -38,9 +38,18 @@ final class TraceFormat {
   private static String formatPart(Object part) {
     return switch (part) {
       case Message message -> PRINTER.printToString(message).strip();
-      case Supplier<?> supplier -> String.valueOf(supplier.get()).replaceAll("\\s+", " ");
+      case Supplier<?> supplier -> formatSuppliedPart(supplier);
       case ObjectStore.Found found -> "Found[tag=" + found.tag() + "]";
       default -> part.toString();
     };
+  }
+
+  private static String formatSuppliedPart(Supplier<?> supplier) {
+    try {
+      return String.valueOf(supplier.get()).replaceAll("\\s+", " ");
+    } catch (IllegalArgumentException e) {
+      // UnindexedWriterFence stores an unreadable witness, and tracing must not change the run.
+      return e.toString();
+    }
   }
 }
