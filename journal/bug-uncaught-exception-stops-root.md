@@ -2,7 +2,7 @@
 
 A model saw this when it [injected exceptions](simulating-late-requests.md) into the router and the store client, and then restricted the injection to rules. No known input causes such an exception; it takes another defect.
 
-`TaskScope` reloads a root after an exception in its rules. The callbacks of the router, the store client and `Committer` run outside that scope. The event loop logs their exceptions and continues, with the step half done.
+`TaskScope` reloads a root after an exception in its rules. The callbacks of the router and the store client run outside that scope, and so did `Committer`'s handling of a write's result. The event loop logs their exceptions and continues, with the step half done.
 
 | One injected exception | Result in the simulation |
 |---|---|
@@ -10,7 +10,9 @@ A model saw this when it [injected exceptions](simulating-late-requests.md) into
 | Below `Router.submitCall` | In some runs, a call gets no answer by its deadline |
 | Below `StoreRequest.handleResult`, `passBarrier` or `Router.receiveForward` | An enqueue 10 minutes later succeeds |
 
-The bug is open, and no fix was tried. A guard around each callback cannot restore the shared counts of the request scheduler. The general fix is to exit on any uncaught exception of a loop,
-which turns a defect that one request triggers into a crash of every server, and so needs its own tests.
+The first row is fixed: `Committer` now handles a write's result in the root's scope, which loads the root again. That costs nothing in normal operation.
 
-`UncaughtExceptionTest` has the first row, and is expected to fail. `ServerProcess.continueAfterInjectedExceptions` gives it the real loop's behavior; elsewhere an uncaught exception still fails the run.
+The rest is open. With that guard, exceptions at every clock read below `StoreRequest.handleResult` during one enqueue still fail the next 20, because the results never reach the root. A guard around each callback cannot restore the shared counts of the request scheduler. The general fix is to exit on any uncaught exception of a loop,
+which turns a defect that one request triggers into a crash of every server, and was not built.
+
+`UncaughtExceptionTest` has the first row, and the store client's case as an expected failure. `ServerProcess.continueAfterInjectedExceptions` gives it the real loop's behavior; elsewhere an uncaught exception still fails the run.

@@ -398,19 +398,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
             commit,
             stalls::recordFailedRequest,
             result -> {
-              switch (result) {
-                case Committed(String tag) -> {
-                  knownSequence = commit.sequence();
-                  commitStartMillis = startMillis;
-                  context.knownVersions().recordCommit(id, knownSequence);
-                  long endMillis = loop.getMonotonicMillis();
-                  stalls.recordCommit(startMillis, endMillis);
-                  onCommitted(tag, endMillis - startMillis);
-                }
-                case Predicted(String tag) -> onPredicted(tag);
-                case Lost() -> onLost();
-                case Refused(String reason) -> onRefused(reason);
-              }
+              current.getScope().runTask(() -> handleWriteResult(result, commit, startMillis));
               if (isRetiring) {
                 close();
               }
@@ -422,6 +410,22 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
         current.isConfirmed() ? OptionalLong.of(commitStartMillis) : OptionalLong.empty(),
         id.isSingleKey() ? getPriority(commit.waiters().calls) : Priority.RENEWAL);
     current.getCompactor().onCommit(rootBytes);
+  }
+
+  private void handleWriteResult(RootWriter.Result result, Root.Commit commit, long startMillis) {
+    switch (result) {
+      case Committed(String tag) -> {
+        knownSequence = commit.sequence();
+        commitStartMillis = startMillis;
+        context.knownVersions().recordCommit(id, knownSequence);
+        long endMillis = loop.getMonotonicMillis();
+        stalls.recordCommit(startMillis, endMillis);
+        onCommitted(tag, endMillis - startMillis);
+      }
+      case Predicted(String tag) -> onPredicted(tag);
+      case Lost() -> onLost();
+      case Refused(String reason) -> onRefused(reason);
+    }
   }
 
   private void onCommitted(String tag, long writeMillis) {

@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A root must answer again after one exception outside its rules. */
 @ParameterizedClass
@@ -25,14 +27,26 @@ final class UncaughtExceptionTest {
     script = new ScriptedCluster(layout);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Committer.onCommitted", "RootWriter.handleWrite"})
+  void rootCommitsAgainAfterAnExceptionInTheCallbackOfAWrite(String method) {
+    assertThat(enqueueAfterExceptionsIn(method)).anyMatch(Response::hasEnqueue);
+  }
+
   @Test
-  void rootCommitsAgainAfterAnExceptionInTheCallbackOfAWrite() {
-    AtomicBoolean isInjected = injectExceptionIn("Committer.onCommitted");
+  void rootCommitsAgainAfterAnExceptionInTheStoreClient() {
+    List<Response> responses = enqueueAfterExceptionsIn("StoreRequest.handleResult");
 
-    List<Response> responses = Stream.generate(this::enqueueOnce).limit(20).toList();
-
-    assertThat(isInjected).isTrue();
     expectFailure(() -> assertThat(responses).anyMatch(Response::hasEnqueue));
+  }
+
+  private List<Response> enqueueAfterExceptionsIn(String method) {
+    AtomicBoolean isInjected = injectExceptionIn(method);
+    // The catalog commits too, so a single exception could miss the queue's root.
+    enqueueOnce();
+    script.cluster.getProcesses().forEach(TaskFaults::cancelPendingFault);
+    assertThat(isInjected).isTrue();
+    return Stream.generate(this::enqueueOnce).limit(20).toList();
   }
 
   private Response enqueueOnce() {
@@ -42,14 +56,14 @@ final class UncaughtExceptionTest {
         .awaitResponse();
   }
 
-  /** Throws once, at the first clock read whose stack has {@code method}. */
+  /** Throws at each clock read whose stack has {@code method}. */
   private AtomicBoolean injectExceptionIn(String method) {
     AtomicBoolean isInjected = new AtomicBoolean();
     for (ServerProcess server : script.cluster.getProcesses()) {
       server.continueAfterInjectedExceptions();
       server.setClockReadListener(
           () -> {
-            if (!isInjected.get() && listStackMethods().contains(method)) {
+            if (listStackMethods().contains(method)) {
               isInjected.set(true);
               throw new TaskFaults.InjectedException();
             }
