@@ -54,9 +54,7 @@ public final class RecoverCommand extends BucketCommand {
 
   @Override
   String changeBucket(Loop loop, ObjectStore store) throws UnusableBucketException {
-    if (store.getEndpointCount() > 1) {
-      checkReferences(loop, store);
-    }
+    checkReferences(loop, store);
     Format format =
         FormatOptions.awaitFormat(
             loop,
@@ -67,7 +65,7 @@ public final class RecoverCommand extends BucketCommand {
     return "is recovered: generation " + format.getGeneration();
   }
 
-  /** Endpoints lose their writes independently, and a root's objects are on all of them. */
+  /** A root that alone went back can reference deleted objects. */
   private void checkReferences(Loop loop, ObjectStore store) throws UnusableBucketException {
     var _ =
         FormatOptions.awaitFormat(
@@ -77,7 +75,17 @@ public final class RecoverCommand extends BucketCommand {
                     .closeBucket(
                         generation.getMinGeneration(), (format, _) -> onFormat.accept(format)));
     try {
-      new ReferenceCheck(new FutureStore(store, loop::execute)).checkRoots();
+      ReferenceCheck check = new ReferenceCheck(new FutureStore(store, loop::execute));
+      if (store.getEndpointCount() > 1) {
+        // Endpoints lose their writes independently, and a root's objects are on all of them.
+        check.checkRoots();
+      } else if (!check.tryCheckRoots()) {
+        requireNonNull(command)
+            .commandLine()
+            .getErr()
+            .println(
+                "wayline: skipped the check for lost objects, because the store's listings fail or lag");
+      }
     } catch (BackupException e) {
       throw new UnusableBucketException(requireNonNull(e.getMessage()));
     }

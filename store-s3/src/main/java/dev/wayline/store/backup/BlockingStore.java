@@ -51,6 +51,7 @@ final class BlockingStore {
   /** The damaged bytes are written back, so damage in transit must be ruled out first. */
   private static final int MIN_SALVAGED_READ_COUNT = 10;
 
+  private static final int MAX_LIST_PROBE_COUNT = 12;
   private static final int MAX_BACKOFF_MILLIS = 2000;
 
   private final FutureStore store;
@@ -171,6 +172,19 @@ final class BlockingStore {
   /** Creates an object unless it exists, and returns the body that is stored. */
   ByteString createObject(String name, ByteString body) {
     return tryWrite(name, body, new IfAbsent()) ? body : confirmObject(name, body);
+  }
+
+  /** Returns false within seconds if the store refuses to list {@code prefix}. */
+  boolean canListObjects(String prefix) {
+    Retries retries = new Retries(prefix);
+    for (int count = 0; count < MAX_LIST_PROBE_COUNT; count++) {
+      var result = sendRequest(() -> store.list(prefix, null));
+      if (result instanceof Page) {
+        return true;
+      }
+      retries.awaitRetry(result);
+    }
+    return false;
   }
 
   /** Waits until listings have caught up with the creation of {@code name}. */

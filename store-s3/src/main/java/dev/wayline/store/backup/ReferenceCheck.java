@@ -20,14 +20,18 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
 /**
- * Finds what the roots of a stopped bucket reference, and another endpoint has lost. A server takes
- * a 404 for stale and waits for ever, so each lost object is replaced with a placeholder, which
- * reads as damaged. Creating it also proves the loss.
+ * Finds what the roots of a stopped bucket reference, and the store has lost. A server takes a 404
+ * for stale and waits for ever, so each lost object is replaced with a placeholder, which reads as
+ * damaged. Creating it also proves the loss.
  */
 public final class ReferenceCheck {
   private static final int CONCURRENCY = 8;
   private static final ByteString PLACEHOLDER =
       Envelope.encodeObject(Envelope.Kind.ITEM, V1Segment.getDefaultInstance());
+  private static final List<String> ROOT_PREFIXES =
+      Stream.of("catalog/", "index/", "shard/", "queue/", "key/")
+          .flatMap(directory -> Transfer.listPrefixes(directory).stream())
+          .toList();
 
   private final BlockingStore store;
   private final Set<String> unusableRootNames = new ConcurrentSkipListSet<>();
@@ -42,20 +46,39 @@ public final class ReferenceCheck {
    * @throws BackupException with the names of the roots that have lost segments or request records
    */
   public void checkRoots() {
-    List<String> prefixes =
-        Stream.of("catalog/", "index/", "shard/", "queue/", "key/")
-            .flatMap(directory -> Transfer.listPrefixes(directory).stream())
-            .toList();
+    awaitListings();
+    checkListedRoots();
+  }
+
+  /** As {@link #checkRoots}, but returns false if listings fail or do not catch up. */
+  public boolean tryCheckRoots() {
+    try {
+      if (!store.canListObjects(ROOT_PREFIXES.getFirst())) {
+        return false;
+      }
+      awaitListings();
+    } catch (BackupException e) {
+      return false;
+    }
+    checkListedRoots();
+    return true;
+  }
+
+  private void awaitListings() {
     String markerName = "marker-" + UUID.randomUUID();
-    Parallel.runAll(prefixes, prefixes.size(), prefix -> awaitMarker(prefix + markerName));
     Parallel.runAll(
-        prefixes,
+        ROOT_PREFIXES, ROOT_PREFIXES.size(), prefix -> awaitMarker(prefix + markerName));
+  }
+
+  private void checkListedRoots() {
+    Parallel.runAll(
+        ROOT_PREFIXES,
         CONCURRENCY,
         prefix ->
             store.listObjects(prefix, page -> Parallel.runAll(page, CONCURRENCY, this::checkRoot)));
     if (!unusableRootNames.isEmpty()) {
       throw new BackupException(
-          "These roots cannot be loaded, because another endpoint has lost their rows. Restore a"
+          "These roots cannot be loaded, because the store has lost their rows. Restore a"
               + " backup; or delete them, which loses their keys and messages, and repeat this"
               + " command:\n"
               + String.join("\n", unusableRootNames));

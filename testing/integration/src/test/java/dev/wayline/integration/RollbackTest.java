@@ -98,6 +98,30 @@ final class RollbackTest {
     waitUntil("the server's exit", () -> !cluster.isServerRunning(0));
   }
 
+  /** As after a root went back to a value that the cleanup had deleted. */
+  @Test
+  void valueWithoutItsChunksReadsAsDamagedAfterTheRecovery() throws Exception {
+    String url = "http://" + cluster.getEndpoint(0) + "/v1/state?key=key";
+    HttpRequest write =
+        HttpRequest.newBuilder(URI.create(url + "&token=" + acquireToken()))
+            .version(HttpClient.Version.HTTP_1_1)
+            .PUT(HttpRequest.BodyPublishers.ofByteArray(new byte[300_000]))
+            .build();
+    assertThat(http.send(write, HttpResponse.BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+    cluster.killServers();
+    store.close();
+    shell.runScript("rm -r " + PREFIX_DIRECTORY + "/*/data/key-*.[0-9]*");
+    store.startProcess();
+
+    shell.runScript("wayline recover --workers-stopped");
+    cluster.startServers();
+
+    HttpRequest read =
+        HttpRequest.newBuilder(URI.create(url)).version(HttpClient.Version.HTTP_1_1).build();
+    assertThat(http.send(read, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("DATA_CORRUPTED");
+  }
+
   private void assertAlarm() throws Exception {
     assertThat(sendAcquire("unused").statusCode()).isGreaterThanOrEqualTo(500);
     waitUntil(
