@@ -10,6 +10,6 @@ I did not let it reset those roots itself. A shard that lacks one segment still 
 with the deletions added, its hundred keys are acquired.
 
 With several endpoints, `recover` needs listings, and reads the bucket as a backup does. A model found that lagging listings hid roots from it, so it now waits until each prefix lists a new marker.
-It does not find a root that a current listing omits. With one endpoint it [checks nothing](bug-recover-misses-lost-objects.md).
+It does not find a root that a current listing omits. With one endpoint it [at first checked nothing](bug-recover-misses-lost-objects.md).
 
 `LostEndpointTest` has the lost segments, a lost value and an intact bucket.

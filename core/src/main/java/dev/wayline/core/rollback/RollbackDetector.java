@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stops a server's commits and deletions for good once its store has gone back to an earlier state,
@@ -27,6 +29,7 @@ public final class RollbackDetector implements StoreGuard {
       "The bucket is out of service, because its store lost acknowledged writes or a recovery began."
           + " Stop the workers, run `wayline recover`, and restart the servers";
 
+  private static final Logger logger = LoggerFactory.getLogger(RollbackDetector.class);
   private static final Failed ALARM_FAILURE =
       new Failed(true, ALARM_MESSAGE, Failed.Cause.PERMANENT);
 
@@ -152,10 +155,16 @@ public final class RollbackDetector implements StoreGuard {
         _ -> {});
   }
 
-  /** The peers have no evidence, and would serve the root as soon as this server gave it up. */
+  /**
+   * The peers have no evidence, and stale reads can hide the alarm from them, so this server keeps
+   * the root until they are fenced. With such reads, a peer is fenced only once it has seen the
+   * alarm.
+   */
   private void stopCluster(Storage storage, Runnable onAlarm) {
     if (!isAlarmed && !isFencingPeers) {
       isFencingPeers = true;
+      logger.error(ALARM_MESSAGE);
+      new StoredAlarm(storage.store()).raiseAlarm(generation + 1, _ -> {});
       new ServerFence(storage.store(), barriers.size())
           .fencePeers(
               storage.processClocks().getLocalProcessId(), () -> stopServing(storage, onAlarm));
@@ -187,6 +196,11 @@ public final class RollbackDetector implements StoreGuard {
     }
 
     void runCheck(Consumer<Witness.Verdict> onVerdict) {
+      if (isAlarmed) {
+        // The witness must stop changing, so that the CAS of a fence can succeed.
+        storage.loop().execute(() -> onVerdict.accept(Witness.Verdict.ROLLED_BACK));
+        return;
+      }
       Runnable onStep = Join.afterTwoCalls(() -> onVerdict.accept(Witness.Verdict.INTACT));
       StoreRequest<?> read = readAlarm(onStep);
       read.setTimeout(ALARM_READ_TIMEOUT_MILLIS, onStep);
@@ -264,7 +278,7 @@ public final class RollbackDetector implements StoreGuard {
     private StoreRequest<?> readAlarm(Runnable onRead) {
       return alarm.readAlarm(
           minGeneration -> {
-            if (generation < minGeneration) {
+            if (generation < minGeneration && !isFencingPeers) {
               stopServing(storage, onAlarm);
             }
             onRead.run();

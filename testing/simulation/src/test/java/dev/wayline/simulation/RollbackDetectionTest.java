@@ -241,6 +241,25 @@ final class RollbackDetectionTest {
     assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isEqualTo(3);
   }
 
+  /** Each check is then a write, so no read shows the newest tag of a busy peer's witness. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 5_000})
+  void rootThatAloneWentBackStopsEveryServerWhileReadsLag(int lagMillis) {
+    cluster.startServer("s1:1");
+    cluster.startServer("s2:1");
+    scheduler.runForMillis(30_000);
+    rollBackRootAfterSecondGrant();
+    store.setFaults(RollbackRun.HEALTHY.withFixedReadLag(lagMillis));
+    runLoad(6_000);
+
+    for (int count = 0; count < 160; count++) {
+      sendRequest(createAcquire(), response -> assertThat(response.hasAcquire()).isFalse());
+      runLoad(250);
+    }
+
+    assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isEqualTo(3);
+  }
+
   @Test
   void rootThatAloneWentBackBeforeARestartIsNotGrantedAgain() {
     rollBackRootAfterSecondGrant();
