@@ -214,7 +214,7 @@ public final class Root {
   /** Makes sure that {@code call} does not start its wait on a stale version. */
   public void checkFreshness(Call call) {
     if (!isConfirmed
-        || call.isRepeated()
+        || (call.getCommand().hasAwaitRelease() && call.isRepeated())
         || (call.getCommand().hasRequest() && !call.isOnlyAttempt())) {
       requestCommit();
     }
