@@ -1,0 +1,106 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.KnownIssue.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A server reaches the store and its clients but no peer, and writes one root continuously. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class IsolatedServerTest {
+  private static final String KEY = "key";
+  private static final int TTL_MILLIS = 5_000;
+  private static final int PARTITION_MILLIS = 300_000;
+
+  private final ScriptedCluster script;
+  private final List<String> addresses;
+  private boolean hasExpired;
+  private boolean isHolderAlive = true;
+
+  IsolatedServerTest(Layout layout) {
+    script = new ScriptedCluster(layout);
+    addresses = script.cluster.getProcesses().stream().map(ServerProcess::getAddress).toList();
+  }
+
+  @Test
+  void holderThatRenewsThroughAnotherServerKeepsItsLease() {
+    acquireKeyAndIsolateServer();
+
+    script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
+
+    expectFailure(() -> assertThat(hasExpired).isFalse());
+  }
+
+  @Test
+  void deadHoldersLeaseExpiresDuringThePartition() {
+    acquireKeyAndIsolateServer();
+    isHolderAlive = false;
+
+    assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(TTL_MILLIS + 1_000);
+  }
+
+  /** An owner that commits after a backoff of up to 2 s grants the grace period of 3 s. */
+  @Test
+  void deadHoldersLeaseExpiresWhileBothOwnersWrite() {
+    acquireKeyAndIsolateServer();
+    isHolderAlive = false;
+    startLeaseReads(addresses.getLast());
+
+    assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(TTL_MILLIS + 2_000 + 3_000);
+  }
+
+  private void acquireKeyAndIsolateServer() {
+    script
+        .clients
+        .createCall(AcquireRequest.newBuilder().setKey(KEY).setTtlMs(TTL_MILLIS))
+        .awaitSuccess();
+    String isolatedAddress = addresses.getFirst();
+    Network network = script.cluster.getNetwork();
+    for (String address : addresses.subList(1, addresses.size())) {
+      network.blockLink(new Network.Link(isolatedAddress, address), PARTITION_MILLIS);
+      network.blockLink(new Network.Link(address, isolatedAddress), PARTITION_MILLIS);
+    }
+    startLeaseReads(isolatedAddress);
+    script.scheduler.scheduleMillis(TTL_MILLIS / 3, this::renewLease);
+  }
+
+  /** A commit confirms each read, so the server at {@code address} always has a CAS in flight. */
+  private void startLeaseReads(String address) {
+    sendRequest(
+        address,
+        Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(KEY)),
+        response -> hasExpired |= response.hasGetLease() && !response.getGetLease().getHeld());
+    script.scheduler.scheduleMillis(20, () -> startLeaseReads(address));
+  }
+
+  private void renewLease() {
+    if (!isHolderAlive) {
+      return;
+    }
+    sendRequest(
+        addresses.getLast(),
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(1)),
+        response -> {
+          hasExpired |= response.getFailure().getCode() == FailureCode.FENCED;
+          script.scheduler.scheduleMillis(
+              response.hasFailure() ? 200 : TTL_MILLIS / 3, this::renewLease);
+        });
+  }
+
+  private void sendRequest(String address, Request.Builder request, Consumer<Response> onResponse) {
+    script.cluster.restrictClientsTo(address);
+    script.startUnrecorded(request, onResponse);
+  }
+}
