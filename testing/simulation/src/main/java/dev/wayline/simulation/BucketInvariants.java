@@ -71,7 +71,12 @@ final class BucketInvariants implements Persistence {
     }
     String name = object.name();
     ByteString bytes = UnsafeByteOperations.unsafeWrap(body.readBytes(0, body.getSize()));
-    Supplier<String> content = () -> ObjectInspector.describeObject(bytes);
+    // The witness of a fenced server of release 0.2.0 has no envelope.
+    Supplier<String> content =
+        () ->
+            bytes.size() >= Envelope.HEADER_BYTES
+                ? ObjectInspector.describeObject(bytes)
+                : "without an envelope";
     scheduler.traceEvent("store", "applies", name, object.tag(), content);
     RootId root = ObjectNames.parseRootName(name);
     if (root != null) {
