@@ -140,7 +140,10 @@ record ServerRunner(
                   .addKeyValue("advertise", nodeConfig.address())
                   .log("Ready"),
           refusal::complete);
-      LOGGER.error("Cannot use the bucket: {}", refusal.join());
+      String reason = refusal.join();
+      // A connection that arrives while the loops stop would log stack traces after the reason.
+      server.closeListener();
+      LOGGER.error("Cannot use the bucket: {}", reason);
       return ExitCode.SOFTWARE;
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);

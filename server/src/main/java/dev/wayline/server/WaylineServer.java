@@ -130,12 +130,16 @@ final class WaylineServer {
     }
     gateways.forEach((eventLoop, gateway) -> eventLoop.execute(gateway::startDrain));
     // Open streams, HTTP connections and peers continue.
-    if (serverChannel != null) {
-      var _ = serverChannel.close();
-    }
+    closeListener();
     waitUntilDrained(stopwatch);
     finishDrain();
     grpcApi.awaitClosedConnections(CLOSE_TIMEOUT);
+  }
+
+  void closeListener() {
+    if (serverChannel != null) {
+      serverChannel.close().awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
+    }
   }
 
   void finishDrain() {
