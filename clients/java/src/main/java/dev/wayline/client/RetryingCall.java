@@ -365,8 +365,10 @@ final class RetryingCall implements Call {
    */
   boolean isInGracePeriod(long nowNanos) {
     // Flow control shows an upload's progress only once a megabyte. Its own timeout remains.
-    // A wait for a newer state is a transfer too, but is idle.
-    if (transfer != null && waitMillis == 0 && pingTimeoutCount >= PING_TIMEOUTS_OF_SLOW_LINK) {
+    // A wait for a newer state is a transfer too, but may be idle until its wait has ended.
+    if (transfer != null
+        && pingTimeoutCount >= PING_TIMEOUTS_OF_SLOW_LINK
+        && Objects.requireNonNull(attempt).request().getGetState().getWaitMs() <= 1) {
       return true;
     }
     return pingTimeoutCount > 0

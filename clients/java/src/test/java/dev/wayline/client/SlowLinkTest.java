@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.Request;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SlowLinkTest extends ClientTestBase {
   @Test
@@ -40,11 +42,14 @@ final class SlowLinkTest extends ClientTestBase {
     assertThat(call.isInGracePeriod(laterNanos)).isTrue();
   }
 
-  @Test
-  void waitForStateDoesNotKeepASilentConnectionLikeATransfer() throws Exception {
+  /** A retry after the end of the wait has a {@code wait_ms} of 1. */
+  @ParameterizedTest
+  @CsvSource({"10000,false", "1,true"})
+  void waitForStateKeepsASilentConnectionOnlyOnceItHasEnded(int waitMillis, boolean expected)
+      throws Exception {
     Dispatcher dispatcher = new Dispatcher(createOptions().build());
     Request.Builder request = Request.newBuilder();
-    request.getGetStateBuilder().setKey("key").setWaitMs(10_000);
+    request.getGetStateBuilder().setKey("key").setWaitMs(waitMillis);
     RetryingCall call =
         new RetryingCall(
             dispatcher, request.build(), MINUTE, (channel, sent, callback) -> {}, reply -> {});
@@ -53,7 +58,7 @@ final class SlowLinkTest extends ClientTestBase {
     call.recordPingTimeout();
     call.recordPingTimeout();
 
-    assertThat(call.isInGracePeriod(call.getSentNanos() + SECONDS.toNanos(5))).isFalse();
+    assertThat(call.isInGracePeriod(call.getSentNanos() + SECONDS.toNanos(5))).isEqualTo(expected);
   }
 
   /** Closes {@code dispatcher} too, so that only the test uses {@code call}. */
