@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,7 @@ final class ExpiryAcrossOwnersTest {
     while (simulation.clients.createCall(getLease).awaitSuccess().getGetLease().getHeld()) {
       assertThat(scheduler.getMillis() - grantMillis).isLessThan(TTL_MILLIS + 20_000);
       for (ServerProcess process : simulation.cluster.getProcesses()) {
+        awaitReadyPeer(process);
         process.kill();
         simulation.cluster.startAllServers();
         simulation.clients.createCall(getLease).awaitSuccess();
@@ -74,6 +76,17 @@ final class ExpiryAcrossOwnersTest {
     }
 
     assertThat(awaitGrant()).isEqualTo(2);
+  }
+
+  /**
+   * A start takes over 1 s. Without a ready peer, a kill is an outage, in which nothing expires.
+   */
+  private void awaitReadyPeer(ServerProcess process) {
+    BooleanSupplier hasReadyPeer =
+        () ->
+            simulation.cluster.getProcesses().stream()
+                .anyMatch(peer -> !peer.equals(process) && peer.getNode().isReady());
+    assertThat(scheduler.runUntil(hasReadyPeer, 2_000)).isTrue();
   }
 
   private void assertExpiry(long downtimeMillis) {
