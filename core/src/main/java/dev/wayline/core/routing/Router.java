@@ -42,6 +42,12 @@ public final class Router implements CommandSender {
   /** One hop suffices while views agree. */
   private static final int MAX_HOP_COUNT = 3;
 
+  /**
+   * A lease waiter's position is its call's arrival time, which a refusal loses. These hops take
+   * 1.3 s, and so outlast the disagreement of views while servers join.
+   */
+  private static final int MAX_WAITER_HOP_COUNT = 8;
+
   private static final long REROUTE_MILLIS = 20;
 
   /** How long after its start a server holds calls until its peers' first heartbeats arrive. */
@@ -192,11 +198,22 @@ public final class Router implements CommandSender {
     Call call = Call.fromForward(loop, forward, callback);
     if (forward.getHopCount() > 1 && !view.isOwner(address, call.getRootId())) {
       // Views disagree, and the heartbeat that settles it is probably on its way.
-      loop.schedule(REROUTE_MILLIS, () -> routeCall(call));
+      loop.schedule(getHopDelayMillis(call), () -> routeCall(call));
     } else {
       routeCall(call);
     }
     return call::abandonWait;
+  }
+
+  private static int getMaxHopCount(Call call) {
+    boolean isWaiter = call.getCommand().hasAcquire() && call.getRemainingWaitMillis() > 0;
+    return isWaiter ? MAX_WAITER_HOP_COUNT : MAX_HOP_COUNT;
+  }
+
+  /** Doubles with each hop beyond {@link #MAX_HOP_COUNT}, up to the call's remaining wait. */
+  private static long getHopDelayMillis(Call call) {
+    long backoffMillis = REROUTE_MILLIS << Math.max(0, call.getHopCount() - MAX_HOP_COUNT);
+    return Math.max(REROUTE_MILLIS, Math.min(backoffMillis, call.getRemainingWaitMillis()));
   }
 
   // A local call always passes through a task, so a state machine is never entered recursively.
@@ -206,7 +223,7 @@ public final class Router implements CommandSender {
       call.startDeadlineTimer();
     } else if (owner != null && owner.address().equals(address)) {
       moveToLoop(findRouter(call.getRootId()), call);
-    } else if (owner != null && call.getHopCount() < MAX_HOP_COUNT) {
+    } else if (owner != null && call.getHopCount() < getMaxHopCount(call)) {
       new Forwarding(call, owner.nextHop()).start(view.getProcessId(owner.nextHop()));
     } else if (owner == null && loop.getMonotonicMillis() < firstViewDeadlineMillis) {
       loop.schedule(REROUTE_MILLIS, () -> routeCall(call));
