@@ -112,6 +112,33 @@ class InputMemoryTest {
     }
   }
 
+  @Test
+  void callWithLongHeadersIsRefusedInsteadOfClosingAWaitingOne() throws Exception {
+    try (TestServer server = startServer(SecurityConfig.DISABLED)) {
+      // The second round needs the memory of the first.
+      for (int round = 0; round < 2; round++) {
+        try (Closer connections = Closer.create()) {
+          for (int index = 0; index < CONNECTION_COUNT; index++) {
+            RawHttp http = server.openHttp();
+            connections.register(http::close);
+            int waitCount = server.node.waitCount.get();
+            http.sendHeaders("POST /v1/leases/acquire?wait_ms=60000", "a: " + PADDING);
+            waitUntil(() -> server.node.waitCount.get() > waitCount || http.hasInput());
+            if (http.hasInput()) {
+              assertThat(http.readReply().getText()).contains("OVERLOADED");
+              break;
+            }
+          }
+          assertThat(server.node.waitCount.get()).isBetween(10, CONNECTION_COUNT / 2);
+          assertThat(server.callHttp("POST /v1/leases/renew", "{}", "a: " + PADDING).status())
+              .isEqualTo(200);
+        }
+        waitUntil(() -> server.node.waitCount.get() == 0);
+      }
+      assertThat(server.callHttp("GET /metrics", "").getText()).doesNotContain("reason=\"memory\"");
+    }
+  }
+
   static TestServer startServer(SecurityConfig security) throws IOException {
     return new TestServer(
         security, 0, 1000, 600_000, ServerConfig.DEFAULT_MEAN_CONNECTION_AGE_MILLIS, HEAP_BYTES);

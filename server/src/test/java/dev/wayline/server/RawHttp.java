@@ -58,6 +58,10 @@ final class RawHttp implements AutoCloseable {
     bytes.writeTo(socket.getOutputStream());
   }
 
+  boolean hasInput() throws IOException {
+    return input.available() > 0;
+  }
+
   Reply readReply() throws IOException {
     int status = Integer.parseInt(Splitter.on(' ').splitToList(readLine()).get(1));
     Map<String, String> headers = new HashMap<>();

@@ -40,6 +40,7 @@ public final class ClientConnection {
   private Runnable onRetired = () -> {};
   private int openCallCount;
   private int inputBytes;
+  private int reservedInputBytes;
   private int refusedStreamCount;
   private boolean isInputExempt;
   private boolean hasProtocol;
@@ -156,11 +157,24 @@ public final class ClientConnection {
     }
   }
 
+  /** Lets this connection hold {@code byteCount} bytes of input without being closed for them. */
+  public boolean tryReserveInput(int byteCount) {
+    int addedBytes = Math.max(0, byteCount - UNCHARGED_INPUT_BYTES) - reservedInputBytes;
+    if (addedBytes != 0) {
+      if (!manager.tryReserveInput(addedBytes)) {
+        return false;
+      }
+      reservedInputBytes += addedBytes;
+      addInputBytes(0);
+    }
+    return true;
+  }
+
   void addInputBytes(int byteCount) {
     if (!isInputExempt) {
       inputBytes += byteCount;
       if (Math.max(inputBytes, inputBytes - byteCount) > UNCHARGED_INPUT_BYTES) {
-        manager.chargeInput(this, inputBytes - UNCHARGED_INPUT_BYTES);
+        manager.chargeInput(this, inputBytes - UNCHARGED_INPUT_BYTES - reservedInputBytes);
       }
     }
   }

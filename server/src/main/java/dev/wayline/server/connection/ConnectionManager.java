@@ -57,6 +57,7 @@ public final class ConnectionManager {
 
   private long inputBytes;
   private long refusalBytes;
+  private long reservedInputBytes;
   private @Nullable Iterator<ClientConnection> evictionCandidates;
   private long nextSweepMillis;
   private boolean areHandshakesScheduled;
@@ -152,10 +153,17 @@ public final class ConnectionManager {
     if (byteCount > 0) {
       inputBytesByConnection.put(connection, byteCount);
       inputBytes += byteCount;
-      while (inputBytes > maxInputBytes) {
+      while (inputBytes > maxInputBytes - reservedInputBytes) {
         abortForMemory(requireNonNull(inputBytesByConnection.firstEntry()).getKey());
       }
     }
+  }
+
+  /** Open calls may reserve 3/4 of the input budget. A negative {@code byteCount} releases. */
+  boolean tryReserveInput(int byteCount) {
+    boolean hasSpace = reservedInputBytes + byteCount <= maxInputBytes * 3 / 4;
+    reservedInputBytes += hasSpace ? byteCount : 0;
+    return hasSpace;
   }
 
   /** Refused streams have a budget of their own, because no close frees them at once. */

@@ -1,5 +1,6 @@
 package dev.wayline.server.http;
 
+import com.google.common.math.IntMath;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.server.connection.ClientConnection;
 import dev.wayline.server.gateway.Caller;
@@ -84,10 +85,26 @@ public final class HttpApi {
     }
   }
 
+  /** A call holds its headers, and the decoder's line buffer, whose size is a power of two. */
+  private static void reserveHeaders(
+      HttpRequest request, Operation operation, ClientConnection connection)
+      throws RefusedException {
+    int headerBytes = HttpConnection.estimateBytes(request);
+    int lineBytes =
+        Math.min(IntMath.ceilingPowerOfTwo(headerBytes), DECODER_CONFIG.getMaxHeaderSize());
+    if (!connection.tryReserveInput(headerBytes + lineBytes) && !operation.isUrgent()) {
+      connection.retire();
+      throw new RefusedException(
+          FailureCode.OVERLOADED,
+          "The server has no memory for more calls with long headers; retry");
+    }
+  }
+
   private void startOperation(HttpCall call, RequestTarget target, Caller caller)
       throws RefusedException {
     Operation operation = Routes.findOperation(call.getRequest().method(), target.path());
     UnsupportedHeaders.checkRequest(call.getRequest().headers(), operation);
+    reserveHeaders(call.getRequest(), operation, caller.connection());
     if (operation.rpc().isClientStreaming()) {
       StateTransfer.startUpload(call, caller, target);
     } else if (operation.rpc().isServerStreaming()) {

@@ -118,7 +118,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private static int estimateBytes(Object message) {
+  static int estimateBytes(Object message) {
     int byteCount = MESSAGE_BYTES;
     if (message instanceof HttpRequest request) {
       byteCount += request.uri().length();
@@ -194,6 +194,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     HttpCall oldCall = call;
     call = null;
     callHeaders.setBytes(0);
+    connection.tryReserveInput(0);
     if (oldCall != null) {
       oldCall.releaseResources();
     }
