@@ -32,6 +32,7 @@ final class HeartbeatExchange {
   private final long bucketId;
   private final PeerTransport transport;
   private final PeerAdmission admission;
+  private final ConflictReports conflictReports;
   private final Listener listener;
   private final Map<String, Peer> peers = new TreeMap<>();
   private long heartbeatCount;
@@ -56,6 +57,7 @@ final class HeartbeatExchange {
     this.bucketId = bucketId;
     this.transport = transport;
     this.admission = new PeerAdmission(storage, self);
+    this.conflictReports = new ConflictReports(storage, admission);
     this.listener = listener;
   }
 
@@ -76,6 +78,10 @@ final class HeartbeatExchange {
 
   void addMember(Member member) {
     addPeer(member.getAddress());
+    Peer peer = peers.get(member.getAddress());
+    if (peer != null && !peer.isReachable()) {
+      peer.processId = member.getProcessId();
+    }
     // Saves a round of refused heartbeats.
     var _ = admission.tryAdmit(member.getProcessId());
   }
@@ -95,6 +101,7 @@ final class HeartbeatExchange {
         recordLoss(peer);
       }
     }
+    conflictReports.countTick(peers.values());
   }
 
   /** With {@code hasChanged}, it does not wait for the response to a peer's previous heartbeat. */
@@ -257,6 +264,7 @@ final class HeartbeatExchange {
     if (heartbeat.getProcessId() != previous.getProcessId()
         || heartbeat.getSequence() > previous.getSequence()) {
       peer.heartbeat = heartbeat;
+      peer.processId = heartbeat.getProcessId();
       listener.onHeartbeat(heartbeat);
     }
     listener.onPeerUpdate(peer, previous);

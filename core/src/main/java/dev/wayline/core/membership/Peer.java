@@ -28,6 +28,10 @@ final class Peer {
   /** The owners that the peer reaches directly. It is empty if this server reaches the same. */
   List<Heartbeat.Owner> reportedOwners = List.of();
 
+  /** The process that a heartbeat or the member list last showed at this address, or 0. */
+  long processId;
+
+  boolean isReportReadPending;
   long roundTripMillis;
   long lastResponseMillis;
   @Nullable Cancellable pendingCall;
@@ -35,6 +39,8 @@ final class Peer {
   private int silentTickCount;
   private int unreachableTickCount;
   private int refusalCount;
+  private long conflictCount;
+  private long ticksSinceReport;
 
   Peer(String address) {
     this.address = address;
@@ -42,6 +48,20 @@ final class Peer {
 
   boolean isReachable() {
     return isReachable;
+  }
+
+  int getUnreachableTickCount() {
+    return unreachableTickCount;
+  }
+
+  /** Returns whether {@code count} is new, which proves that the peer has been running. */
+  boolean updateConflictCount(long count) {
+    if (count == conflictCount) {
+      return false;
+    }
+    conflictCount = count;
+    ticksSinceReport = 0;
+    return true;
   }
 
   boolean isOwning() {
@@ -83,7 +103,7 @@ final class Peer {
   }
 
   boolean mayBeForgotten() {
-    return silentTickCount > 2 * ABANDONED_TICK_COUNT;
+    return Math.min(silentTickCount, ticksSinceReport) > 2 * ABANDONED_TICK_COUNT;
   }
 
   boolean isHeartbeatDue() {
@@ -93,6 +113,7 @@ final class Peer {
 
   /** An overloaded server allows a longer silence, because a false failover would add load. */
   void countTick(boolean isOverloaded) {
+    ticksSinceReport++;
     isReachable &=
         ++silentTickCount
             < (isOverloaded ? OVERLOADED_UNREACHABLE_TICK_COUNT : UNREACHABLE_TICK_COUNT);

@@ -27,6 +27,7 @@ final class PeerAdmission {
   private final SequencedSet<Long> admittedProcessIds = new LinkedHashSet<>();
   private final Set<Long> pendingProcessIds = new HashSet<>();
   private boolean isPublishing;
+  private long conflictCount;
 
   PeerAdmission(Storage storage, Member self) {
     this.storage = storage;
@@ -35,6 +36,12 @@ final class PeerAdmission {
 
   boolean isPublishing() {
     return isPublishing;
+  }
+
+  /** The object's {@code commit_id} carries {@code count} for {@link ConflictReports}. */
+  void publishConflictCount(long count) {
+    conflictCount = count;
+    publishProcess();
   }
 
   /** Writes this process's object, which others delete when they take the process for dead. */
@@ -48,7 +55,8 @@ final class PeerAdmission {
         .putObject(
             ObjectNames.getProcessName(self.getProcessId()),
             Envelope.encodeObject(
-                Envelope.Kind.MEMBERS, Members.newBuilder().addMembers(self).build()),
+                Envelope.Kind.MEMBERS,
+                Members.newBuilder().addMembers(self).setCommitId(conflictCount).build()),
             new Unconditional(),
             Priority.URGENT,
             (result, _) -> {

@@ -44,6 +44,9 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private static final long RETIRE_TIMEOUT_MILLIS = 500;
   private static final int MAX_CONFLICT_COUNT = 6;
 
+  /** Limits the backoff before a deadline to a small part of the other owner's write pause. */
+  private static final int MAX_URGENT_DOUBLING_COUNT = 3;
+
   /** A root with more inline rows is flushed before it is committed, so that it stays readable. */
   private static final int MAX_INLINE_BYTES = 64 << 20;
 
@@ -55,6 +58,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private final Loop loop;
   private final EvictionTimer eviction;
   private final RootStalls stalls;
+  private final WritePauses pauses = new WritePauses();
 
   /** The calls without a confirmed reply, in order of arrival. */
   private final Set<Call> openCalls = new LinkedHashSet<>(4);
@@ -80,6 +84,10 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private long knownSequence;
   private long commitStartMillis;
   private long minSequence;
+
+  /** The earliest deadline of the loaded version, without the uncommitted renewals. */
+  private long loadedDeadlineMillis = Long.MAX_VALUE;
+
   private int failureCount;
   private long uncommittedBytes;
   private int rootBytes;
@@ -92,6 +100,8 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     SCHEDULED,
     WRITING,
     LINGERING,
+    /** Lets another owner commit; see {@link WritePauses}. */
+    PAUSED,
     CLOSED
   }
 
@@ -318,6 +328,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
       return;
     }
     endMemoryWait();
+    loadedDeadlineMillis = loaded.getNextDeadlineMillis();
     boolean hasDeadlines = !loaded.getTable().getExpiries().isEmpty();
     stalls.recordLoad(hasDeadlines, loop.getMonotonicMillis());
     becomeReady();
@@ -352,9 +363,14 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   }
 
   private void reloadAfterBackoff() {
+    reloadAfterBackoff(Integer.MAX_VALUE);
+  }
+
+  private void reloadAfterBackoff(int maxDoublingCount) {
+    int doublingCount = Math.min(failureCount++, maxDoublingCount);
     isLoadingForDeadline = false;
     phase = Phase.LOADING;
-    activity = Backoff.scheduleRetry(loop, failureCount++, () -> loadRoot(getPriority(openCalls)));
+    activity = Backoff.scheduleRetry(loop, doublingCount, () -> loadRoot(getPriority(openCalls)));
   }
 
   private void becomeReady() {
@@ -420,6 +436,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
         context.knownVersions().recordCommit(id, knownSequence);
         long endMillis = loop.getMonotonicMillis();
         stalls.recordCommit(startMillis, endMillis);
+        pauses.recordCommit(startMillis, endMillis);
         onCommitted(tag, endMillis - startMillis);
       }
       case Predicted(String tag) -> onPredicted(tag);
@@ -434,6 +451,11 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     failureCount = 0;
     Root current = requireNonNull(root);
     current.markConfirmed();
+    // Before the waiters' actions, which may expire a row and so remove its deadline.
+    long nowMillis = loop.getMonotonicMillis();
+    boolean isPauseDue =
+        storage.stalls().hasRecentPeerConflict(nowMillis)
+            && pauses.isPauseDue(current.getNextDeadlineMillis(), nowMillis);
     String expectedReleaseKey = null;
     List<CommitWaiters> confirmedWaiters = List.copyOf(unconfirmedWaiters);
     unconfirmedWaiters.clear();
@@ -448,6 +470,12 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
       waiters.actions.forEach(current.getScope()::runTask);
     }
     if (current.getScope().isClosed()) {
+      return;
+    }
+    if (isPauseDue) {
+      phase = Phase.PAUSED;
+      pauses.recordPause(nowMillis + WritePauses.PAUSE_MILLIS);
+      activity = loop.schedule(WritePauses.PAUSE_MILLIS, this::becomeReady);
       return;
     }
     if (lingerTimer == null && expectedReleaseKey != null) {
@@ -480,15 +508,18 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     storage.counters().incrementCounter(Counter.CAS_CONFLICTS);
     minSequence = knownSequence + 1;
     discardRoot();
+    // Shortly before a deadline, the renewals must be open when the other writer pauses.
+    boolean isDeadlineNear =
+        loadedDeadlineMillis <= loop.getMonotonicMillis() + WritePauses.RETRY_LEAD_MILLIS;
     if (failureCount >= MAX_CONFLICT_COUNT) {
       // The other writer is unreachable from here, but clients may be able to reach it.
-      List.copyOf(openCalls)
-          .forEach(
-              call ->
-                  call.sendFailure(
-                      FailureCode.UNAVAILABLE, "conflicts with the writes of another server"));
+      for (Call call : List.copyOf(openCalls)) {
+        if (!isDeadlineNear || call.getPriority() != Priority.RENEWAL) {
+          call.sendFailure(FailureCode.UNAVAILABLE, "conflicts with the writes of another server");
+        }
+      }
     }
-    reloadAfterBackoff();
+    reloadAfterBackoff(isDeadlineNear ? MAX_URGENT_DOUBLING_COUNT : Integer.MAX_VALUE);
   }
 
   private void onRefused(String reason) {

@@ -1,6 +1,5 @@
 package dev.wayline.simulation;
 
-import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
@@ -40,7 +39,7 @@ final class IsolatedServerTest {
 
     script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
 
-    expectFailure(() -> assertThat(hasExpired).isFalse());
+    assertThat(hasExpired).isFalse();
   }
 
   @Test
