@@ -34,6 +34,7 @@ public final class Call {
   private final Consumer<Reply> callback;
   private long forwardDeadlineMillis = Long.MAX_VALUE;
   private int hopCount;
+  private boolean isHopCountReset;
   private boolean isFromPeer;
   private boolean isAmbiguous;
   private boolean isInFlight;
@@ -66,6 +67,7 @@ public final class Call {
     Call call = new Call(loop, forward.getCommand(), arrivalMillis, callback);
     call.forwardDeadlineMillis = forward.getDeadlineMs();
     call.hopCount = forward.getHopCount();
+    call.isHopCountReset = forward.getIsHopCountReset();
     call.isFromPeer = true;
     call.isAmbiguous = forward.getAmbiguous();
     call.isWaitCancelled = forward.getIsWaitCancelled();
@@ -87,6 +89,7 @@ public final class Call {
         .setElapsedMs(elapsedMillis)
         .setDeadlineMs(toReceiverMillis.applyAsLong(getDeadlineMillis() - HOP_MARGIN_MILLIS))
         .setHopCount(hopCount + 1)
+        .setIsHopCountReset(isHopCountReset)
         .setAmbiguous(isAmbiguous)
         .setIsWaitCancelled(isWaitCancelled)
         .build();
@@ -97,6 +100,7 @@ public final class Call {
     Call copy = new Call(otherLoop, command, arrivalMillis, otherCallback);
     copy.forwardDeadlineMillis = forwardDeadlineMillis;
     copy.hopCount = hopCount;
+    copy.isHopCountReset = isHopCountReset;
     copy.isFromPeer = isFromPeer;
     copy.isAmbiguous = isAmbiguous;
     copy.isWaitEnded = isWaitEnded;
@@ -263,7 +267,12 @@ public final class Call {
 
   /** Prepares the call for the next owner of its root. */
   void resetRoute() {
-    hopCount = 0;
+    // Its sender cannot abandon a call without wait_ms. With unlimited resets, each copy that the
+    // sender has replaced would follow the root until the deadline.
+    if (hopCount > 0 && (!isHopCountReset || command.getWaitMs() > 0)) {
+      hopCount = 0;
+      isHopCountReset = true;
+    }
     onFinish = Runnables.doNothing();
   }
 
