@@ -20,6 +20,7 @@ final class ArrivalLimit {
   private static final int MAX_ADMITTED_TASK_COUNT = 4000;
 
   private static final int MAX_WAITING_TASK_COUNT = 100_000;
+  private static final long MIN_UNFLUSHED_LIMIT_BYTES = 1 << 20;
   private static final int MAX_WAIT_MILLIS = 2000;
   private static final long POLL_MILLIS = 20;
 
@@ -72,7 +73,14 @@ final class ArrivalLimit {
 
   private boolean hasSpace() {
     return admittedTaskCount + backlog.getLanes().sequencer.getArrivalCount()
-        < MAX_ADMITTED_TASK_COUNT;
+            < MAX_ADMITTED_TASK_COUNT
+        && !needsFlush();
+  }
+
+  /** A sequencer that needs no reads is faster than the flush of the rows that it produces. */
+  private boolean needsFlush() {
+    return partition.table.estimateUnflushedMemoryBytes()
+        > Math.max(partition.getLimits().stateBytes() / 8, MIN_UNFLUSHED_LIMIT_BYTES);
   }
 
   private void admitCall(Call call, int taskCount) {
@@ -109,6 +117,10 @@ final class ArrivalLimit {
       } else {
         refuseCall(call);
       }
+    }
+    if (!waiters.isEmpty() && needsFlush()) {
+      // Only a commit would start one otherwise, and the waiters cause none.
+      partition.root.getCompactor().startFlush();
     }
     if (admittedTaskCount + waitingTaskCount > 0) {
       schedulePoll();

@@ -188,6 +188,11 @@ public final class Table {
     return resident.getInlineBytes() + paged.getInlineBytes();
   }
 
+  /** Returns the memory of the paged rows that a flush would free. */
+  public long estimateUnflushedMemoryBytes() {
+    return paged.estimateInlineMemoryBytes();
+  }
+
   public long getChangeCount() {
     return changeCount;
   }

@@ -125,6 +125,10 @@ final class Tree {
     return inlineBytes;
   }
 
+  long estimateInlineMemoryBytes() {
+    return estimateMemoryBytes(inlineRows.size(), inlineBytes);
+  }
+
   /** Returns the first inline rows, up to about {@code maxBytes}, for a new layer. */
   List<Row> beginFlush(long maxBytes) {
     List<Row> rows = new ArrayList<>();
@@ -151,8 +155,12 @@ final class Tree {
   private void countInline(Row row, long sign) {
     long byteCount = sign * row.getSize();
     inlineBytes += byteCount;
+    memory.addBytes(estimateMemoryBytes(sign, byteCount));
+  }
+
+  private long estimateMemoryBytes(long rowCount, long byteCount) {
     // An inline row is in memory both decoded and encoded.
-    memory.addBytes(sign * rowOverheadBytes + 2 * byteCount);
+    return rowCount * rowOverheadBytes + 2 * byteCount;
   }
 
   /**

@@ -22,6 +22,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -208,6 +209,28 @@ final class KeySequencerTest {
         .allMatch(
             response ->
                 response.hasEnqueue() || response.getFailure().getCode() == FailureCode.OVERLOADED);
+  }
+
+  @Test
+  void stalledFlushRefusesFurtherTasks() {
+    script.cluster.setScenario(script.cluster.getScenario().withStateBytes(16 << 20));
+    script.cluster.getBucket().disableChecks();
+    restartServers();
+    enableOrder();
+    // An item is smaller than this, and the flush of its rows is larger.
+    script.cluster.setStoreRequestFilter(
+        (_, request) ->
+            !(request instanceof StoreRequest.Put put
+                && put.name().contains("/data/")
+                && put.body().getSize() > 300_000));
+    assertThat(script.sendUnrecorded(createBulkEnqueue(0)).hasEnqueue()).isTrue();
+
+    Response enqueue = script.sendUnrecorded(createBulkEnqueue(1));
+
+    assertThat(enqueue.getFailure().getCode()).isEqualTo(FailureCode.OVERLOADED);
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    script.scheduler.runForMillis(60_000);
+    assertThat(script.sendUnrecorded(createBulkEnqueue(1)).hasEnqueue()).isTrue();
   }
 
   @Test
