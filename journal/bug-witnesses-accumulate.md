@@ -2,7 +2,8 @@
 
 A model found it by reading. Each start leaves a witness and a sentinel on each endpoint, and one entry of the process log, of about 20 bytes each. `recover` and `backup` take longer with their number. It is open.
 
-A missing witness is the evidence of an emptied store, so deleting that of a paused server makes it take the whole bucket out of service. These options were reasoned about, and none was built:
+A missing witness is the evidence of an emptied store, so deleting that of a paused server makes it take the whole bucket out of service. I built the deletion of the witnesses of each process that leaves the member list.
+A server that resumed after a pause of 400 s then raised the alarm, so I removed it. These options were only reasoned about:
 
 | Option | Why not |
 |---|---|

@@ -51,6 +51,7 @@ final class IdleTimeGuard {
 
   private void restartIdleTime(KeyRow committed, Call call, Reply reply, long marginMillis) {
     RowKey rowKey = committed.getRowKey();
+    committed.getRoot().reopenCall(call);
     KeyRow.loadRow(
         committed.getRoot(),
         rowKey,

@@ -162,6 +162,11 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     }
   }
 
+  @Override
+  public void reopenCall(Call call) {
+    openCalls.add(call);
+  }
+
   boolean hasOpenCalls() {
     return !openCalls.isEmpty();
   }

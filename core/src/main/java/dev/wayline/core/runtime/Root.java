@@ -68,6 +68,8 @@ public final class Root {
   interface Writer {
     void requestCommit();
 
+    void reopenCall(Call call);
+
     void onCompacted();
 
     /** Discards the root, and loads it again once the server has {@code neededBytes} for it. */
@@ -187,6 +189,14 @@ public final class Root {
     waiters.calls.add(call);
     waiters.actions.add(finishCall);
     requestCommit();
+  }
+
+  /** Makes a committed call that needs another commit survive a reload or a change of owner. */
+  public void reopenCall(Call call) {
+    call.markReturned(/* mayBeApplied= */ true);
+    if (call.isLive()) {
+      writer.reopenCall(call);
+    }
   }
 
   /** Sends a {@code reply} that may be stale, once the content of its root is durable. */

@@ -21,7 +21,6 @@ final class Clients {
   // The first drops old events, as under load. The second sees the whole history at once.
   private final HistoryChecker onlineChecker = new HistoryChecker();
   private final HistoryChecker finalChecker = new HistoryChecker();
-  // Those checks still fail about 4 seeds in 1,000: see journal/bug-weakened-checks.md.
   private final PipelineChecker pipelineChecker = new PipelineChecker();
   private final HistoryRecorder recorder;
   private final RequestIdGenerator idGenerator;

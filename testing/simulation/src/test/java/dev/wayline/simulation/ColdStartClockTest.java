@@ -102,6 +102,17 @@ final class ColdStartClockTest {
     assertDeliveredOnTime();
   }
 
+  @Test
+  void correctionOfASlowClockDoesNotCountAsDowntime() {
+    script = new ScriptedCluster(Layout.OBJECTS, cluster -> setWallOffsets(cluster, -600_000));
+    script.scheduler.runForMillis(5_000);
+    enqueueDelayedMessage();
+
+    restartServers(0);
+
+    assertDeliveredOnTime();
+  }
+
   private void startWithStoreClockBehind() {
     script =
         new ScriptedCluster(Layout.OBJECTS, cluster -> setWallOffsets(cluster, STORE_LAG_MILLIS));
