@@ -15,3 +15,4 @@ A listing that the sequencer has not caught up with gets `UNAVAILABLE`, unless d
 **Cost.** Producers run at the sequencer's rate: the tester's script for 200,000 tasks took 65 s on a busy machine. `GetQueue` still waits only 2 s, so under such load up to 14,000 tasks count as ready for a few seconds.
 
 **Tests.** `KeySequencerTest.concurrentBulkEnqueuesStayWithinTheMemoryBudget` and `stalledSequencerRefusesFurtherTasksAndListings` fail without the fix.
+`KnownOrderIssuesTest.unsequencedDelayedTasksDoNotCountAsReady` is the expected failure for the counts of `GetQueue`.
