@@ -159,7 +159,10 @@ public final class WaylineNode implements Node {
 
   @Override
   public boolean isReady() {
-    return view.isServing(config.address()) && shedFraction < 1 && !isLeaving;
+    return view.isServing(config.address())
+        && shedFraction < 1
+        && !isLeaving
+        && !rollbackDetector.isAlarmed();
   }
 
   @Override

@@ -45,7 +45,6 @@ public final class RollbackDetector implements StoreGuard {
   private volatile List<CommitBarrier> barriers = List.of();
   private volatile boolean isAlarmed;
   private volatile Runnable raiseAlarm = () -> {};
-  private boolean isFencingPeers;
 
   /** No stored alarm applies until the generation is known. */
   private int generation = Integer.MAX_VALUE;
@@ -161,22 +160,28 @@ public final class RollbackDetector implements StoreGuard {
    * alarm.
    */
   private void stopCluster(Storage storage, Runnable onAlarm) {
-    if (!isAlarmed && !isFencingPeers) {
-      isFencingPeers = true;
+    if (tryStopCommits(storage)) {
       logger.error(ALARM_MESSAGE);
       new StoredAlarm(storage.store()).raiseAlarm(generation + 1, _ -> {});
       new ServerFence(storage.store(), barriers.size())
-          .fencePeers(
-              storage.processClocks().getLocalProcessId(), () -> stopServing(storage, onAlarm));
+          .fencePeers(storage.processClocks().getLocalProcessId(), onAlarm);
     }
   }
 
   private void stopServing(Storage storage, Runnable onAlarm) {
-    if (!isAlarmed) {
-      isAlarmed = true;
-      storage.counters().incrementCounter(Counter.ROLLBACK_ALARMS);
+    if (tryStopCommits(storage)) {
       onAlarm.run();
     }
+  }
+
+  /** Also stops the writes of the witnesses, for which a peer's fence may be waiting. */
+  private boolean tryStopCommits(Storage storage) {
+    if (isAlarmed) {
+      return false;
+    }
+    isAlarmed = true;
+    storage.counters().incrementCounter(Counter.ROLLBACK_ALARMS);
+    return true;
   }
 
   private final class Checker {
@@ -278,7 +283,7 @@ public final class RollbackDetector implements StoreGuard {
     private StoreRequest<?> readAlarm(Runnable onRead) {
       return alarm.readAlarm(
           minGeneration -> {
-            if (generation < minGeneration && !isFencingPeers) {
+            if (generation < minGeneration) {
               stopServing(storage, onAlarm);
             }
             onRead.run();

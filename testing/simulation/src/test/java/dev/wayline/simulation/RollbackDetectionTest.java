@@ -23,6 +23,8 @@ import dev.wayline.simulator.model.SimulatedStore;
 import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +42,7 @@ final class RollbackDetectionTest {
   private final VirtualScheduler scheduler = simulation.scheduler;
   private final Cluster cluster = simulation.cluster;
   private final SimulatedStore store = cluster.getStore();
-  private final String rootName = ObjectNames.getRootName(RootId.forKey(cluster.getFormat(), KEY));
+  private final String rootName = getRootName(KEY);
   private int loadKeyCount;
 
   @BeforeEach
@@ -260,6 +262,33 @@ final class RollbackDetectionTest {
     assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isEqualTo(3);
   }
 
+  /** Each server's fence succeeds only once the others have stopped writing their witnesses. */
+  @Test
+  void rootsOfSeveralServersThatWentBackStopThemAllWhileReadsLag() {
+    cluster.startServer("s1:1");
+    cluster.startServer("s2:1");
+    scheduler.runForMillis(30_000);
+    Map<String, byte[]> oldBodiesByKey = new TreeMap<>();
+    for (int index = 0; index < 12; index++) {
+      String key = KEY + index;
+      assertThat(awaitResponse(createAcquireOf(key)).hasAcquire()).isTrue();
+      oldBodiesByKey.put(key, requireNonNull(store.readObject(getRootName(key))));
+      Request.Builder release = Request.newBuilder();
+      release.getReleaseBuilder().setKey(key).setToken(1);
+      assertThat(awaitResponse(release).hasRelease()).isTrue();
+      assertThat(awaitResponse(createAcquireOf(key)).hasAcquire()).isTrue();
+    }
+    rollBack(scheduler.getMicros());
+    oldBodiesByKey.forEach((key, body) -> restoreRoot(getRootName(key), body));
+    store.setFaults(RollbackRun.HEALTHY.withFixedReadLag(1_000));
+    runLoad(6_000);
+
+    oldBodiesByKey.keySet().forEach(key -> sendRequest(createAcquireOf(key), _ -> {}));
+    runLoad(20_000);
+
+    assertThat(cluster.getProcesses()).noneMatch(process -> process.getNode().isReady());
+  }
+
   @Test
   void rootThatAloneWentBackBeforeARestartIsNotGrantedAgain() {
     rollBackRootAfterSecondGrant();
@@ -332,9 +361,17 @@ final class RollbackDetectionTest {
     assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isEqualTo(2);
     // Marks the alarm as expected.
     rollBack(scheduler.getMicros());
+    restoreRoot(rootName, body);
+  }
+
+  private void restoreRoot(String name, byte[] body) {
     String tag = Digests.computeMd5Hex(ByteString.copyFrom(body));
     store.restoreObject(
-        new ObjectSummary(rootName, body.length, tag, 0), Body.of(body), scheduler.getMicros());
+        new ObjectSummary(name, body.length, tag, 0), Body.of(body), scheduler.getMicros());
+  }
+
+  private String getRootName(String key) {
+    return ObjectNames.getRootName(RootId.forKey(cluster.getFormat(), key));
   }
 
   /** Empties the cache of roots, as a failover does. */
@@ -364,8 +401,12 @@ final class RollbackDetectionTest {
   }
 
   private static Request.Builder createAcquire() {
+    return createAcquireOf(KEY);
+  }
+
+  private static Request.Builder createAcquireOf(String key) {
     return Request.newBuilder()
-        .setAcquire(AcquireRequest.newBuilder().setKey(KEY).setTtlMs(Limits.MAX_TTL_MILLIS));
+        .setAcquire(AcquireRequest.newBuilder().setKey(key).setTtlMs(Limits.MAX_TTL_MILLIS));
   }
 
   private Request.Builder createWrite() {
