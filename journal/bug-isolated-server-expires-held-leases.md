@@ -15,3 +15,5 @@ A model, testing five real servers, cut one off from its peers, but not from the
 **Limits**, from the code and not reproduced. The winner does not pause in time if it runs 0.3.0, if it still reaches a loser that cannot connect to it, or if the first conflict comes within about 2 s of the deadline. Nor does it after 4 minutes of a partition without conflicts, until the member list shows the peer again. A load and a CAS that outlast the pause still lose.
 
 **Test.** `IsolatedServerTest`, whose live holder loses its lease in both layouts without the fix. Its two other tests bound the expiry of a dead holder's lease, and pass with and without the fix. With five real servers, 0 of 16 workers lost a delivery in 60 s, in one run for each layout.
+
+`IsolatedServerTest.holderKeepsItsLeaseWhileWritesAreSlow` shows the case of a pause that is too short, and is expected to fail.

@@ -42,6 +42,17 @@ final class IsolatedServerTest {
     assertThat(hasExpired).isFalse();
   }
 
+  /** The renewal's load and CAS then outlast the other owner's pause, as in a heavy overload. */
+  @Test
+  void holderKeepsItsLeaseWhileWritesAreSlow() {
+    acquireKeyAndIsolateServer();
+    script.cluster.setWriteDelayMillis(900);
+
+    script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
+
+    KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
+  }
+
   @Test
   void deadHoldersLeaseExpiresDuringThePartition() {
     acquireKeyAndIsolateServer();
