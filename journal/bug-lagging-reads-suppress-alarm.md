@@ -9,3 +9,4 @@ The server now logs and stores the alarm first. It still keeps the root until it
 An unconditional write, as in `recover`, would not wait for the read lag, but servers change witnesses only by CAS. So if the server with the proof ends within one read lag, a peer can serve the root until it reads the alarm.
 
 `RollbackDetectionTest.rootThatAloneWentBackStopsEveryServerWhileReadsLag` failed before.
+A tester saw the remaining case once, and once more with a server of 0.3.0 in the cluster. `rootThatAloneWentBackIsNotGrantedAgainAfterItsServerCrashesWithinTheReadLag` is expected to fail.

@@ -84,7 +84,7 @@ public final class RecoverCommand extends BucketCommand {
             .commandLine()
             .getErr()
             .println(
-                "wayline: skipped the check for lost objects, because the store's listings fail or lag");
+                "wayline: the check for lost objects is incomplete, because requests fail or listings lag");
       }
     } catch (BackupException e) {
       throw new UnusableBucketException(requireNonNull(e.getMessage()));

@@ -48,19 +48,24 @@ public final class ReferenceCheck {
   public void checkRoots() {
     awaitListings();
     checkListedRoots();
+    throwIfRootsAreUnusable();
   }
 
-  /** As {@link #checkRoots}, but returns false if listings fail or do not catch up. */
+  /**
+   * As {@link #checkRoots}, but returns false if requests keep failing or listings do not catch up.
+   */
   public boolean tryCheckRoots() {
     try {
       if (!store.canListObjects(ROOT_PREFIXES.getFirst())) {
         return false;
       }
       awaitListings();
+      checkListedRoots();
     } catch (BackupException e) {
+      throwIfRootsAreUnusable();
       return false;
     }
-    checkListedRoots();
+    throwIfRootsAreUnusable();
     return true;
   }
 
@@ -76,6 +81,9 @@ public final class ReferenceCheck {
         CONCURRENCY,
         prefix ->
             store.listObjects(prefix, page -> Parallel.runAll(page, CONCURRENCY, this::checkRoot)));
+  }
+
+  private void throwIfRootsAreUnusable() {
     if (!unusableRootNames.isEmpty()) {
       throw new BackupException(
           "These roots cannot be loaded, because the store has lost their rows. Restore a"

@@ -262,6 +262,27 @@ final class RollbackDetectionTest {
     assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isEqualTo(3);
   }
 
+  @Test
+  void rootThatAloneWentBackIsNotGrantedAgainAfterItsServerCrashesWithinTheReadLag() {
+    cluster.startServer("s1:1");
+    cluster.startServer("s2:1");
+    scheduler.runForMillis(30_000);
+    rollBackRootAfterSecondGrant();
+    store.setFaults(RollbackRun.HEALTHY.withFixedReadLag(5_000));
+    runLoad(6_000);
+    List<Response> responses = new ArrayList<>();
+
+    for (int count = 0; count < 160; count++) {
+      sendRequest(createAcquire(), responses::add);
+      runLoad(250);
+      listThreeServers().stream()
+          .filter(process -> !process.getNode().isReady())
+          .forEach(ServerProcess::kill);
+    }
+
+    KnownIssue.expectFailure(() -> assertThat(responses).noneMatch(Response::hasAcquire));
+  }
+
   /** Each server's fence succeeds only once the others have stopped writing their witnesses. */
   @Test
   void rootsOfSeveralServersThatWentBackStopThemAllWhileReadsLag() {
@@ -286,7 +307,7 @@ final class RollbackDetectionTest {
     oldBodiesByKey.keySet().forEach(key -> sendRequest(createAcquireOf(key), _ -> {}));
     runLoad(20_000);
 
-    assertThat(cluster.getProcesses()).noneMatch(process -> process.getNode().isReady());
+    assertThat(listThreeServers()).noneMatch(process -> process.getNode().isReady());
   }
 
   @Test
@@ -368,6 +389,11 @@ final class RollbackDetectionTest {
     String tag = Digests.computeMd5Hex(ByteString.copyFrom(body));
     store.restoreObject(
         new ObjectSummary(name, body.length, tag, 0), Body.of(body), scheduler.getMicros());
+  }
+
+  private List<ServerProcess> listThreeServers() {
+    return List.of(
+        cluster.getProcess("s0:1"), cluster.getProcess("s1:1"), cluster.getProcess("s2:1"));
   }
 
   private String getRootName(String key) {
