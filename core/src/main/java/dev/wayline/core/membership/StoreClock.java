@@ -46,12 +46,8 @@ final class StoreClock {
   long estimateDowntimeMillis(long savedWallMillis) {
     long nowMillis = storage.loop().getMonotonicMillis();
     long wallElapsedMillis = storage.loop().getWallMillis() - savedWallMillis;
-    // A listed version that is newer than the one that was read only shortens the estimate.
-    long intervalMillis =
-        modifiedWallMillis
-            - (clocksModifiedWallMillis == Long.MAX_VALUE
-                ? savedWallMillis
-                : clocksModifiedWallMillis);
+    // The listed version can be newer than the one that was read, or have been stored late.
+    long intervalMillis = modifiedWallMillis - Math.min(savedWallMillis, clocksModifiedWallMillis);
     long maxElapsedMillis = intervalMillis + RESOLUTION_MILLIS + nowMillis - createdMillis;
     boolean usesStoreClock =
         maxElapsedMillis >= 0 && (wallElapsedMillis < 0 || maxElapsedMillis < wallElapsedMillis);

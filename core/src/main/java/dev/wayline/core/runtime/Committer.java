@@ -143,6 +143,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     }
     openCalls.add(call);
     uncommittedBytes += byteCount;
+    recordPausedCall(call);
     if (activity instanceof RootWriter writer) {
       writer.raisePriority(call.getPriority());
     }
@@ -152,6 +153,15 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     if (lingerTimer != null && lingerTimer.recordCall(call) && phase == Phase.LINGERING) {
       activity.cancel();
       becomeReady();
+    }
+  }
+
+  /** A mutation that waits in a pause uses up the lease that it sets, so that is a stall. */
+  private void recordPausedCall(Call call) {
+    if (phase == Phase.PAUSED && call.getCommand().hasRequest()) {
+      stalls.recordLoadStart(loop.getMonotonicMillis());
+      // Only a commit ends the stall.
+      isCommitRequested = true;
     }
   }
 
@@ -479,6 +489,9 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     }
     if (isPauseDue) {
       phase = Phase.PAUSED;
+      if (isCommitRequested) {
+        openCalls.forEach(this::recordPausedCall);
+      }
       pauses.recordPause(nowMillis + WritePauses.PAUSE_MILLIS);
       activity = loop.schedule(WritePauses.PAUSE_MILLIS, this::becomeReady);
       return;

@@ -3,12 +3,16 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.StoreRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -107,6 +111,27 @@ final class ColdStartClockTest {
     script = new ScriptedCluster(Layout.OBJECTS, cluster -> setWallOffsets(cluster, -600_000));
     script.scheduler.runForMillis(5_000);
     enqueueDelayedMessage();
+
+    restartServers(0);
+
+    KnownIssue.expectFailure(this::assertDeliveredOnTime);
+  }
+
+  /** A backup confirms that object by writing it again. */
+  @Test
+  void downtimeBeforeARewriteOfTheSavedClocksCounts() {
+    enqueueDelayedMessage();
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(DELAY_MILLIS / 3);
+    byte[] body = requireNonNull(script.cluster.getStore().readObject(ObjectNames.CLOCKS));
+    long wallMillis = Cluster.WALL_ORIGIN_MILLIS + script.scheduler.getMillis();
+    script
+        .cluster
+        .getStore()
+        .restoreObject(
+            new ObjectSummary(ObjectNames.CLOCKS, body.length, "rewritten", wallMillis),
+            Body.of(body),
+            script.scheduler.getMicros());
 
     restartServers(0);
 

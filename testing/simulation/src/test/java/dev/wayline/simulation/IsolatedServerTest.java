@@ -54,6 +54,22 @@ final class IsolatedServerTest {
   }
 
   @Test
+  void pauseEndsNoShortLeaseWhoseRenewalItDelays() {
+    acquireKeyAndIsolateServer();
+    script.scheduler.runForMillis(10_000);
+    script.cluster.restrictClientsTo(addresses.getLast());
+    script
+        .clients
+        .createCall(AcquireRequest.newBuilder().setKey("short").setTtlMs(800))
+        .awaitSuccess();
+
+    renewLease("short", 800);
+    script.scheduler.runUntil(() -> hasExpired, 30_000);
+
+    assertThat(hasExpired).isFalse();
+  }
+
+  @Test
   void deadHoldersLeaseExpiresDuringThePartition() {
     acquireKeyAndIsolateServer();
     isHolderAlive = false;
@@ -83,7 +99,7 @@ final class IsolatedServerTest {
       network.blockLink(new Network.Link(address, isolatedAddress), PARTITION_MILLIS);
     }
     startLeaseReads(isolatedAddress);
-    script.scheduler.scheduleMillis(TTL_MILLIS / 3, this::renewLease);
+    script.scheduler.scheduleMillis(TTL_MILLIS / 3, () -> renewLease(KEY, TTL_MILLIS));
   }
 
   /** A commit confirms each read, so the server at {@code address} always has a CAS in flight. */
@@ -95,17 +111,17 @@ final class IsolatedServerTest {
     script.scheduler.scheduleMillis(20, () -> startLeaseReads(address));
   }
 
-  private void renewLease() {
+  private void renewLease(String key, int ttlMillis) {
     if (!isHolderAlive) {
       return;
     }
     sendRequest(
         addresses.getLast(),
-        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(1)),
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(key).setToken(1)),
         response -> {
           hasExpired |= response.getFailure().getCode() == FailureCode.FENCED;
           script.scheduler.scheduleMillis(
-              response.hasFailure() ? 200 : TTL_MILLIS / 3, this::renewLease);
+              response.hasFailure() ? 200 : ttlMillis / 3, () -> renewLease(key, ttlMillis));
         });
   }
 

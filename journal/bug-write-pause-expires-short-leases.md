@@ -1,0 +1,7 @@
+# The write pause expired short leases
+
+A model found it as a tester of [that pause](bug-isolated-server-expires-held-leases.md), before any release had it. During a partition, 16 of 16 holders with a TTL of 0.8 s were fenced.
+
+A renewal sets its deadline when it is applied, and then waited in the pause for its commit. The pause counted as no stall, so there was no grace period. The time for which a mutation waits there now counts as one.
+
+`IsolatedServerTest.pauseEndsNoShortLeaseWhoseRenewalItDelays` failed before, in both layouts.
