@@ -13,3 +13,6 @@ A model, testing [the check of the wall clock](bug-wrong-clock-shortens-delays.m
 **Cost.** A second, concurrent listing at a start without peers, and a few bytes in `clocks` from feature level 3.
 
 **Test.** The three tests of downtime in `ColdStartClockTest`.
+
+`ServerFaultsTest.clockJumpEndsNoLeaseAndADelayOnlyAfterAllServersHaveStopped` then failed once. It expected a jump from before the stop to end a delay, which it rightly no longer does once `clocks` has been saved after the jump.
+The clock now jumps again during the stop. The assertions are unchanged.

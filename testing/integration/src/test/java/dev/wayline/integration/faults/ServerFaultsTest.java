@@ -83,7 +83,8 @@ class ServerFaultsTest extends ClusterFixture {
     Duration offset = Duration.ofMillis(2L * LONG_TTL_MILLIS);
     cluster.setClockOffset(0, offset);
     assertThat(client.drainQueue("queue")).isEmpty();
-    cluster.restartWithClockOffset(offset);
+    // A jump that the server has saved before its stop does not count as downtime.
+    cluster.restartWithClockOffset(offset.multipliedBy(2));
 
     client.receiveMessage("queue", LONG_TTL_MILLIS);
     client.assertRefused(createAcquire("key"), FailureCode.LEASE_HELD);
