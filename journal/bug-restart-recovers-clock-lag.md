@@ -15,4 +15,4 @@ A model, testing [the check of the wall clock](bug-wrong-clock-shortens-delays.m
 **Test.** The three tests of downtime in `ColdStartClockTest`.
 
 `ServerFaultsTest.clockJumpEndsNoLeaseAndADelayOnlyAfterAllServersHaveStopped` then failed once. It expected a jump from before the stop to end a delay, which it rightly no longer does once `clocks` has been saved after the jump.
-The clock now jumps again during the stop. The assertions are unchanged.
+The clock now jumps again during the stop. The assertions are unchanged. A model that did not write this change confirmed that it is as strict.
