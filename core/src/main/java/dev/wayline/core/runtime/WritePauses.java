@@ -30,6 +30,7 @@ final class WritePauses {
   }
 
   boolean isPauseDue(long deadlineMillis, long nowMillis) {
-    return deadlineMillis > coveredDeadlineMillis && deadlineMillis <= nowMillis + LEAD_MILLIS;
+    return Math.max(deadlineMillis, nowMillis) > coveredDeadlineMillis
+        && deadlineMillis <= nowMillis + LEAD_MILLIS;
   }
 }

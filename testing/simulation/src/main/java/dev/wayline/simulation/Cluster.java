@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** The servers, their network and their store. */
 final class Cluster {
@@ -55,7 +56,7 @@ final class Cluster {
           new WaylineNode(config, resources, getMaxFeatureLevel(config.address()));
   private double wrongListingFraction;
   private long witnessWriteCount;
-  private long writeDelayMillis;
+  private ToLongFunction<String> writeDelayMillis = _ -> 0;
   private boolean createsOnIfMatch;
   private int storeEndpointCount = 1;
 
@@ -193,7 +194,7 @@ final class Cluster {
         caller.getLocalMicros()
             - scheduler.getMicros()
             + network.drawHoldMicros()
-            + (request.isWrite() ? 1000 * writeDelayMillis : 0);
+            + (request.isWrite() ? 1000 * writeDelayMillis.applyAsLong(caller.getAddress()) : 0);
     if (caller.isAlive() && storeRequestFilter.test(caller, request)) {
       SimulatedStore target = caller.getAddress().equals(COPY_ADDRESS) ? copiedStore : store;
       scheduler.runAfterMicros(
@@ -208,6 +209,11 @@ final class Cluster {
   }
 
   void setWriteDelayMillis(long writeDelayMillis) {
+    setWriteDelayMillis(_ -> writeDelayMillis);
+  }
+
+  /** {@code writeDelayMillis} receives the address of the server that writes. */
+  void setWriteDelayMillis(ToLongFunction<String> writeDelayMillis) {
     this.writeDelayMillis = writeDelayMillis;
   }
 

@@ -1,8 +1,12 @@
 package dev.wayline.simulation;
 
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.RenewRequest;
@@ -50,6 +54,16 @@ final class IsolatedServerTest {
 
     script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
 
+    assertThat(hasExpired).isFalse();
+  }
+
+  @Test
+  void holderKeepsItsLeaseWhileOnlyItsServersWritesAreSlow() {
+    acquireKeyAndIsolateServer();
+    script.cluster.setWriteDelayMillis(address -> address.equals(addresses.getFirst()) ? 0 : 900);
+
+    script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
+
     KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
   }
 
@@ -65,6 +79,26 @@ final class IsolatedServerTest {
 
     renewLease("short", 800);
     script.scheduler.runUntil(() -> hasExpired, 30_000);
+
+    assertThat(hasExpired).isFalse();
+  }
+
+  /** The enqueues wait in each pause, so a grace period keeps an overdue delivery in the root. */
+  @Test
+  void overdueDeliverySuppressesNoPause() {
+    script.enqueueMessage("");
+    String receipt =
+        script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(20_000)).getFirst().getReceipt();
+    for (int index = 0; index < 5; index++) {
+      script.enqueueMessage("");
+      script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(15_000 + index * 7_300));
+    }
+    acquireKeyAndIsolateServer();
+    script.cluster.setWriteDelayMillis(address -> address.equals(addresses.getFirst()) ? 0 : 100);
+    startEnqueues();
+
+    extendDelivery(receipt);
+    script.scheduler.runUntil(() -> hasExpired, 60_000);
 
     assertThat(hasExpired).isFalse();
   }
@@ -109,6 +143,24 @@ final class IsolatedServerTest {
         Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(KEY)),
         response -> hasExpired |= response.hasGetLease() && !response.getGetLease().getHeld());
     script.scheduler.scheduleMillis(20, () -> startLeaseReads(address));
+  }
+
+  private void startEnqueues() {
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).addMessages(script.createMessage(""));
+    sendRequest(addresses.getFirst(), Request.newBuilder().setEnqueue(enqueue), _ -> {});
+    script.scheduler.scheduleMillis(20, this::startEnqueues);
+  }
+
+  private void extendDelivery(String receipt) {
+    var extend = ExtendRequest.newBuilder().setQueue(QUEUE).addReceipts(receipt);
+    sendRequest(
+        addresses.getLast(),
+        Request.newBuilder().setExtend(extend.setVisibilityMs(3_000)),
+        response -> {
+          hasExpired |= response.hasExtend() && response.getExtend().getResults(0).hasError();
+          script.scheduler.scheduleMillis(
+              response.hasFailure() ? 20 : 750, () -> extendDelivery(receipt));
+        });
   }
 
   private void renewLease(String key, int ttlMillis) {
