@@ -12,7 +12,7 @@ A listing waited for it for at most 2 s, and then tasks moved to rows that the s
 **Fix.** `ArrivalLimit` admits an enqueue or a relay only while fewer than 4,000 tasks are unsequenced or unconfirmed. Others wait for up to 2 s, and then get `OVERLOADED`.
 A listing that the sequencer has not caught up with gets `UNAVAILABLE`, unless damage has stopped the sequencer. A step takes up to 1,024 tasks instead of 128; with 128, the ready task still waited for 7 s.
 
-**Cost.** Producers run at the sequencer's rate: the tester's script for 200,000 tasks took 65 s on a busy machine. `GetQueue` still waits only 2 s, so under such load up to 14,000 tasks count as ready for a few seconds.
+**Cost.** Producers run at the sequencer's rate: the tester's script for 200,000 tasks took 65 s on a busy machine.
 
 **Tests.** `KeySequencerTest.concurrentBulkEnqueuesStayWithinTheMemoryBudget` and `stalledSequencerRefusesFurtherTasksAndListings` fail without the fix.
-`KnownOrderIssuesTest.unsequencedDelayedTasksDoNotCountAsReady` is the expected failure for the counts of `GetQueue`.
+The counts of `GetQueue` had [a later fix](bug-unsequenced-tasks-count-as-ready.md).

@@ -92,6 +92,11 @@ public final class KeySequencer implements Lane.Listener {
     return arrivals.getMessageCount();
   }
 
+  /** Returns whether tasks have yet to be sequenced, and no damage prevents that. */
+  public boolean hasPendingArrivals() {
+    return getArrivalCount() > 0 && !isStalled;
+  }
+
   public long getSuccessorCount() {
     return successorCount;
   }

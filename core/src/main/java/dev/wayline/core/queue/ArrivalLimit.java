@@ -3,12 +3,16 @@ package dev.wayline.core.queue;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.lane.KeySequencer;
+import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.runtime.Call;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Slows the producers of an ordered queue to the rate of its sequencer. Each task there becomes a
@@ -28,6 +32,7 @@ final class ArrivalLimit {
   private final Backlog backlog;
   private final Map<Call, Integer> admittedTaskCounts = new LinkedHashMap<>(0);
   private final SequencedMap<Call, Waiter> waiters = new LinkedHashMap<>(0);
+  private final Set<Call> pausingCalls = new HashSet<>(0);
   private int admittedTaskCount;
   private int waitingTaskCount;
   private boolean isPolling;
@@ -40,7 +45,7 @@ final class ArrivalLimit {
   }
 
   boolean isIdle() {
-    return waiters.isEmpty();
+    return waiters.isEmpty() && pausingCalls.isEmpty();
   }
 
   /**
@@ -65,6 +70,37 @@ final class ArrivalLimit {
     return false;
   }
 
+  /**
+   * Runs {@code action} while every task is sequenced, or fails {@code call}. No producer is
+   * admitted until then, since busy ones would never let the sequencer catch up.
+   */
+  void awaitSequencer(Call call, Runnable closeRun, Runnable action) {
+    closeRun.run();
+    KeySequencer sequencer = backlog.getLanes().sequencer;
+    sequencer.advance();
+    pausingCalls.remove(call);
+    if (!sequencer.hasPendingArrivals()) {
+      action.run();
+    } else if (!call.isLive()
+        || call.getMillisUntil(partition.root.getLoop().getMonotonicMillis())
+            > call.getCommand().getTimeoutMs() / 2) {
+      failAsUnsequenced(call);
+    } else {
+      pausingCalls.add(call);
+      partition.scope.scheduleTask(
+          POLL_MILLIS,
+          () ->
+              // The delay of a newly sequenced task may have ended already.
+              SharedScan.runAll(
+                  backlog.listScans(/* includesAge= */ false),
+                  () -> awaitSequencer(call, closeRun, action)));
+    }
+  }
+
+  static void failAsUnsequenced(Call call) {
+    call.sendFailure(FailureCode.UNAVAILABLE, "must wait until its tasks are ordered by key");
+  }
+
   private int countSequencedTasks(List<NewRun> runs) {
     return backlog.order.isEnabled()
         ? runs.stream().filter(NewRun::getHasTasks).mapToInt(NewRun::getMessageCount).sum()
@@ -74,6 +110,7 @@ final class ArrivalLimit {
   private boolean hasSpace() {
     return admittedTaskCount + backlog.getLanes().sequencer.getArrivalCount()
             < MAX_ADMITTED_TASK_COUNT
+        && pausingCalls.isEmpty()
         && !needsFlush();
   }
 

@@ -346,7 +346,10 @@ final class PartitionMachine {
       backlog.awaitChecks(
           () ->
               SharedScan.runAll(
-                  backlog.listScans(/* includesAge= */ true), () -> confirmCounts(call)));
+                  backlog.listScans(/* includesAge= */ true),
+                  () ->
+                      enqueuer.arrivalLimit.awaitSequencer(
+                          call, enqueuer.appender::closeRun, () -> confirmCounts(call))));
     }
   }
 
@@ -378,8 +381,7 @@ final class PartitionMachine {
             new PartitionListing(partition, backlog, call, page -> sendPage(call, page)).start();
           } else {
             // The sequencer would move tasks to rows that the scan has passed.
-            call.sendFailure(
-                FailureCode.UNAVAILABLE, "must wait until its tasks are ordered by key");
+            ArrivalLimit.failAsUnsequenced(call);
           }
         });
   }

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -257,6 +258,64 @@ final class KeySequencerTest {
     script.scheduler.runForMillis(20_000);
     assertThat(listMessages("blocked")).isNotEmpty();
     assertThat(script.sendUnrecorded(createBulkEnqueue(1)).hasEnqueue()).isTrue();
+  }
+
+  @Test
+  void unsequencedDelayedTasksDoNotCountAsReady() {
+    // This budget limits the sequencer to 128 tasks for each store read.
+    var smallScript =
+        new ScriptedCluster(
+            layout, cluster -> cluster.setScenario(cluster.getScenario().withStateBytes(16 << 20)));
+    smallScript.cluster.getBucket().disableChecks();
+    smallScript.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+    for (int batchIndex = 0; batchIndex < 20; batchIndex++) {
+      var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
+      for (int index = 0; index < Limits.MAX_BATCH_COUNT; index++) {
+        enqueue.addMessagesBuilder().setKey(batchIndex + "-" + index).setDelayMs(3_600_000);
+      }
+      Response response = smallScript.sendUnrecorded(Request.newBuilder().setEnqueue(enqueue));
+      // The first batches need too few store reads to delay the sequencer.
+      if (batchIndex >= 5 && response.hasEnqueue()) {
+        break;
+      }
+    }
+
+    long readyCount = smallScript.getStatistics().getReadyCount();
+
+    assertThat(readyCount).isZero();
+  }
+
+  @Test
+  void delayedTasksOfConcurrentEnqueuesDoNotCountAsReady() {
+    script.cluster.setScenario(script.cluster.getScenario().withStateBytes(16 << 20));
+    script.cluster.getBucket().disableChecks();
+    restartServers();
+    enableOrder();
+    AtomicInteger acceptedCount = new AtomicInteger();
+    for (int index = 0; index < 4; index++) {
+      startDelayedEnqueues("producer" + index, acceptedCount);
+    }
+
+    while (acceptedCount.get() < 40_000) {
+      long minDelayedCount = acceptedCount.get();
+      GetQueueResponse counts = script.getStatistics();
+      assertThat(counts.getReadyCount()).isZero();
+      assertThat(counts.getDelayedCount()).isGreaterThanOrEqualTo(minDelayedCount);
+    }
+  }
+
+  private void startDelayedEnqueues(String keyPrefix, AtomicInteger acceptedCount) {
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
+    for (int index = 0; index < 2000; index++) {
+      String key = keyPrefix + "-" + (acceptedCount.get() + index);
+      enqueue.addMessagesBuilder().setKey(key).setDelayMs(3_600_000);
+    }
+    script.startUnrecorded(
+        Request.newBuilder().setEnqueue(enqueue),
+        response -> {
+          acceptedCount.addAndGet(response.hasEnqueue() ? enqueue.getMessagesCount() : 0);
+          startDelayedEnqueues(keyPrefix, acceptedCount);
+        });
   }
 
   private static Request.Builder createBulkEnqueue(int batchIndex) {

@@ -11,7 +11,6 @@ import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
-import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
@@ -105,32 +104,6 @@ final class KnownOrderIssuesTest {
 
     assertThat(response.hasDequeue()).isTrue();
     expectFailure(() -> assertThat(response.getDequeue().getMessagesList()).hasSize(1));
-  }
-
-  @Test
-  void unsequencedDelayedTasksDoNotCountAsReady() {
-    // This budget limits the sequencer to 128 tasks for each store read.
-    var smallScript =
-        new ScriptedCluster(
-            Layout.OBJECTS,
-            cluster -> cluster.setScenario(cluster.getScenario().withStateBytes(16 << 20)));
-    smallScript.cluster.getBucket().disableChecks();
-    smallScript.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
-    for (int batchIndex = 0; batchIndex < 20; batchIndex++) {
-      var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
-      for (int index = 0; index < Limits.MAX_BATCH_COUNT; index++) {
-        enqueue.addMessagesBuilder().setKey(batchIndex + "-" + index).setDelayMs(3_600_000);
-      }
-      Response response = smallScript.sendUnrecorded(Request.newBuilder().setEnqueue(enqueue));
-      // The first batches need too few store reads to delay the sequencer.
-      if (batchIndex >= 5 && response.hasEnqueue()) {
-        break;
-      }
-    }
-
-    long readyCount = smallScript.getStatistics().getReadyCount();
-
-    expectFailure(() -> assertThat(readyCount).isZero());
   }
 
   @Test
