@@ -10,6 +10,7 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.lane.Runs;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.FollowUps;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,12 @@ final class FollowUpEncoder {
                     .setQueue(queue.entry().getName())
                     .setPartitionCount(queue.entry().getPartitionCount())
                     .setRootPartitionCount(queue.entry().getRootPartitionCount())
+                    .setOrderedByKey(
+                        queue.entry().getSettings().getOrderedByKey()
+                            && attempt
+                                .getStorage()
+                                .featureLevel()
+                                .isActive(FeatureLevel.RELEASE_0_4))
                     .setMessageCount(messages.size())
                     .setRuns(Runs.serializeMessages(messages)));
           }

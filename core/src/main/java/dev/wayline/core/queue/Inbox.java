@@ -35,7 +35,7 @@ import java.util.function.Consumer;
  * <p>Writing the items can outlast the call. They are published anyway, because the source can only
  * repeat the relay; the mark then answers its next attempt.
  */
-final class Inbox {
+public final class Inbox {
   private final Root root;
   private final Join.Step<String, PartitionMachine> partitionLoader;
 
@@ -52,6 +52,11 @@ final class Inbox {
 
   static RowKey toMarkKey(long sourceHigh, long sourceLow) {
     return RowKind.RELAY_MARK.toKey().withDigest(new Digest(sourceHigh, sourceLow));
+  }
+
+  /** Returns the row key of the high-water mark for one channel of {@code source}. */
+  public static RowKey toMarkKey(RootRef source, long channel) {
+    return toMarkKey(source.getHigh() ^ channel, source.getLow() + source.getIndex());
   }
 
   boolean isStaging() {
@@ -165,8 +170,8 @@ final class Inbox {
   }
 
   private static RowKey getMarkKey(Call call) {
-    RootRef source = call.getCommand().getRelay().getSource();
-    return toMarkKey(source.getHigh(), source.getLow() + source.getIndex());
+    var relay = call.getCommand().getRelay();
+    return toMarkKey(relay.getSource(), relay.getChannel());
   }
 
   private static Entry toEntry(long mark) {

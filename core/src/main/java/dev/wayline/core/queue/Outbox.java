@@ -13,6 +13,7 @@ import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
@@ -60,6 +61,8 @@ final class Outbox {
   /** A relay of up to this size never waits for the memory that a stalled destination holds. */
   private static final int MAX_UNRESERVED_RELAY_BYTES = 64 << 10;
 
+  private static final long SHARED_CHANNEL = 0;
+
   private final Root root;
   private final Table table;
   private final CommandSender sender;
@@ -68,8 +71,8 @@ final class Outbox {
   private final BiPredicate<QueueRoutes, ByteString> localPartitions;
   private final Map<Address, UnnumberedRuns> unnumbered = new LinkedHashMap<>();
 
-  private final Map<RootId, RelayQueue> relayQueues = new HashMap<>();
-  private final Map<RootId, Cancellable> pauseTimers = new HashMap<>();
+  private final Map<Destination, RelayQueue> relayQueues = new HashMap<>();
+  private final Map<Destination, Cancellable> pauseTimers = new HashMap<>();
   private final Deque<Runnable> deferredRelays = new ArrayDeque<>(0);
   private final PendingMoves moves = new PendingMoves();
   private final Map<Long, Long> messageCountsBySource = new HashMap<>();
@@ -77,12 +80,16 @@ final class Outbox {
   private long lastNumber;
   private int openQueueRelayCount;
 
-  private record Address(long sourceQueue, String queue, int partition, boolean isInShard) {
+  private record Destination(RootId root, long channel) {}
+
+  private record Address(
+      long sourceQueue, String queue, int partition, boolean isInShard, long channel) {
     Outgoing.Builder newOutgoing(int messageCount) {
       return Outgoing.newBuilder()
           .setQueue(queue)
           .setPartition(partition)
           .setInShard(isInShard)
+          .setChannel(channel)
           .setMessageCount(messageCount)
           .setSourceQueue(sourceQueue);
     }
@@ -141,7 +148,12 @@ final class Outbox {
             if (!routes.getRoot(index).equals(root.getId())
                 || !localPartitions.test(routes, runs)) {
               addRuns(
-                  new Address(sourceQueue, batch.getQueue(), index, routes.isInShard(index)),
+                  new Address(
+                      sourceQueue,
+                      batch.getQueue(),
+                      index,
+                      routes.isInShard(index),
+                      selectChannel(routes, index, batch.getOrderedByKey())),
                   runs,
                   messageCount);
             }
@@ -155,10 +167,30 @@ final class Outbox {
             routes.digest().high(),
             routes.entry().getName(),
             partitionIndex,
-            routes.isInShard(partitionIndex));
+            routes.isInShard(partitionIndex),
+            selectChannel(routes, partitionIndex, /* isOrdered= */ false));
     putRow(
         address.newOutgoing(run.getMessageCount()).setIsMove(true),
         NewRuns.newBuilder().addRuns(run).build().toByteString());
+  }
+
+  /**
+   * An ordered queue gets its own channel, since its {@link ArrivalLimit} would otherwise delay the
+   * relays to the shard's other queues. {@code routes} can lack the queue's settings.
+   */
+  private long selectChannel(QueueRoutes routes, int partitionIndex, boolean isOrdered) {
+    if (!routes.isInShard(partitionIndex)) {
+      return SHARED_CHANNEL;
+    }
+    long channel = routes.digest().high();
+    boolean needsChannel =
+        (isOrdered || routes.entry().getSettings().getOrderedByKey())
+            && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4);
+    // New rows must not overtake those that are in the queue's channel.
+    return needsChannel
+            || relayQueues.containsKey(new Destination(routes.getRoot(partitionIndex), channel))
+        ? channel
+        : SHARED_CHANNEL;
   }
 
   long getMoveBytes() {
@@ -225,7 +257,7 @@ final class Outbox {
   }
 
   private void relayCommitted(List<RowKey> rows) {
-    Set<RootId> destinations = new LinkedHashSet<>();
+    Set<Destination> destinations = new LinkedHashSet<>();
     for (RowKey key : rows) {
       Entry entry = getEntry(key);
       Outgoing outgoing = entry.getOutgoing();
@@ -233,7 +265,8 @@ final class Outbox {
           directory
               .getRoutes(outgoing.getQueue())
               .getPartition(outgoing.getPartition(), outgoing.getInShard());
-      RootId destination = RootId.forPartition(root.getFormat(), partition);
+      Destination destination =
+          new Destination(RootId.forPartition(root.getFormat(), partition), outgoing.getChannel());
       destinations.add(destination);
       int byteCount = entry.getSerializedSize() + entry.getPayload().getLength();
       relayQueues
@@ -245,10 +278,14 @@ final class Outbox {
     destinations.forEach(this::pollRelayQueue);
   }
 
-  private void pollRelayQueue(RootId destination) {
+  private void pollRelayQueue(Destination destination) {
     requireNonNullElse(pauseTimers.remove(destination), Cancellable.NONE).cancel();
-    switch (requireNonNull(relayQueues.get(destination))
-        .pollEffect(root.getClockMillis(), computeIntervalMillis(destination))) {
+    RelayQueue.Effect effect =
+        hasRowsInSharedChannel(destination)
+            ? new RelayQueue.Pause(RelayQueue.INTERVAL_MILLIS)
+            : requireNonNull(relayQueues.get(destination))
+                .pollEffect(root.getClockMillis(), computeIntervalMillis(destination));
+    switch (effect) {
       case RelayQueue.Send(List<Long> numbers) ->
           startRelay(destination, Lists.transform(numbers, Outbox::toRowKey));
       case RelayQueue.Pause(long delayMillis) ->
@@ -260,18 +297,32 @@ final class Outbox {
     }
   }
 
+  /** Returns whether a queue with its own channel still has earlier rows, which must go first. */
+  private boolean hasRowsInSharedChannel(Destination destination) {
+    if (destination.channel == SHARED_CHANNEL) {
+      return false;
+    }
+    RelayQueue shared = relayQueues.get(new Destination(destination.root, SHARED_CHANNEL));
+    return shared != null
+        && shared.hasRow(
+            number -> {
+              String queue = getEntry(toRowKey(number)).getOutgoing().getQueue();
+              return directory.getRoutes(queue).digest().high() == destination.channel;
+            });
+  }
+
   /** A shard commits all the time anyway, and its consumers' {@code next} needs an even flow. */
-  private long computeIntervalMillis(RootId destination) {
-    return destination.kind() == RootRef.Kind.SHARD
+  private long computeIntervalMillis(Destination destination) {
+    return destination.root.kind() == RootRef.Kind.SHARD
         ? RelayQueue.INTERVAL_MILLIS
         : RelayQueue.computeAlignedIntervalMillis(
             root.getStorage().clusterClock().getTimeMillis(root.getLoop())
-                + destination.hashCode());
+                + destination.root.hashCode());
   }
 
   /** Shards are always loaded, so only the relays to other roots are limited. */
-  private void startRelay(RootId destination, List<RowKey> rows) {
-    if (destination.kind() == RootRef.Kind.SHARD
+  private void startRelay(Destination destination, List<RowKey> rows) {
+    if (destination.root.kind() == RootRef.Kind.SHARD
         || ++openQueueRelayCount <= MAX_OPEN_QUEUE_RELAY_COUNT) {
       relayRows(destination, rows, 0);
     } else {
@@ -279,8 +330,8 @@ final class Outbox {
     }
   }
 
-  private void endRelay(RootId destination) {
-    if (destination.kind() != RootRef.Kind.SHARD) {
+  private void endRelay(Destination destination) {
+    if (destination.root.kind() != RootRef.Kind.SHARD) {
       openQueueRelayCount--;
       if (!deferredRelays.isEmpty()) {
         deferredRelays.remove().run();
@@ -289,7 +340,7 @@ final class Outbox {
   }
 
   /** Each attempt reserves its memory anew, so that the waiting relays take turns. */
-  private void relayRows(RootId destination, List<RowKey> rows, int failureCount) {
+  private void relayRows(Destination destination, List<RowKey> rows, int failureCount) {
     long byteCount = 0;
     for (RowKey key : rows) {
       byteCount += Payloads.getSize(getEntry(key).getPayload());
@@ -317,7 +368,7 @@ final class Outbox {
         });
   }
 
-  private void scheduleRelay(RootId destination, List<RowKey> rows, int failureCount) {
+  private void scheduleRelay(Destination destination, List<RowKey> rows, int failureCount) {
     TaskScope scope = root.getScope();
     Backoff.scheduleRetry(
         root.getLoop(),
@@ -326,7 +377,7 @@ final class Outbox {
   }
 
   private void sendRows(
-      RootId destination, List<RowKey> rows, int failureCount, Runnable releaseMemory) {
+      Destination destination, List<RowKey> rows, int failureCount, Runnable releaseMemory) {
     TaskScope scope = root.getScope();
     Runnable retry =
         () -> {
@@ -351,11 +402,12 @@ final class Outbox {
         this::readPart,
         parts ->
             sender.sendCommand(
-                destination,
+                destination.root,
                 Command.newBuilder()
                     .setRelay(
                         Command.Relay.newBuilder()
                             .setSource(root.getId().toRef())
+                            .setChannel(destination.channel)
                             .addAllParts(parts)),
                 scope.guardCallback(onReply)),
         _ -> retry.run());

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongPredicate;
 
 /**
  * The committed outgoing rows for one destination, and when to send which. It performs no effect.
@@ -59,6 +60,10 @@ final class RelayQueue {
 
   void addRow(PendingRow row) {
     rows.add(row);
+  }
+
+  boolean hasRow(LongPredicate matchesNumber) {
+    return Iterables.any(rows, row -> matchesNumber.test(row.number));
   }
 
   /** {@code intervalMillis} is the least time from a relay that starts now to the next one. */

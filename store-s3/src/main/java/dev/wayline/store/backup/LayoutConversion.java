@@ -31,6 +31,7 @@ import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.TaskId;
+import dev.wayline.core.queue.Inbox;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
@@ -365,10 +366,7 @@ final class LayoutConversion {
                 sourceFormat,
                 routes.source().getPartition(outgoing.getPartition(), outgoing.getInShard()));
         RootId source = outbox.root.id();
-        RowKey markKey =
-            RowKind.RELAY_MARK
-                .toKey()
-                .withDigest(new Digest(source.high(), source.low() + source.index()));
+        RowKey markKey = Inbox.toMarkKey(source.toRef(), outgoing.getChannel());
         if (row.getKey().getLastLong()
             > acceptedNumbers.getOrDefault(new Mark(destination, markKey), 0L)) {
           Entry.Builder entry =
