@@ -6,6 +6,8 @@ A model found this as a tester, with [bulk enqueues](bug-ordered-bulk-enqueue.md
 
 **Fix.** `GetQueue` counts only while no task is unsequenced. If some are after its other waits, `ArrivalLimit` admits no producer until the sequencer has caught up. After half of its timeout, the call gets `UNAVAILABLE`.
 
+**Failed attempt.** When the pause ended with its call, producers refilled the sequencer between retries, and none succeeded. It now lasts for up to 10 s, and a retry extends it.
+
 **Rejected.** Omitting the tasks that arrive during the call could count part of an enqueue, or show an empty queue between a task's completion and its follow-up.
 
 **Cost.** Enqueues can wait for a `GetQueue`. The gauges of `/metrics` and the cluster status cannot wait, and still count unsequenced tasks as ready. So does `GetQueue` if a damaged row has stopped the sequencer.

@@ -28,6 +28,9 @@ final class ArrivalLimit {
   private static final int MAX_WAIT_MILLIS = 2000;
   private static final long POLL_MILLIS = 20;
 
+  /** A pause outlasts its call, or each retry could find the sequencer as far behind again. */
+  private static final int MAX_PAUSE_MILLIS = 10_000;
+
   private final Partition partition;
   private final Backlog backlog;
   private final Map<Call, Integer> admittedTaskCounts = new LinkedHashMap<>(0);
@@ -80,12 +83,16 @@ final class ArrivalLimit {
     sequencer.advance();
     pausingCalls.remove(call);
     if (!sequencer.hasPendingArrivals()) {
-      action.run();
-    } else if (!call.isLive()
-        || call.getMillisUntil(partition.root.getLoop().getMonotonicMillis())
-            > call.getCommand().getTimeoutMs() / 2) {
+      if (call.isLive()) {
+        action.run();
+      }
+      return;
+    }
+    int waitMillis = call.getMillisUntil(partition.root.getLoop().getMonotonicMillis());
+    if (call.isLive() && waitMillis > call.getCommand().getTimeoutMs() / 2) {
       failAsUnsequenced(call);
-    } else {
+    }
+    if (waitMillis < MAX_PAUSE_MILLIS) {
       pausingCalls.add(call);
       partition.scope.scheduleTask(
           POLL_MILLIS,
@@ -94,6 +101,13 @@ final class ArrivalLimit {
               SharedScan.runAll(
                   backlog.listScans(/* includesAge= */ false),
                   () -> awaitSequencer(call, closeRun, action)));
+    }
+  }
+
+  /** Extends a present pause until {@code call}, often a retry, reaches {@link #awaitSequencer}. */
+  void joinPause(Call call) {
+    if (!pausingCalls.isEmpty() && backlog.getLanes().sequencer.hasPendingArrivals()) {
+      pausingCalls.add(call);
     }
   }
 

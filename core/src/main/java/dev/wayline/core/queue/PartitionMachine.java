@@ -343,6 +343,7 @@ final class PartitionMachine {
           backlog.listScans(/* includesAge= */ false), () -> consumers.reportAvailableCount(call));
     } else {
       enqueuer.appender.closeRun();
+      enqueuer.arrivalLimit.joinPause(call);
       backlog.awaitChecks(
           () ->
               SharedScan.runAll(
