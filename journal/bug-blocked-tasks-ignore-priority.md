@@ -9,6 +9,4 @@ Sorting the one lane by priority would have starved `low` tasks of a busy key.
 
 **Cost.** About 1.5 KB of memory for each further priority of a held key.
 
-**Still open.** [Tasks of freed keys, and prefetched ones, overtake higher priorities](bug-freed-task-overtakes-priority.md).
-
 **Test.** `BlockedPriorityTest`.

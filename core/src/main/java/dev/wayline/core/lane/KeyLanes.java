@@ -25,6 +25,7 @@ public final class KeyLanes {
   private final RowKey prefix;
   private final Map<MessagePriority, LaneCursor> cursors = new EnumMap<>(MessagePriority.class);
   private PriorityCredits credits;
+  private boolean hasUnreadableRun;
 
   public KeyLanes(
       LaneContext partition,
@@ -34,7 +35,7 @@ public final class KeyLanes {
       BlockedKey stored) {
     this.partition = partition;
     this.listener = listener;
-    this.onUnreadable = onUnreadable;
+    this.onUnreadable = onUnreadable.andThen(_ -> hasUnreadableRun = true);
     this.prefix = prefix;
     credits = stored.getCredits();
     loadLane(MessagePriority.NORMAL, stored.getLane());
@@ -88,6 +89,27 @@ public final class KeyLanes {
     closeEmptyLanes();
   }
 
+  /** Returns the highest priority among the lanes' first tasks. It starts no read. */
+  public MessagePriority findTopPriority() {
+    if (cursors.containsKey(MessagePriority.HIGH)) {
+      return MessagePriority.HIGH;
+    }
+    LaneCursor normal = cursors.get(MessagePriority.NORMAL);
+    if (normal == null) {
+      return MessagePriority.LOW;
+    }
+    // In an ordered queue, and below feature level 3, this lane has the tasks of all priorities.
+    List<Entry> head = normal.lane.listHead();
+    return head.isEmpty()
+        ? MessagePriority.NORMAL
+        : MessageTraits.getTraits(head.getFirst()).getPriority();
+  }
+
+  /** Returns whether the read of a run has failed since the last task was taken. */
+  public boolean hasUnreadableRun() {
+    return hasUnreadableRun;
+  }
+
   /** Returns the cursor whose turn it is. There must be a task. */
   public LaneCursor selectCursor() {
     return requireNonNull(cursors.get(selectPriority()));
@@ -102,6 +124,7 @@ public final class KeyLanes {
     if (tasks.isEmpty()) {
       return null;
     }
+    hasUnreadableRun = false;
     credits = PriorityRules.recordTurn(credits, cursors.keySet(), priority, 1);
     closeEmptyLanes();
     return tasks.getFirst();

@@ -50,8 +50,8 @@ public final class Lanes {
 
   /** Takes messages for one dequeue. */
   public interface Taker {
-    /** Takes up to {@code maxCount} messages from {@code cursors}, and returns their number. */
-    int takeMessages(MessagePriority priority, List<LaneCursor> cursors, int maxCount);
+    /** Takes the messages of {@code turn}, and returns the number that changes the credits. */
+    int takeMessages(PriorityRules.Turn turn, List<LaneCursor> cursors);
   }
 
   public Lanes(LaneContext partition, Lane.Listener listener) {
@@ -67,12 +67,8 @@ public final class Lanes {
     return cursors;
   }
 
-  /** Offers the cursors of each priority to {@code taker}, as {@link PriorityRules} orders them. */
-  public void takeByPriority(Taker taker) {
-    if (laneSets.size() == 1) {
-      taker.takeMessages(MessagePriority.NORMAL, cursors, PriorityRules.UNLIMITED);
-      return;
-    }
+  /** Returns the priorities that have a ready message, or are being read, as a new set. */
+  public Set<MessagePriority> findWaitingPriorities() {
     Set<MessagePriority> waiting = EnumSet.noneOf(MessagePriority.class);
     for (LaneSet lanes : laneSets) {
       if (Iterables.any(lanes.listCursors(), cursor -> peekReady(cursor) != null)
@@ -80,16 +76,28 @@ public final class Lanes {
         waiting.add(lanes.priority);
       }
     }
-    if (waiting.isEmpty()) {
-      // The taker also has the tasks of woken keys.
-      waiting.add(MessagePriority.NORMAL);
+    return waiting;
+  }
+
+  /**
+   * Offers the cursors of each priority to {@code taker}, as {@link PriorityRules} orders them.
+   *
+   * @param otherPriorities those of the taker's ready messages outside these lanes
+   */
+  public void takeByPriority(Set<MessagePriority> otherPriorities, Taker taker) {
+    if (!hasPriorities(otherPriorities)) {
+      taker.takeMessages(
+          new PriorityRules.Turn(MessagePriority.NORMAL, PriorityRules.UNLIMITED), cursors);
+      return;
     }
+    Set<MessagePriority> waiting = findWaitingPriorities();
+    waiting.addAll(otherPriorities);
     PriorityCredits credits = partition.state.getPriorityCredits();
     for (PriorityRules.Turn turn : PriorityRules.planTurns(waiting, credits)) {
       LaneSet lanes = getLaneSet(turn.priority());
-      int count = taker.takeMessages(turn.priority(), lanes.listCursors(), turn.maxCount());
+      int count = taker.takeMessages(turn, lanes.listCursors());
       credits = PriorityRules.recordTurn(credits, waiting, turn.priority(), count);
-      if (turn.maxCount() == PriorityRules.UNLIMITED && lanes.isLoading()) {
+      if (!turn.usesCredits() && lanes.isLoading()) {
         break;
       }
     }
@@ -304,8 +312,11 @@ public final class Lanes {
     return sumCounts(lanes -> lanes.priority == priority ? lanes.countReady() : 0);
   }
 
-  public boolean hasPriorities() {
-    return laneSets.size() > 1;
+  /** Returns whether the lanes or {@code otherPriorities} have any but the normal priority. */
+  public boolean hasPriorities(Set<MessagePriority> otherPriorities) {
+    return laneSets.size() > 1
+        || otherPriorities.contains(MessagePriority.HIGH)
+        || otherPriorities.contains(MessagePriority.LOW);
   }
 
   /** Counts the ready and the delayed messages. */

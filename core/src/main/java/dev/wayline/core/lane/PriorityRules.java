@@ -23,7 +23,11 @@ public final class PriorityRules {
   private PriorityRules() {}
 
   /** Lets a dequeue take up to {@code maxCount} messages of {@code priority}. */
-  record Turn(MessagePriority priority, int maxCount) {}
+  public record Turn(MessagePriority priority, int maxCount) {
+    public boolean usesCredits() {
+      return maxCount != UNLIMITED;
+    }
+  }
 
   public static boolean isHigher(MessagePriority first, MessagePriority second) {
     return HIGHEST_FIRST.indexOf(first) < HIGHEST_FIRST.indexOf(second);

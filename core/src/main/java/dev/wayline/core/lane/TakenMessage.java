@@ -2,14 +2,30 @@ package dev.wayline.core.lane;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessagePriority;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A message, or a batch of them, that has left the backlog for a delivery.
  *
  * @param body the payload's bytes, if they are at hand
+ * @param turnPriority the priority at which a dequeue has selected it, if any has. It keeps that
+ *     priority if it is returned, and earns the lower ones no further credit.
  */
-public record TakenMessage(Entry entry, @Nullable ByteString body) {
+public record TakenMessage(
+    Entry entry, @Nullable ByteString body, @Nullable MessagePriority turnPriority) {
+  public TakenMessage(Entry entry, @Nullable ByteString body) {
+    this(entry, body, null);
+  }
+
+  public TakenMessage withContent(Entry newEntry, @Nullable ByteString newBody) {
+    return new TakenMessage(newEntry, newBody, turnPriority);
+  }
+
+  public MessagePriority getEffectivePriority() {
+    return turnPriority == null ? MessageTraits.getTraits(entry).getPriority() : turnPriority;
+  }
+
   public long getSequence() {
     return entry.getMessage().getSequence();
   }

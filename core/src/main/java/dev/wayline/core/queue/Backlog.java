@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.wayline.api.Limits;
 import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.Lane;
@@ -18,15 +19,15 @@ import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.task.KeyClient;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of a partition's messages are delivered next. The woken keys and the lanes take
- * turns, so nothing deliverable starves.
+ * Decides which of a partition's messages are delivered next. Within a priority, the woken keys and
+ * the lanes take turns, so nothing deliverable starves.
  */
 final class Backlog {
   /** Each task can carry a state value into the reply. */
@@ -46,8 +47,11 @@ final class Backlog {
   private final Partition partition;
   private final Lane.Listener listener;
 
-  /** Deliveries that were prefetched or not claimed, and go first. */
-  private final Deque<TakenMessage> returnedMessages = new ArrayDeque<>(0);
+  /** By sequence, the deliveries that were prefetched or not claimed. They lead their priority. */
+  private final PriorityQueues<Long, TakenMessage> returnedMessages = new PriorityQueues<>();
+
+  /** Ends the retained lease of the task with a sequence number, if it has one. */
+  private final LongConsumer releaseLease;
 
   /** For each priority, the index of the cursor that had the last turn. */
   private final int[] turns = new int[PriorityRules.HIGHEST_FIRST.size()];
@@ -58,7 +62,8 @@ final class Backlog {
   private int lookAheadCount;
   private boolean isAwaitingFlush;
 
-  Backlog(Partition partition, KeyClient keys, Lane.Listener listener) {
+  Backlog(Partition partition, KeyClient keys, Lane.Listener listener, LongConsumer releaseLease) {
+    this.releaseLease = releaseLease;
     this.partition = partition;
     this.listener = listener;
     lanes = new Lanes(partition, listener);
@@ -88,7 +93,7 @@ final class Backlog {
       blocked.lockKey(message);
     }
     if (!MessageRules.isInFlight(message)) {
-      returnedMessages.add(new TakenMessage(message, null));
+      addReturned(new TakenMessage(message, null));
     }
   }
 
@@ -96,21 +101,46 @@ final class Backlog {
     return returnedMessages.size();
   }
 
+  /** Returns whether the highest ready priority has a returned message. */
+  boolean isNextMessageReturned() {
+    return PriorityRules.HIGHEST_FIRST.stream()
+        .filter(findWaitingPriorities()::contains)
+        .limit(1)
+        .anyMatch(returnedMessages.getPriorities()::contains);
+  }
+
+  boolean hasPriorities() {
+    return lanes.hasPriorities(getPrioritiesOutsideLanes());
+  }
+
+  private Set<MessagePriority> getPrioritiesOutsideLanes() {
+    return Sets.union(returnedMessages.getPriorities(), blocked.getWokenPriorities());
+  }
+
+  private Set<MessagePriority> findWaitingPriorities() {
+    return Sets.union(lanes.findWaitingPriorities(), getPrioritiesOutsideLanes());
+  }
+
+  private void addReturned(TakenMessage message) {
+    returnedMessages.put(message.getEffectivePriority(), message.getSequence(), message);
+  }
+
   void returnDelivery(TakenMessage message) {
     boolean keepsBody = Payloads.getSize(message.entry().getPayload()) <= MAX_RETURNED_BODY_BYTES;
-    returnedMessages.add(keepsBody ? message : new TakenMessage(message.entry(), null));
+    addReturned(keepsBody ? message : message.withContent(message.entry(), null));
     listener.onMessagesReady();
   }
 
   /** Moves the returned messages, none of which may have a retained lease, to the retry lane. */
   void requeueReturnedMessages() {
-    for (int count = returnedMessages.size(); count > 0; count--) {
-      TakenMessage returned = returnedMessages.remove();
+    for (TakenMessage returned : returnedMessages.listValues()) {
       Entry delivery = partition.findDelivery(returned.getSequence());
       if (delivery != null && order.needsLock(delivery)) {
         // The task would leave a resident lock, which frees no memory.
-        returnedMessages.add(returned);
-      } else if (delivery != null) {
+        continue;
+      }
+      returnedMessages.remove(returned.getSequence());
+      if (delivery != null) {
         partition.replaceDelivery(delivery, null);
         Entry ready =
             delivery.toBuilder()
@@ -160,8 +190,7 @@ final class Backlog {
     if (countFreeQuota() == 0) {
       return false;
     }
-    boolean hasReady =
-        !returnedMessages.isEmpty() || (blocked.getWokenKeyCount() > 0 && !blocked.isLoading());
+    boolean hasReady = returnedMessages.size() > 0 || blocked.hasReady();
     for (LaneCursor cursor : lanes.listCursors()) {
       Entry first = peekReady(cursor);
       hasReady |= first != null && (!first.hasRun() || cursor.findData(first) != null);
@@ -205,7 +234,7 @@ final class Backlog {
       return Integer.MAX_VALUE;
     }
     long returnedCount =
-        returnedMessages.stream()
+        returnedMessages.listValues().stream()
             .mapToLong(message -> MessageRules.countMessages(message.entry()))
             .sum();
     return Math.clamp(
@@ -229,47 +258,74 @@ final class Backlog {
         : count;
   }
 
-  /** Makes the next messages deliveries, and locks their keys. */
-  List<TakenMessage> takeMessages(int maxCount) {
+  /**
+   * Makes the next messages deliveries, and locks their keys.
+   *
+   * @param mustFreeMemory whether the returned messages and woken keys of any priority may go first
+   */
+  List<TakenMessage> takeMessages(int maxCount, boolean mustFreeMemory) {
     Selection selection = new Selection(Math.min(maxCount, countFreeQuota()));
+    selection.mustFreeMemory = mustFreeMemory;
     if (limit.isEnabled() && delayedReturnCount > 0) {
       // Otherwise the tasks of a few unavailable keys would pass the whole quota among themselves.
-      fillFromLanes(selection);
-      selection.limitFurtherMessages(maxCount);
+      fillSelection(selection, /* includesReturned= */ false);
     }
-    while (selection.hasSpace() && !returnedMessages.isEmpty()) {
-      TakenMessage returned = returnedMessages.remove();
+    fillSelection(selection, /* includesReturned= */ true);
+    return selection.messages;
+  }
+
+  /**
+   * Takes the next message that is not a returned one, unless several priorities are ready: a
+   * dequeue during the prefetch would then get a lower one.
+   */
+  List<TakenMessage> takeFromLanes(int maxCount) {
+    if (hasPriorities() && findWaitingPriorities().size() > 1) {
+      return List.of();
+    }
+    Selection selection = new Selection(Math.min(maxCount, countFreeQuota()));
+    selection.isPrefetch = true;
+    fillSelection(selection, /* includesReturned= */ false);
+    return selection.messages;
+  }
+
+  private void fillSelection(Selection selection, boolean includesReturned) {
+    lanes.takeByPriority(
+        getPrioritiesOutsideLanes(),
+        (turn, cursors) -> {
+          selection.startTurn(turn);
+          if (includesReturned) {
+            selection.listPriorities().forEach(priority -> takeReturned(priority, selection));
+          }
+          takeInTurns(turn.priority(), cursors, selection);
+          selection.isAwaitingRead |=
+              !turn.usesCredits() && blocked.delaysLowerPriorities(turn.priority());
+          return selection.creditedCount;
+        });
+    if (!isLoading()) {
+      lookAheadCount = 0;
+    }
+  }
+
+  private void takeReturned(MessagePriority priority, Selection selection) {
+    while (selection.hasSpace()) {
+      TakenMessage returned = returnedMessages.peekFirst(priority);
+      if (returned == null) {
+        return;
+      }
+      returnedMessages.remove(returned.getSequence());
       Entry message = partition.findDelivery(returned.getSequence());
       if (message != null && MessageRules.isBatch(message)) {
         partition
             .splitDelivery(message)
-            .forEach(part -> returnedMessages.add(new TakenMessage(part, null)));
+            .forEach(part -> addReturned(returned.withContent(part, null)));
       } else if (message != null) {
-        selection.addMessage(new TakenMessage(message, returned.body()));
+        selection.addMessage(returned.withContent(message, returned.body()));
       }
     }
-    return fillFromLanes(selection);
   }
 
-  /** As {@link #takeMessages}, but leaves the returned messages where they are. */
-  List<TakenMessage> takeFromLanes(int maxCount) {
-    return fillFromLanes(new Selection(Math.min(maxCount, countFreeQuota())));
-  }
-
-  private List<TakenMessage> fillFromLanes(Selection selection) {
-    lanes.takeByPriority(
-        (priority, cursors, maxCount) -> takeInTurns(priority, cursors, maxCount, selection));
-    if (!isLoading()) {
-      lookAheadCount = 0;
-    }
-    return selection.messages;
-  }
-
-  /** The woken keys take turns with the lanes of whichever priority is being served. */
-  private int takeInTurns(
-      MessagePriority priority, List<LaneCursor> cursors, int maxCount, Selection selection) {
-    int initialCount = selection.messageCount;
-    selection.limitFurtherMessages(maxCount);
+  private void takeInTurns(
+      MessagePriority priority, List<LaneCursor> cursors, Selection selection) {
     for (int missCount = 0; selection.hasSpace() && missCount <= cursors.size(); ) {
       int turn = (turns[priority.getNumber()] + 1) % (cursors.size() + 1);
       turns[priority.getNumber()] = turn;
@@ -279,7 +335,6 @@ final class Backlog {
               : takeFromLane(cursors.get(turn), selection);
       missCount = hasAdvanced ? 0 : missCount + 1;
     }
-    return selection.messageCount - initialCount;
   }
 
   /** Replaces {@code row} of any lane, which must be current, with what remains of it. */
@@ -309,7 +364,8 @@ final class Backlog {
   /** Gives each message of {@code batch} a row, unless a dequeue is about to claim it whole. */
   boolean trySplitBatch(Entry batch) {
     long sequence = batch.getMessage().getSequence();
-    boolean isReturned = returnedMessages.removeIf(message -> message.getSequence() == sequence);
+    boolean isReturned = returnedMessages.contains(sequence);
+    returnedMessages.remove(sequence);
     if (!isReturned && !MessageRules.isInFlight(batch)) {
       return false;
     }
@@ -410,11 +466,14 @@ final class Backlog {
   }
 
   private boolean takeWoken(Selection selection) {
-    TakenMessage task = blocked.takeWoken();
-    if (task != null) {
-      selectOrDelay(task, selection);
+    for (MessagePriority priority : selection.listPriorities()) {
+      TakenMessage task = blocked.takeWoken(priority, selection.turn.usesCredits());
+      if (task != null) {
+        selectOrDelay(task, selection);
+        return true;
+      }
     }
-    return task != null;
+    return false;
   }
 
   private boolean takeFromLane(LaneCursor cursor, Selection selection) {
@@ -475,8 +534,30 @@ final class Backlog {
     return true;
   }
 
+  /**
+   * Takes the lock of {@code key} from a returned task whose priority is below {@code priority}.
+   */
+  private void preemptReturnedTask(String key, MessagePriority priority) {
+    Long sequence = blocked.findLockingSequence(key);
+    if (sequence == null || !blocked.usesPriorities()) {
+      return;
+    }
+    MessagePriority returnedPriority = returnedMessages.findPriority(sequence);
+    Entry task = partition.findDelivery(sequence);
+    if (task != null
+        && returnedPriority != null
+        && PriorityRules.isHigher(priority, returnedPriority)) {
+      returnedMessages.remove(sequence);
+      partition.replaceDelivery(task, null);
+      blocked.addUnclaimed(task);
+      blocked.unlockKey(task);
+      releaseLease.accept(sequence);
+    }
+  }
+
   private void blockEntry(String key, Entry entry) {
     blocked.addEntry(key, entry);
+    preemptReturnedTask(key, MessageTraits.getTraits(entry).getPriority());
     partition.root.requestCommit();
     if (!isAwaitingFlush && !entry.hasRun() && partition.table.getInlineBytes() > MAX_MOVED_BYTES) {
       isAwaitingFlush = true;
@@ -491,6 +572,16 @@ final class Backlog {
   /** The messages for one reply. */
   private static final class Selection {
     final List<TakenMessage> messages = new ArrayList<>();
+    PriorityRules.Turn turn = new PriorityRules.Turn(MessagePriority.NORMAL, 0);
+    boolean mustFreeMemory;
+    boolean isPrefetch;
+
+    /** Whether a task of a higher priority is being read, which ends the selection. */
+    boolean isAwaitingRead;
+
+    /** The messages of this turn that change the priorities' credits. */
+    int creditedCount;
+
     private final int maxCount;
     private int limitCount;
     private int messageCount;
@@ -499,11 +590,17 @@ final class Backlog {
 
     Selection(int maxCount) {
       this.maxCount = maxCount;
-      this.limitCount = maxCount;
     }
 
-    void limitFurtherMessages(int count) {
-      limitCount = messageCount + Math.min(count, maxCount - messageCount);
+    void startTurn(PriorityRules.Turn newTurn) {
+      turn = newTurn;
+      creditedCount = 0;
+      limitCount = messageCount + Math.min(turn.maxCount(), maxCount - messageCount);
+    }
+
+    /** Returns the priorities whose returned messages and woken keys this turn may take. */
+    List<MessagePriority> listPriorities() {
+      return mustFreeMemory ? PriorityRules.HIGHEST_FIRST : List.of(turn.priority());
     }
 
     int countSpace() {
@@ -511,11 +608,18 @@ final class Backlog {
     }
 
     boolean hasSpace() {
-      return countSpace() > 0 && byteCount < Limits.MAX_BATCH_BYTES;
+      return !isAwaitingRead && countSpace() > 0 && byteCount < Limits.MAX_BATCH_BYTES;
     }
 
     void addMessage(TakenMessage message) {
-      messages.add(message);
+      MessagePriority turnPriority = turn.usesCredits() ? MessagePriority.HIGH : turn.priority();
+      messages.add(
+          isPrefetch && turnPriority == message.getEffectivePriority()
+              ? message
+              : new TakenMessage(message.entry(), message.body(), turnPriority));
+      if (message.turnPriority() == null || turn.usesCredits()) {
+        creditedCount += MessageRules.countMessages(message.entry());
+      }
       messageCount += MessageRules.countMessages(message.entry());
       taskCount += message.getKey().isEmpty() ? 0 : 1;
       byteCount +=

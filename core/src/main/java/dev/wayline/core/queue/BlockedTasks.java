@@ -2,6 +2,7 @@ package dev.wayline.core.queue;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.core.lane.KeyLanes;
@@ -30,7 +31,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -45,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  * deliveries, or <em>watched</em> by a long poll on its owner, or <em>woken</em>.
  */
 final class BlockedTasks {
-  private static final int MAX_COUNTED_KEY_COUNT = 16;
   private static final long RETRY_MILLIS = 1000;
   private static final long MAX_CHECK_WAIT_MILLIS = 2000;
   private static final long CHECK_POLL_MILLIS = 20;
@@ -64,7 +63,14 @@ final class BlockedTasks {
   /** The watched keys whose last query has failed. */
   private final Set<String> unreachableKeys = new HashSet<>();
 
-  private final SequencedSet<String> wokenKeys = new LinkedHashSet<>();
+  private final PriorityQueues<String, String> wokenKeys = new PriorityQueues<>();
+
+  /**
+   * The woken keys whose priority has spent its credits on them, until that task's delivery ends.
+   * They wake at the high priority, since a contended key would be held again at each later turn.
+   */
+  private final Set<String> promotedKeys = new HashSet<>();
+
   private final Set<String> changedKeys = new LinkedHashSet<>();
   private final OldestRowFinder oldestFinder;
   private long messageCount;
@@ -93,16 +99,15 @@ final class BlockedTasks {
   /** Returns the number of tasks whose key was held at the last sight. */
   long countBlocked() {
     return messageCount
-        - wokenKeys.stream().mapToLong(key -> getLanes(key).getMessageCount()).sum();
+        - wokenKeys.listValues().stream().mapToLong(key -> getLanes(key).getMessageCount()).sum();
   }
 
-  /** Counts those of the next few woken keys whose first task is known to have {@code priority}. */
   long countWoken(MessagePriority priority) {
-    return wokenKeys.stream()
-        .limit(MAX_COUNTED_KEY_COUNT)
-        .map(key -> getLanes(key).selectCursor().lane.peekEntry())
-        .filter(first -> first != null && MessageTraits.getTraits(first).getPriority() == priority)
-        .count();
+    return wokenKeys.countValues(priority);
+  }
+
+  Set<MessagePriority> getWokenPriorities() {
+    return wokenKeys.getPriorities();
   }
 
   int getWokenKeyCount() {
@@ -120,7 +125,22 @@ final class BlockedTasks {
   }
 
   boolean isLoading() {
-    return !wokenKeys.isEmpty() && getLanes(wokenKeys.getFirst()).selectCursor().isLoading();
+    return Iterables.any(getWokenPriorities(), this::isLoading);
+  }
+
+  private boolean isLoading(MessagePriority priority) {
+    String key = wokenKeys.peekFirst(priority);
+    return key != null && getLanes(key).selectCursor().isLoading();
+  }
+
+  /** Returns whether the next task of {@code priority} is being read, and was not unreadable. */
+  boolean delaysLowerPriorities(MessagePriority priority) {
+    String key = wokenKeys.peekFirst(priority);
+    return key != null && isLoading(priority) && !getLanes(key).hasUnreadableRun();
+  }
+
+  boolean hasReady() {
+    return !Iterables.all(getWokenPriorities(), this::isLoading);
   }
 
   boolean hasUncheckedKeys() {
@@ -131,6 +151,10 @@ final class BlockedTasks {
     return lockingSequences.containsKey(key) || lanesByKey.containsKey(key);
   }
 
+  @Nullable Long findLockingSequence(String key) {
+    return lockingSequences.get(key);
+  }
+
   void lockKey(Entry task) {
     lockingSequences.putIfAbsent(task.getMessage().getKey(), task.getMessage().getSequence());
   }
@@ -138,16 +162,26 @@ final class BlockedTasks {
   /** Lets the next task of the key proceed, if {@code task} had the lock. */
   void unlockKey(Entry task) {
     String key = task.getMessage().getKey();
-    if (lockingSequences.remove(key, task.getMessage().getSequence())
-        && lanesByKey.containsKey(key)) {
-      wakeKey(key);
+    if (lockingSequences.remove(key, task.getMessage().getSequence())) {
+      promotedKeys.remove(key);
+      if (lanesByKey.containsKey(key)) {
+        wakeKey(key);
+      }
     }
   }
 
-  /** Stores a task whose key has turned out to be held. It keeps its position in the lane. */
+  /** Stores a task that was taken but not claimed. It keeps its position in the lane. */
+  void addUnclaimed(Entry task) {
+    addRow(
+        task.getMessage().getKey(),
+        prefix -> prefix.withLong(task.getMessage().getSequence()),
+        task);
+  }
+
+  /** Stores a task whose key has turned out to be held. */
   void addRefused(Entry task) {
     String key = task.getMessage().getKey();
-    addRow(key, prefix -> prefix.withLong(task.getMessage().getSequence()), task);
+    addUnclaimed(task);
     if (lockingSequences.remove(key, task.getMessage().getSequence())) {
       watchKey(key, Limits.MAX_WAIT_MILLIS);
     }
@@ -171,36 +205,45 @@ final class BlockedTasks {
         lanesByKey.containsKey(key)
             ? getLanes(key)
             : openLane(key, BlockedKey.getDefaultInstance());
+    // A lone head overtakes nothing, and its lane tells the next owner its priority without a read.
+    boolean isLoneHead = entry.getMessage().getIsKeyHead() && lanes.getMessageCount() == 0;
     MessagePriority priority =
-        usesPriorities() ? MessageTraits.getTraits(entry).getPriority() : MessagePriority.NORMAL;
+        usesPriorities() || isLoneHead
+            ? MessageTraits.getTraits(entry).getPriority()
+            : MessagePriority.NORMAL;
     RowKey rowKey = addPosition.apply(lanes.getPrefix(priority));
     lanes.addRow(priority, rowKey, entry);
     oldestFinder.onRowAdded(rowKey, entry);
     messageCount += MessageRules.countMessages(entry);
     changedKeys.add(key);
+    updateWokenPriority(key);
   }
 
-  private boolean usesPriorities() {
+  boolean usesPriorities() {
     return !partition.getQueue().getSettings().getOrderedByKey()
         && partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4);
   }
 
-  /** Removes the next task of the first woken key, and locks the key for it. */
-  @Nullable TakenMessage takeWoken() {
-    if (wokenKeys.isEmpty()) {
+  /** Removes the next task of the first woken key of {@code priority}, and locks the key for it. */
+  @Nullable TakenMessage takeWoken(MessagePriority priority, boolean usesCredits) {
+    String key = wokenKeys.peekFirst(priority);
+    if (key == null) {
       return null;
     }
-    String key = wokenKeys.getFirst();
     KeyLanes lanes = getLanes(key);
     TakenMessage task = lanes.takeTask();
     if (task == null) {
       if (wokenKeys.contains(key) && !lanes.selectCursor().isLoading()) {
-        wokenKeys.addLast(key);
+        wokenKeys.remove(key);
+        putWokenKey(key);
       }
       return null;
     }
     wokenKeys.remove(key);
     lockKey(task.entry());
+    if (usesCredits) {
+      promotedKeys.add(key);
+    }
     onRemoved(key, 1);
     return task;
   }
@@ -310,6 +353,7 @@ final class BlockedTasks {
     if (getLanes(key).getMessageCount() == 0) {
       closeLane(key);
     }
+    updateWokenPriority(key);
   }
 
   private void closeLane(String key) {
@@ -319,6 +363,9 @@ final class BlockedTasks {
     unreachableKeys.remove(key);
     wokenKeys.remove(key);
     changedKeys.add(key);
+    if (!lockingSequences.containsKey(key)) {
+      promotedKeys.remove(key);
+    }
   }
 
   private void watchKey(String key, int waitMillis) {
@@ -359,8 +406,21 @@ final class BlockedTasks {
   }
 
   private void wakeKey(String key) {
-    wokenKeys.add(key);
+    putWokenKey(key);
     listener.onMessagesReady();
+  }
+
+  private void updateWokenPriority(String key) {
+    if (wokenKeys.contains(key)) {
+      putWokenKey(key);
+    }
+  }
+
+  private void putWokenKey(String key) {
+    wokenKeys.put(
+        promotedKeys.contains(key) ? MessagePriority.HIGH : getLanes(key).findTopPriority(),
+        key,
+        key);
   }
 
   private KeyLanes getLanes(String key) {

@@ -99,7 +99,7 @@ final class Claimer {
 
   /** Returns whether further deliveries must wait for the acquisitions in progress. */
   boolean isThrottled() {
-    return acquirer.isThrottled() && backlog.getReturnedCount() == 0;
+    return acquirer.isThrottled() && !backlog.isNextMessageReturned();
   }
 
   boolean isIdle() {
@@ -149,6 +149,10 @@ final class Claimer {
 
   void releaseRetainedLeases() {
     acquirer.releaseRetainedLeases();
+  }
+
+  void releaseRetainedLease(long sequence) {
+    acquirer.releaseLease(sequence);
   }
 
   void verifyClaim(Call call) {
@@ -221,7 +225,8 @@ final class Claimer {
       switch (resolveCandidate(candidate)) {
         case Claim(Entry row) ->
             claimable.add(
-                new Candidate(new TakenMessage(row, candidate.message.body()), candidate.grant));
+                new Candidate(
+                    candidate.message.withContent(row, candidate.message.body()), candidate.grant));
         case Block _ -> hasHeldKey = true;
         case RetryLater later -> failure = later.failure() == null ? failure : later.failure();
         case RetryNow _, Drop _ -> {}

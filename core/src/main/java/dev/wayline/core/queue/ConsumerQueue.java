@@ -87,13 +87,17 @@ final class ConsumerQueue implements Claimer.Listener {
     this.partition = partition;
     this.root = partition.root;
     this.onLoadChange = onLoadChange;
-    backlog = new Backlog(partition, keys, this);
+    backlog = new Backlog(partition, keys, this, this::releaseRetainedLease);
     priorities = new PriorityCounts(partition, backlog);
     this.speculations = speculations;
     claimer = new Claimer(partition, keys, backlog, speculations, this);
     prefetcher = claimer.prefetcher;
     responder = new DequeueResponder(partition, keys);
     search = new MessageSearch(partition);
+  }
+
+  private void releaseRetainedLease(long sequence) {
+    claimer.releaseRetainedLease(sequence);
   }
 
   boolean isIdle() {
@@ -556,8 +560,10 @@ final class ConsumerQueue implements Claimer.Listener {
       if (tryEndCancelledWait(call)) {
         continue;
       }
-      if (backlog.hasReady()
-          && (!root.getStorage().stateMemory().hasReplySpace() || lacksMemory())) {
+      boolean hasReady = backlog.hasReady();
+      boolean hasReplySpace = root.getStorage().stateMemory().hasReplySpace();
+      boolean lacksMemory = hasReady && hasReplySpace && lacksMemory();
+      if ((hasReady && !hasReplySpace) || (lacksMemory && !mayDeliverToFreeMemory())) {
         root.getStorage().counters().incrementCounter(Counter.MEMORY_REFUSALS);
         responder.refuseCall(pollWaiter(), "the server's memory limit for deliveries");
         continue;
@@ -569,7 +575,7 @@ final class ConsumerQueue implements Claimer.Listener {
         return;
       }
       List<TakenMessage> messages =
-          backlog.takeMessages(call.getCommand().getDequeue().getMaxMessages());
+          backlog.takeMessages(call.getCommand().getDequeue().getMaxMessages(), lacksMemory);
       if (messages.isEmpty()) {
         break;
       }
@@ -593,17 +599,20 @@ final class ConsumerQueue implements Claimer.Listener {
     }
   }
 
-  /**
-   * Only a delivery frees a woken key or a returned message, so one batch at a time is admitted.
-   */
   private boolean lacksMemory() {
     long queueHash = partition.getRoutes().digest().high();
     return !root.getStorage()
-            .stateMemory()
-            .tryAdmitWork(queueHash, root.getLoop().getMonotonicMillis())
-        && (backlog.blocked.getWokenKeyCount() + partition.getDeliveryCount() == 0
-            || partition.getInFlightCount() > 0
-            || !claimer.isIdle());
+        .stateMemory()
+        .tryAdmitWork(queueHash, root.getLoop().getMonotonicMillis());
+  }
+
+  /**
+   * Only a delivery frees a woken key or a returned message, so one batch at a time is admitted.
+   */
+  private boolean mayDeliverToFreeMemory() {
+    return backlog.blocked.getWokenKeyCount() + partition.getDeliveryCount() > 0
+        && partition.getInFlightCount() == 0
+        && claimer.isIdle();
   }
 
   /**

@@ -202,7 +202,7 @@ final class KeyAcquirer {
         _ -> {});
   }
 
-  private void releaseLease(long sequence) {
+  void releaseLease(long sequence) {
     RetainedLease retained = removeRetained(sequence);
     if (retained != null) {
       abandonKey(retained.task, retained.grant);

@@ -15,12 +15,12 @@ record PriorityCounts(Partition partition, Backlog backlog) {
     if (backlog.countDeliverable() == 0) {
       return MessagePriority.LOW;
     }
-    return backlog.getLanes().hasPriorities() ? findTopPriority(0) : MessagePriority.NORMAL;
+    return backlog.hasPriorities() ? findTopPriority(0) : MessagePriority.NORMAL;
   }
 
   /** Sets the top priority of {@code load}, which has its rates and its batch size. */
   void addToLoad(PartitionLoad.Builder load, int waiterCount) {
-    if (backlog.getLanes().hasPriorities() && backlog.countDeliverable() > 0) {
+    if (backlog.hasPriorities() && backlog.countDeliverable() > 0) {
       long servedCount =
           (PriorityMatchingRules.countExpectedDequeues(load.build()) + waiterCount)
               * load.getBatchSize();

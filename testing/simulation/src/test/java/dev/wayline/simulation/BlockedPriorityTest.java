@@ -5,6 +5,7 @@ import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
@@ -50,12 +51,54 @@ final class BlockedPriorityTest {
     script.createRelease(KEY, 1).awaitSuccess();
     script.scheduler.runForMillis(5_000);
 
-    List<String> keys =
-        IntStream.range(0, 3)
-            .mapToObj(_ -> script.dequeueMessages(newDequeue(QUEUE)).getFirst().getKey())
-            .toList();
+    List<String> keys = dequeueKeys(script, 3);
 
-    KnownIssue.expectFailure(() -> assertThat(keys).containsExactly("first", "second", KEY));
+    assertThat(keys).containsExactly("first", "second", KEY);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void tasksOfAReleasedKeyPrecedeALowerPriorityAfterARestart(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.acquireKeys(List.of(KEY));
+    List<ByteString> expectedBodies = new ArrayList<>(enqueueBlockedTasks(script, "high", 10));
+    expectedBodies.addAll(script.enqueueMessages(List.of("first", "second")));
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.createRelease(KEY, 1).awaitSuccess();
+    assertThat(script.getStatistics().getBlockedCount()).isZero();
+
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(20_000);
+
+    assertThat(bodies).isEqualTo(expectedBodies);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void lowTaskOfAContendedKeyDoesNotStarve(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.acquireKeys(List.of(KEY));
+    enqueueBlockedTasks(script, "low", 1);
+    List<NewMessage> high =
+        IntStream.range(0, 60)
+            .mapToObj(_ -> script.createMessage("").toBuilder().setPriority("high").build())
+            .toList();
+    script.createEnqueue(QUEUE, high).awaitSuccess();
+    script.createRelease(KEY, 1).awaitSuccess();
+    assertThat(dequeueKeys(script, 32)).doesNotContain(KEY);
+    script.clients.createCall(AcquireRequest.newBuilder().setKey(KEY)).awaitSuccess();
+    assertThat(dequeueKeys(script, 2)).doesNotContain(KEY);
+
+    script.createRelease(KEY, 2).awaitSuccess();
+
+    assertThat(dequeueKeys(script, 2)).contains(KEY);
+  }
+
+  private static List<String> dequeueKeys(ScriptedCluster script, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(_ -> script.dequeueMessages(newDequeue(QUEUE)).getFirst().getKey())
+        .toList();
   }
 
   private static List<ByteString> enqueueBlockedTasks(

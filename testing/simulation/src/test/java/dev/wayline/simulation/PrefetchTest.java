@@ -78,7 +78,36 @@ final class PrefetchTest {
 
     String nextKey = ackWithNext(VISIBILITY_MILLIS).getFirst().getKey();
 
-    KnownIssue.expectFailure(() -> assertThat(nextKey).isEqualTo("other"));
+    assertThat(nextKey).isEqualTo("other");
+  }
+
+  @Test
+  void prefetchedTaskFollowsAHigherPriorityOfItsOwnKey() {
+    var high = script.createMessage(NEXT_KEY).toBuilder().setPriority("high").build();
+    script.createEnqueue(QUEUE, List.of(high)).awaitSuccess();
+
+    List<Delivery> deliveries = Stream.generate(() -> script.dequeueMessages(newDequeue(QUEUE)).getFirst()).limit(2).toList();
+
+    // The other key's task goes first if the acquisition overtakes the end of the prefetched lease.
+    assertThat(deliveries).extracting(Delivery::getBody).contains(high.getBody());
+  }
+
+  @Test
+  void prefetchedTaskIsOvertakenOnly16Times() {
+    var high =
+        IntStream.range(0, 40)
+            .mapToObj(
+                index ->
+                    script.createMessage("high" + index).toBuilder().setPriority("high").build())
+            .toList();
+    script.createEnqueue(QUEUE, high).awaitSuccess();
+
+    List<String> keys =
+        Stream.generate(() -> script.dequeueMessages(newDequeue(QUEUE)).getFirst().getKey())
+            .limit(20)
+            .toList();
+
+    assertThat(keys.indexOf(NEXT_KEY)).isEqualTo(16);
   }
 
   @Test
