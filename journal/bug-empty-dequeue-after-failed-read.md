@@ -8,6 +8,7 @@ The partition took each for an absence of messages.
 **Fix.** Such messages are *withheld*. A dequeue takes other messages, also from other partitions, or waits, and gets `UNAVAILABLE` near its deadline.
 A message that is known to be corrupted is not withheld, so a queue with nothing else is still empty between its turns. A missing object cannot be told from a late one, so its queue is never empty until the message is deleted.
 
-The 5 s are stored like an ordinary delay, so from feature level 3 the partition also stores their end for its next owner. During the upgrade, that owner answers as empty until then.
+The 5 s are stored like an ordinary delay, so from feature level 3 the partition also stores their end for its next owner. During the upgrade it cannot, and that owner answered as empty.
+So below that level the message goes to the end of the retry lane without a delay. While its object stays unavailable, that costs more failed dequeues.
 
 **Tests.** `EmptyDequeueTest.waitsForMessagesThatWereUnavailableForAnEarlierDequeue`, `DamagedMessageTest.dequeueWaitsForARetryWhoseBodyWasUnavailable`, `nextOwnerWaitsForARetryWhoseBodyWasUnavailable` and `corruptedRunHidesNoRetryAndAllowsEmptyReplies` fail without the fix.

@@ -56,9 +56,6 @@ final class Claimer {
   private long batchCount;
   private long returnCount;
 
-  /** The end of the last delay that follows a transient read failure. */
-  private long unavailableUntilWallMillis;
-
   /** Is told how an attempt has ended. */
   interface Listener extends Lane.Listener {
     void onClaimed(Call call);
@@ -143,8 +140,7 @@ final class Claimer {
 
   /** Returns whether a message is delayed only because the store did not return its content. */
   boolean hasUnavailableMessages() {
-    return partition.getWallMillis()
-        < Math.max(unavailableUntilWallMillis, partition.state.getUnavailableUntilWallMs());
+    return partition.getWallMillis() < partition.state.getUnavailableUntilWallMs();
   }
 
   void releaseRetainedLeases() {
@@ -254,13 +250,16 @@ final class Claimer {
   }
 
   private void postponeUnreadable(Entry delivery, Failure failure) {
-    speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
-    if (failure.getCode() != FailureCode.DATA_CORRUPTED) {
-      unavailableUntilWallMillis = partition.getWallMillis() + UNREADABLE_DELAY_MILLIS;
-      if (root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-        partition.state.setUnavailableUntilWallMs(unavailableUntilWallMillis);
-        partition.markChanged();
-      }
+    if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
+      speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
+    } else if (root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+      speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
+      partition.state.setUnavailableUntilWallMs(
+          partition.getWallMillis() + UNREADABLE_DELAY_MILLIS);
+      partition.markChanged();
+    } else {
+      // The next owner could not tell a delay from a consumer's, and would answer as empty.
+      speculations.withdrawDelivery(delivery, /* delayMillis= */ 0);
     }
   }
 

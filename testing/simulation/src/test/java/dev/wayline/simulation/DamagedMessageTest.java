@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class DamagedMessageTest {
   private static final int MESSAGE_COUNT = 4;
 
-  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  private ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
 
   @ParameterizedTest
   @ValueSource(strings = {"", "key"})
@@ -90,8 +90,12 @@ final class DamagedMessageTest {
     assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
   }
 
-  @Test
-  void nextOwnerWaitsForARetryWhoseBodyWasUnavailable() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nextOwnerWaitsForARetryWhoseBodyWasUnavailable(boolean isUpgrading) {
+    if (isUpgrading) {
+      script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    }
     failReadOfRetry();
     script.cluster.killAllServers();
     script.cluster.startAllServers();
