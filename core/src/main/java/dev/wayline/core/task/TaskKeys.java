@@ -201,10 +201,12 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
       int ttlMillis = key.getState().getLease().getTtlMs();
       key.putEntry(KeyRules.renewIfDue(key.getEntry(), ttlMillis, root.getClockMillis()));
     }
-    if (answer == KeyAnswer.LEASE && call.getCommand().hasProbeTask() && root.isConfirmed()) {
+    if (answer == KeyAnswer.LEASE && call.getCommand().hasProbeTask()) {
       int remainingMillis =
           (int) Math.max(0, key.getEntry().getDeadlineMs() - root.getClockMillis());
-      call.sendReply(
+      // A stale copy would hide a result, which nothing else may load until the lease's deadline.
+      root.confirmReply(
+          call,
           Reply.newBuilder().setToken(holder.getToken()).setValidForMs(remainingMillis).build());
     } else {
       confirmAnswer(key, call, answer, result);

@@ -1,0 +1,49 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.core.port.Layout;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A partition asks for a task's result at a server whose copy of the key is stale. */
+final class StaleProbeTest {
+  @Test
+  void followUpArrivesBeforeTheStaleLeaseEnds() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.clients.flagAllFirstAttempts();
+    script.enqueueMessage("key");
+    List<String> addresses = script.cluster.getScenario().getAddresses();
+    for (String source : addresses) {
+      for (String destination : addresses) {
+        script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
+      }
+    }
+    script.scheduler.runForMillis(10_000);
+    script.cluster.restrictClientsTo(addresses.getFirst());
+    Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    script.cluster.restrictClientsTo(addresses.getLast());
+    script.enqueueMessage("");
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> !(request.isWrite() && request.names().getFirst().contains("/queue/")));
+    ByteString followUp = script.clients.createPayload(100);
+    script.createComplete(task, QUEUE, followUp).awaitSuccess();
+    script.cluster.getProcesses().stream()
+        .filter(process -> !process.getAddress().equals(addresses.getFirst()))
+        .toList()
+        .forEach(ServerProcess::kill);
+    script.cluster.setStoreRequestFilter((writer, _) -> writer.isAlive());
+    script.cluster.restrictClientsTo(addresses.getFirst());
+    // The conflict of this call's commit makes the server load the partition again.
+    script.getStatistics();
+
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(20_000);
+
+    assertThat(bodies).contains(followUp);
+  }
+}
