@@ -211,7 +211,20 @@ final class Backlog {
   /** Returns whether any message is held back, other than a corrupted one. */
   boolean hasWithheldMessages() {
     return countFreeQuota() > 0
-        && (lanes.hasWithheldMessages() || (order.isFull() && lanes.mayHaveDueFreshMessages()));
+        && (lanes.hasWithheldMessages()
+            || mayHaveCancelledPredecessors()
+            || (order.isFull() && lanes.mayHaveDueFreshMessages()));
+  }
+
+  /**
+   * Returns whether an ordered task may wait only until the {@link CancelCleaner} removes another.
+   */
+  private boolean mayHaveCancelledPredecessors() {
+    if (lanes.sequencer.getSuccessorCount() == 0 && order.getLockCount() == 0) {
+      return false;
+    }
+    long count = partition.groups.countCancelledMessages();
+    return count > 0 && count > partition.countCancelledDeliveries();
   }
 
   private long countBehindLockLimit() {
@@ -354,6 +367,7 @@ final class Backlog {
     }
     partition.replaceDelivery(message, null);
     partition.unsent.recordEnd(message);
+    releaseLease.accept(message.getMessage().getSequence());
     partition.groups.countEvent(message, TallyEvent.REMOVED);
     limit.onDeliveryEnded();
     lanes.sequencer.endHead(message);

@@ -32,16 +32,14 @@ final class CancelCleaner {
     if (isRunning) {
       return;
     }
-    long inFlightCount = 0;
     for (Entry delivery : partition.listDeliveries()) {
-      if (MessageRules.isInFlight(delivery)) {
-        inFlightCount +=
-            partition.groups.isCancelled(delivery) ? MessageRules.countMessages(delivery) : 0;
-      } else if (partition.groups.isCancelled(delivery) && backlog.tryRemoveDelivery(delivery)) {
+      if (!MessageRules.isInFlight(delivery)
+          && partition.groups.isCancelled(delivery)
+          && backlog.tryRemoveDelivery(delivery)) {
         partition.root.requestCommit();
       }
     }
-    isRunning = partition.groups.countCancelledMessages() > inFlightCount;
+    isRunning = partition.groups.countCancelledMessages() > partition.countCancelledDeliveries();
     if (isRunning) {
       removePage(partition.getLanePrefix());
     }

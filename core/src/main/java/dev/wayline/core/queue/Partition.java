@@ -243,6 +243,13 @@ final class Partition extends LaneContext implements HostPartition {
     }
   }
 
+  long countCancelledDeliveries() {
+    return listDeliveries().stream()
+        .filter(groups::isCancelled)
+        .mapToLong(MessageRules::countMessages)
+        .sum();
+  }
+
   int getUnclaimedCount(MessagePriority priority) {
     return unclaimedCounts[priority.getNumber()];
   }

@@ -86,7 +86,10 @@ final class PrefetchTest {
     var high = script.createMessage(NEXT_KEY).toBuilder().setPriority("high").build();
     script.createEnqueue(QUEUE, List.of(high)).awaitSuccess();
 
-    List<Delivery> deliveries = Stream.generate(() -> script.dequeueMessages(newDequeue(QUEUE)).getFirst()).limit(2).toList();
+    List<Delivery> deliveries =
+        Stream.generate(() -> script.dequeueMessages(newDequeue(QUEUE)).getFirst())
+            .limit(2)
+            .toList();
 
     // The other key's task goes first if the acquisition overtakes the end of the prefetched lease.
     assertThat(deliveries).extracting(Delivery::getBody).contains(high.getBody());
