@@ -354,6 +354,7 @@ public final class KeyMachine {
     while (!key.getState().hasLease()) {
       Call call = waiters.pollCall();
       if (waiters.isReserved()) {
+        waiters.announceReservation();
         return;
       }
       if (call == null) {
@@ -364,6 +365,7 @@ public final class KeyMachine {
       waiters.onGranted(key.getState().getLease());
     }
     waiters.takeDeferredCalls().forEach(call -> runRules(key, call));
+    waiters.announceHolder();
     waiters.closeIfEmpty();
   }
 

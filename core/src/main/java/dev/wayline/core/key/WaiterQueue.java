@@ -17,15 +17,15 @@ import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +46,8 @@ final class WaiterQueue {
 
   private static final long MIN_SILENCE_MILLIS = 2_000;
 
+  private static final Reply KEY_RESERVED = Reply.newBuilder().setIsReserved(true).build();
+
   final RefusalPacer refusals = new RefusalPacer();
 
   private final Map<String, Position> positions = new HashMap<>();
@@ -57,8 +59,8 @@ final class WaiterQueue {
   private final Map<Arrival, Position> positionsByArrival =
       new TreeMap<>(comparingLong(Arrival::monotonicMillis).thenComparingLong(Arrival::sequence));
 
-  /** Partitions that have a task for the key. */
-  private final SequencedSet<Call> watchers = new LinkedHashSet<>();
+  /** Partitions that have a task for the key, with the monotonic times since which they wait. */
+  private final SequencedMap<Call, Long> watchers = new LinkedHashMap<>();
 
   /** Calls that do not wait, and would take the reserved key. */
   private final List<Call> deferredCalls = new ArrayList<>();
@@ -190,7 +192,8 @@ final class WaiterQueue {
     if (watchers.isEmpty()) {
       return false;
     }
-    Call watcher = watchers.removeFirst();
+    Call watcher = Collections.min(watchers.entrySet(), Map.Entry.comparingByValue()).getKey();
+    watchers.remove(watcher);
     isTasksTurn = false;
     reservedPartition = watcher.getCommand().getAwaitRelease();
     taskTimer = root.getScope().scheduleTask(TASK_TIMEOUT_MILLIS, this::expireTaskReservation);
@@ -205,7 +208,7 @@ final class WaiterQueue {
   private void expireTaskReservation() {
     reservedPartition = null;
     while (!watchers.isEmpty()) {
-      watchers.removeFirst().sendReply(Reply.getDefaultInstance());
+      watchers.sequencedKeySet().removeFirst().sendReply(Reply.getDefaultInstance());
     }
     onReservationEnded.run();
   }
@@ -243,13 +246,48 @@ final class WaiterQueue {
   }
 
   void addWatcher(Call call) {
-    watchers.add(call);
+    if (isReserved() && needsReservationNotice(call)) {
+      call.sendReply(KEY_RESERVED);
+      return;
+    }
+    watchers.put(call, root.getLoop().getMonotonicMillis() - call.getCommand().getWatchAgeMs());
+    if (isReserved() && awaitsReservationEnd(call)) {
+      return;
+    }
     call.awaitWaitEnd(
         () -> {
+          if (isReserved() && awaitsReservationEnd(call)) {
+            return;
+          }
           watchers.remove(call);
           closeIfEmpty();
           root.getScope().executeTask(() -> confirmHeld(call));
         });
+  }
+
+  /** Tells the watchers that the key is free, so that their dequeues are not answered as empty. */
+  void announceReservation() {
+    answerWatchers(WaiterQueue::needsReservationNotice, KEY_RESERVED);
+  }
+
+  /** The reply takes no commit, during which its partition could miss the next turn. */
+  void announceHolder() {
+    answerWatchers(WaiterQueue::awaitsReservationEnd, Outcomes.KEY_HELD);
+  }
+
+  private void answerWatchers(Predicate<Call> isSelected, Reply reply) {
+    for (Call watcher : watchers.keySet().stream().filter(isSelected).toList()) {
+      watchers.remove(watcher);
+      watcher.sendReply(reply);
+    }
+  }
+
+  private static boolean needsReservationNotice(Call watcher) {
+    return watcher.getCommand().hasWatchAgeMs() && watcher.getCommand().getWaitMs() > 0;
+  }
+
+  private static boolean awaitsReservationEnd(Call watcher) {
+    return watcher.getCommand().hasWatchAgeMs() && watcher.getCommand().getWaitMs() == 0;
   }
 
   /** Another server may have released the key, and nothing else may commit this root. */

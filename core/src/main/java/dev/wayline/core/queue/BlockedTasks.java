@@ -178,12 +178,12 @@ final class BlockedTasks {
         task);
   }
 
-  /** Stores a task whose key has turned out to be held. */
-  void addRefused(Entry task) {
+  /** Stores a task whose key has turned out to be held or reserved. */
+  void addRefused(Entry task, boolean isReserved) {
     String key = task.getMessage().getKey();
     addUnclaimed(task);
     if (lockingSequences.remove(key, task.getMessage().getSequence())) {
-      watchKey(key, Limits.MAX_WAIT_MILLIS);
+      startWatch(key, /* isHeld= */ !isReserved);
     }
   }
 
@@ -334,8 +334,7 @@ final class BlockedTasks {
             stored);
     lanesByKey.put(key, lanes);
     if (!lockingSequences.containsKey(key)) {
-      uncheckedKeys.add(key);
-      watchKey(key, 0);
+      startWatch(key, /* isHeld= */ false);
     }
     return lanes;
   }
@@ -368,7 +367,18 @@ final class BlockedTasks {
     }
   }
 
-  private void watchKey(String key, int waitMillis) {
+  private void startWatch(String key, boolean isHeld) {
+    continueWatch(key, isHeld, partition.root.getLoop().getMonotonicMillis());
+  }
+
+  private void continueWatch(String key, boolean isHeld, long startMillis) {
+    if (!isHeld) {
+      uncheckedKeys.add(key);
+    }
+    watchKey(key, isHeld ? Limits.MAX_WAIT_MILLIS : 0, startMillis);
+  }
+
+  private void watchKey(String key, int waitMillis, long startMillis) {
     cancelWatch(key);
     watches.put(
         key,
@@ -376,23 +386,25 @@ final class BlockedTasks {
             key,
             partition.getReference(),
             waitMillis,
+            partition.root.getLoop().getMonotonicMillis() - startMillis,
             // A local key replies in the middle of its own change, so the reply needs a new task.
             reply ->
                 watches.put(
                     key,
                     partition.scope.scheduleTask(
-                        reply.hasFailure() ? RETRY_MILLIS : 0, () -> onWatchEnded(key, reply)))));
+                        reply.hasFailure() ? RETRY_MILLIS : 0,
+                        () -> onWatchEnded(key, reply, startMillis)))));
   }
 
-  private void onWatchEnded(String key, Reply reply) {
+  private void onWatchEnded(String key, Reply reply, long startMillis) {
     watches.remove(key);
     uncheckedKeys.remove(key);
     unreachableKeys.remove(key);
     if (Failures.isRetryable(reply.getFailure().getCode())) {
       unreachableKeys.add(key);
-      watchKey(key, 0);
-    } else if (reply.getLease().getHeld()) {
-      watchKey(key, Limits.MAX_WAIT_MILLIS);
+      watchKey(key, 0, startMillis);
+    } else if (reply.getLease().getHeld() || reply.getIsReserved()) {
+      continueWatch(key, reply.getLease().getHeld(), startMillis);
     } else {
       wakeKey(key);
     }

@@ -284,7 +284,7 @@ final class Claimer {
       }
       case Block(Entry row) -> {
         partition.replaceDelivery(row, null);
-        backlog.blocked.addRefused(row);
+        backlog.blocked.addRefused(row, candidate.grant.reply().getIsReserved());
       }
       case RetryNow _ -> {
         returnCount++;

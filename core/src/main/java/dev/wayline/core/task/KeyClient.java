@@ -69,7 +69,9 @@ public final class KeyClient {
               localKeys.acquireKey(key, TaskResult.getDefaultInstance(), request)
                   == KeyAnswer.GRANT;
           Reply reply =
-              Reply.newBuilder().setToken(isGranted ? key.getState().getToken() : 0).build();
+              isGranted
+                  ? Reply.newBuilder().setToken(key.getState().getToken()).build()
+                  : TaskKeys.describeRefusal(key);
           callback.accept(new KeyReply(reply, isGranted ? key.reportValidity() : 0, rowKey));
         },
         failure ->
@@ -148,9 +150,17 @@ public final class KeyClient {
 
   /** Waits up to {@code waitMillis} for the turn of {@code partition} on the key {@code name}. */
   public Cancellable awaitRelease(
-      String name, PartitionRef partition, int waitMillis, Consumer<Reply> callback) {
+      String name,
+      PartitionRef partition,
+      int waitMillis,
+      long ageMillis,
+      Consumer<Reply> callback) {
     Command.Builder command =
-        Command.newBuilder().setKey(name).setAwaitRelease(partition).setWaitMs(waitMillis);
+        Command.newBuilder()
+            .setKey(name)
+            .setAwaitRelease(partition)
+            .setWaitMs(waitMillis)
+            .setWatchAgeMs(ageMillis);
     return root.getScope()
         .startPoll(
             onReply -> sender.sendCommand(sender.getKeyRoot(name), command, onReply), callback);

@@ -164,6 +164,11 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
     return answer;
   }
 
+  /** Only a reservation keeps a task from a free key. */
+  static Reply describeRefusal(KeyRow key) {
+    return Reply.newBuilder().setIsReserved(!key.getState().hasLease()).build();
+  }
+
   void cancelLease(KeyRow key) {
     verifier.forgetLease(key.getRowKey());
     keys.cancelLease(key);
@@ -217,7 +222,12 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
     switch (answer) {
       case GRANT, LEASE -> confirmLease(key, call);
       case RESULT -> results.confirmWithResult(result, call);
-      case NONE -> root.confirmReply(call, Reply.getDefaultInstance());
+      case NONE ->
+          root.confirmReply(
+              call,
+              call.getCommand().hasAcquireTask()
+                  ? describeRefusal(key)
+                  : Reply.getDefaultInstance());
     }
   }
 

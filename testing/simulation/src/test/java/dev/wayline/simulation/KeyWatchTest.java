@@ -52,7 +52,6 @@ final class KeyWatchTest {
     assertThat(script.scheduler.getMillis() - startMillis).isLessThan(isPurged ? 400 : 1_000);
   }
 
-  /** {@link KeyWatches} fails the run when the polls of discarded roots accumulate. */
   @Test
   void shortDequeueGetsATaskWhoseKeyIsReservedForAnIdleQueue() {
     script.acquireKeys(List.of(KEY));
@@ -64,7 +63,18 @@ final class KeyWatchTest {
 
     List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0));
 
-    KnownIssue.expectFailure(() -> assertThat(deliveries).hasSize(1));
+    assertThat(deliveries).hasSize(1);
+  }
+
+  @Test
+  void shortDequeueGetsANewTaskWhoseKeyIsReservedForAnIdleQueue() {
+    script.acquireKeys(List.of(KEY));
+    script.createEnqueue("idle", List.of(script.createMessage(KEY))).awaitSuccess();
+    assertThat(script.dequeueMessages(newDequeue("idle").setWaitMs(500))).isEmpty();
+    script.enqueueMessage(KEY);
+    script.createRelease(KEY, 1).awaitSuccess();
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).hasSize(1);
   }
 
   @Test
@@ -92,6 +102,7 @@ final class KeyWatchTest {
     assertThat(servedQueues).containsAll(queues);
   }
 
+  /** {@link KeyWatches} fails the run when the polls of discarded roots accumulate. */
   @Test
   void discardedRootsCancelTheirPolls() {
     List<String> keys = IntStream.range(0, 50).mapToObj(index -> KEY + index).toList();
