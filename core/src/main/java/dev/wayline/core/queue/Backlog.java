@@ -89,6 +89,9 @@ final class Backlog {
 
   void loadDelivery(Entry message) {
     partition.countDelivery(message, 1);
+    if (message.getMessage().getIsUnsent()) {
+      partition.unsent.recordClaim(message);
+    }
     if (MessageRules.isTask(message)) {
       blocked.lockKey(message);
     }

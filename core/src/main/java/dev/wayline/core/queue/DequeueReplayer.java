@@ -52,6 +52,15 @@ final class DequeueReplayer {
     return !partition.unsent.containsDelivery(delivery);
   }
 
+  private Entry clearUnsent(Entry row) {
+    if (!row.getMessage().getIsUnsent()) {
+      return row;
+    }
+    Entry cleared = UnsentDeliveries.setUnsent(row, false);
+    partition.replaceDelivery(row, cleared);
+    return cleared;
+  }
+
   private Entry renewPlainDelivery(Entry row, Call call) {
     if (MessageRules.isTask(row) || !usesAttempt(row)) {
       return row;
@@ -94,7 +103,7 @@ final class DequeueReplayer {
       QueuedMessage message = checked.entry.getMessage();
       Entry row = partition.findInFlight(message.getSequence(), message.getAttempt());
       if (row != null && (!MessageRules.isTask(row) || checked.lease.reply().getToken() != 0)) {
-        reply.addDelivery(renewPlainDelivery(row, call), null, checked.lease);
+        reply.addDelivery(renewPlainDelivery(clearUnsent(row), call), null, checked.lease);
         omittedCount -= MessageRules.countMessages(row);
       }
     }

@@ -12,6 +12,7 @@ import dev.wayline.core.lane.MessageContent;
 import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
@@ -119,6 +120,7 @@ final class DequeueReply {
   }
 
   void sendAfterCommit() {
+    partition.unsent.openReply(getRequestHash());
     partition.root.confirmReply(call, this::finishStep);
   }
 
@@ -214,7 +216,7 @@ final class DequeueReply {
               .filter(entry -> isInFlight(entry) && partition.unsent.containsDelivery(entry))
               .forEach(entry -> postpone.accept(entry, requireNonNull(lastReadFailure)));
           // Until that is committed, another owner would count an attempt for them.
-          sendAfterCommit();
+          partition.root.confirmReply(call, this::finishStep);
         });
   }
 
@@ -268,7 +270,11 @@ final class DequeueReply {
     }
     if (!unreadable.isEmpty()) {
       removeUnreadable();
-    } else if (failure != null) {
+      return;
+    }
+    partition.unsent.closeReply(getRequestHash());
+    if (failure != null) {
+      partition.scope.runTask(this::storeUnsent);
       call.sendFailure(failure);
     } else if (partition.scope.isClosed()) {
       sendDeliveries(/* isLate= */ false);
@@ -277,8 +283,28 @@ final class DequeueReply {
     }
   }
 
+  private long getRequestHash() {
+    return call.getCommand().getRequest().getHigh();
+  }
+
+  /** Lets the partition's next owner refund the deliveries, unless a retry may still send them. */
+  private void storeUnsent() {
+    if (partition.unsent.hasOpenReply(getRequestHash())
+        || !partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+      return;
+    }
+    for (Entry entry : entries) {
+      if (isInFlight(entry) && partition.unsent.containsDelivery(entry)) {
+        Entry row = requireNonNull(partition.findDelivery(entry.getMessage().getSequence()));
+        partition.replaceDelivery(row, UnsentDeliveries.setUnsent(row, true));
+        partition.root.requestCommit();
+      }
+    }
+  }
+
   private void sendDeliveries(boolean isLate) {
     if (isLate || mayHaveEndedUnsent()) {
+      partition.scope.runTask(this::storeUnsent);
       call.sendFailure(FailureCode.OUTCOME_UNKNOWN, "was committed too late for its deliveries");
       return;
     }

@@ -104,7 +104,7 @@ final class SettlementRules {
   }
 
   private static Entry countAttempt(Entry entry, NackReason reason, boolean isUnsent) {
-    QueuedMessage.Builder message = entry.getMessage().toBuilder();
+    QueuedMessage.Builder message = entry.getMessage().toBuilder().clearIsUnsent();
     if (isUnsent || reason.getRefundAttempt()) {
       message.setUncountedAttempts(message.getUncountedAttempts() + 1);
     }

@@ -1,5 +1,7 @@
 package dev.wayline.core.queue;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -7,14 +9,35 @@ import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.proto.Entry;
 
 /**
- * The deliveries that this load of the partition has claimed, and that no reply has contained. One
- * that ends in this state uses no attempt. A later load cannot know what was sent, so it counts
- * every delivery.
+ * The deliveries that no reply has contained. One that ends in this state uses no attempt. A later
+ * load of the partition knows only those that were stored with {@code is_unsent}.
  */
 final class UnsentDeliveries {
 
   private final RangeSet<Long> sequences = TreeRangeSet.create();
+
+  /** The requests whose replies are being assembled. Only one request can get a delivery. */
+  private final Multiset<Long> openRequestHashes = HashMultiset.create(0);
+
   private long endedCount;
+
+  static Entry setUnsent(Entry delivery, boolean isUnsent) {
+    return delivery.toBuilder()
+        .setMessage(delivery.getMessage().toBuilder().setIsUnsent(isUnsent))
+        .build();
+  }
+
+  void openReply(long requestHash) {
+    openRequestHashes.add(requestHash);
+  }
+
+  void closeReply(long requestHash) {
+    openRequestHashes.remove(requestHash);
+  }
+
+  boolean hasOpenReply(long requestHash) {
+    return openRequestHashes.contains(requestHash);
+  }
 
   void recordClaim(Entry delivery) {
     sequences.add(getSequences(delivery));

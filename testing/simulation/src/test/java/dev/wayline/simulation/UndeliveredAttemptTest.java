@@ -13,6 +13,7 @@ import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.Collections;
@@ -102,7 +103,31 @@ final class UndeliveredAttemptTest {
     script.scheduler.runForMillis(60_000);
     long deadCount = script.getStatistics().getDeadCount();
 
-    KnownIssue.expectFailure(() -> assertThat(deadCount).isZero());
+    assertThat(deadCount).isZero();
+  }
+
+  @Test
+  void deliveryThatARetryReceivedUsesItsAttemptAfterACrash() {
+    script.enqueueMessage("");
+    script.scheduler.runForMillis(1_000);
+    var dequeue = newDequeue(QUEUE).setVisibilityMs(20_000).setRequestId("fixed");
+    stallPartitionWrites();
+    Response first =
+        script.sendUnrecorded(
+            Request.newBuilder()
+                .setTimeoutMs(200)
+                .setDequeue(dequeue.clone().setFirstAttempt(true)));
+    assertThat(first.getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    assertThat(script.getStatistics().getInFlightCount()).isEqualTo(1);
+
+    Response retry = script.sendUnrecorded(Request.newBuilder().setDequeue(dequeue));
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(60_000);
+
+    assertThat(retry.getDequeue().getMessagesCount()).isEqualTo(1);
+    assertThat(script.getStatistics().getDeadCount()).isEqualTo(1);
   }
 
   @Test
@@ -178,11 +203,15 @@ final class UndeliveredAttemptTest {
     script.createEnqueue(QUEUE, List.of(task.build())).awaitSuccess();
   }
 
-  private void runTimedOutDequeue(int visibilityMillis) {
-    script.scheduler.runForMillis(1_000);
+  private void stallPartitionWrites() {
     script.cluster.setStoreRequestFilter(
         (_, request) ->
             !request.isWrite() || !request.names().getFirst().matches(".*/(queue|shard)/.*"));
+  }
+
+  private void runTimedOutDequeue(int visibilityMillis) {
+    script.scheduler.runForMillis(1_000);
+    stallPartitionWrites();
     Response response =
         script
             .clients
