@@ -16,4 +16,4 @@ A model, testing five real servers, cut one off from its peers, but not from the
 
 **Test.** `IsolatedServerTest`, whose live holder loses its lease in both layouts without the fix. Its two other tests bound the expiry of a dead holder's lease, and pass with and without the fix. With five real servers, 0 of 16 workers lost a delivery in 60 s, in one run for each layout.
 
-`IsolatedServerTest.holderKeepsItsLeaseWhileWritesAreSlow` shows the case of a pause that is too short, and is expected to fail.
+[Reports of blocked renewals](bug-blocked-renewal-loses-lease.md) have since replaced the counts and the fixed pause.

@@ -10,3 +10,4 @@ were fenced once one consumer of their queue was dead.
 **Cost.** A root with an overdue lease pauses for 1 s in every 2.5 s.
 
 **Test.** `IsolatedServerTest.overdueDeliverySuppressesNoPause` failed before, in both layouts. With writes that are 200 ms slower than the winner's, instead of 100 ms, it still failed in one layout after this fix.
+[Reports of blocked renewals](bug-blocked-renewal-loses-lease.md) have since replaced it.

@@ -4,6 +4,6 @@ A model found it as a tester of [that pause](bug-isolated-server-expires-held-le
 
 A renewal sets its deadline when it is applied, and then waited in the pause for its commit. The pause counted as no stall, so there was no grace period. The time for which a mutation waits there now counts as one.
 
-**Cost.** During a partition, leases of up to 1 s are still suspended, about 9 times in 15 s. Release 0.3.0 suspended none.
+**Cost.** During a partition, leases of up to 1 s are still suspended, about 9 times in 15 s. Release 0.3.0 suspended none. [A later fix](bug-blocked-renewal-loses-lease.md) limits that to contended roots.
 
 `IsolatedServerTest.pauseEndsNoShortLeaseWhoseRenewalItDelays` failed before, in both layouts.

@@ -8,9 +8,9 @@ package dev.wayline.core.clock;
 public final class ServerStalls {
   private static final long NONE = Long.MAX_VALUE;
   private static final long MAX_LEAD_MILLIS = 1000;
-  private static final long PEER_CONFLICT_TTL_MILLIS = 10_000;
 
   private final GracePeriods gracePeriods = new GracePeriods();
+  private final RootConflicts conflicts = new RootConflicts();
 
   /** No commit that started at or after this time has succeeded, although one is pending. */
   private long stallStartMillis = NONE;
@@ -20,15 +20,8 @@ public final class ServerStalls {
   /** The last response of the longest silent peer that owes one, or {@link Long#MAX_VALUE}. */
   private long peerSilenceStartMillis = NONE;
 
-  private volatile long peerConflictEndMillis = Long.MIN_VALUE;
-
-  /** Notes that an unreachable peer has lost a CAS, possibly to this server. */
-  public void recordPeerConflict(long nowMillis) {
-    peerConflictEndMillis = nowMillis + PEER_CONFLICT_TTL_MILLIS;
-  }
-
-  public boolean hasRecentPeerConflict(long nowMillis) {
-    return nowMillis < peerConflictEndMillis;
+  public RootConflicts getConflicts() {
+    return conflicts;
   }
 
   public synchronized void setPeerSilenceStart(long startMillis) {

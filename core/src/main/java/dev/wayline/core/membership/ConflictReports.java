@@ -1,76 +1,133 @@
 package dev.wayline.core.membership;
 
 import dev.wayline.core.async.Priority;
-import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.clock.GracePeriods;
+import dev.wayline.core.clock.ProcessClocks;
+import dev.wayline.core.clock.RootConflicts;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.proto.ConflictReport;
+import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.Members;
 import java.util.Collection;
 
 /**
- * Exchanges the counts of lost CASes with unreachable peers, through the process objects. A server
- * that wins every CAS could not otherwise distinguish a competing peer from a dead one.
+ * Exchanges {@link RootConflicts} with peers: in heartbeats, and through the process objects while
+ * a peer is unreachable. A stored report that changes also distinguishes a running peer from a dead
+ * one.
  */
 final class ConflictReports {
+  /** The interval until an unreachable peer proves to be running. Then it is one tick. */
   private static final int INTERVAL_TICK_COUNT = 5;
+
+  /** By then, {@link Peer#findRoute} has found a relay if there is one. */
+  private static final int FIRST_READ_TICK_COUNT = 7;
+
+  /** A crashed process may have written a report this long after its last heartbeat. */
+  private static final long MAX_HEARTBEAT_GAP_MILLIS = 500;
+
+  private static final long HEARTBEAT_TTL_MILLIS = 1000;
+  private static final long MAX_WRITE_MILLIS = 4000;
 
   private final Storage storage;
   private final PeerAdmission admission;
-  private long conflictCount;
+  private final RootConflicts conflicts;
   private long ticksSinceReport = INTERVAL_TICK_COUNT;
 
   ConflictReports(Storage storage, PeerAdmission admission) {
     this.storage = storage;
     this.admission = admission;
+    this.conflicts = storage.stalls().getConflicts();
   }
 
-  void countTick(Collection<Peer> peers) {
-    long newCount = storage.counters().getTotal(Counter.CAS_CONFLICTS);
-    if (++ticksSinceReport >= INTERVAL_TICK_COUNT && newCount != conflictCount) {
-      conflictCount = newCount;
-      if (!peers.stream().allMatch(Peer::isReachable)) {
-        ticksSinceReport = 0;
-        admission.publishConflictCount(conflictCount);
-      }
+  void countTick(Collection<Peer> peers, boolean isServing) {
+    long nowMillis = storage.loop().getMonotonicMillis();
+    conflicts.removeExpiredEntries(nowMillis);
+    if (!isServing) {
+      return;
+    }
+    if (++ticksSinceReport >= (conflicts.isViewSplit(nowMillis) ? 1 : INTERVAL_TICK_COUNT)
+        && peers.stream().anyMatch(Peer::mayBeIsolated)) {
+      ticksSinceReport = 0;
+      admission.publishProcess();
     }
     for (Peer peer : peers) {
-      int tickCount = peer.getUnreachableTickCount();
-      if (tickCount > 0
-          && tickCount % INTERVAL_TICK_COUNT == 0
+      int tickCount = peer.getUnreachableTickCount() - FIRST_READ_TICK_COUNT;
+      if (hasNoRoute(peer, peers)
+          && (tickCount % INTERVAL_TICK_COUNT == 0 || nowMillis < peer.reportExpiryMillis)
           && peer.processId != 0
-          && !peer.isReportReadPending
-          && peer.findRoute(peers).isEmpty()) {
+          && !peer.isReportReadPending) {
         readReport(peer);
       }
     }
   }
 
+  /** Takes the report from the newest heartbeat of {@code peer}. */
+  void acceptHeartbeat(Peer peer, Collection<Peer> peers) {
+    Heartbeat heartbeat = peer.heartbeat;
+    long nowMillis = storage.loop().getMonotonicMillis();
+    long expiryMillis = nowMillis + HEARTBEAT_TTL_MILLIS;
+    conflicts.putPeerReport(
+        peer.processId, heartbeat.getConflicts(), nowMillis, Long.MAX_VALUE, expiryMillis);
+    // A link that works in one direction splits the view too, and only one end sees that itself.
+    if (heartbeat.getOwning() && (heartbeat.getHasNoRoute() || hasNoRoute(peer, peers))) {
+      conflicts.recordSplitView(expiryMillis);
+    }
+  }
+
+  static boolean hasNoRoute(Peer peer, Collection<Peer> peers) {
+    return peer.getUnreachableTickCount() >= FIRST_READ_TICK_COUNT
+        && peer.findRoute(peers).isEmpty();
+  }
+
   private void readReport(Peer peer) {
+    long processId = peer.processId;
     peer.isReportReadPending = true;
     storage
         .store()
         .getObject(
-            ObjectNames.getProcessName(peer.processId),
+            ObjectNames.getProcessName(processId),
             Priority.RENEWAL,
             (result, _) -> {
               peer.isReportReadPending = false;
-              long count = result instanceof Found found ? parseConflictCount(found) : 0;
-              if (count != 0 && peer.updateConflictCount(count)) {
-                storage.stalls().recordPeerConflict(storage.loop().getMonotonicMillis());
+              if (result instanceof Found found && peer.processId == processId) {
+                Members object = decodeProcessObject(found);
+                if (object.hasConflicts()) {
+                  acceptStoredReport(peer, object.getConflicts());
+                }
               }
               return true;
             });
   }
 
-  private static long parseConflictCount(Found found) {
+  private void acceptStoredReport(Peer peer, ConflictReport report) {
+    long remoteMillis = report.getMonotonicMs();
+    if ((peer.heartbeat.getProcessId() == peer.processId
+            && remoteMillis <= peer.heartbeat.getMonotonicMs() + MAX_HEARTBEAT_GAP_MILLIS)
+        || !peer.updateReportTime(remoteMillis)) {
+      return;
+    }
+    long nowMillis = storage.loop().getMonotonicMillis();
+    ProcessClocks clocks = storage.processClocks();
+    clocks.recordReading(peer.processId, remoteMillis, nowMillis);
+    // The elapsed time is a lower bound, which can lack the duration of the report's write.
+    long writeMillis = Math.min(report.getPreviousWriteMs(), MAX_WRITE_MILLIS);
+    long ageMillis = clocks.getMinElapsedMillis(nowMillis, peer.processId, remoteMillis);
+    long creationMillis = nowMillis - Math.max(ageMillis, writeMillis);
+    peer.reportExpiryMillis = nowMillis + GracePeriods.MAX_GRACE_MILLIS + 2 * writeMillis;
+    conflicts.putPeerReport(
+        peer.processId, report, creationMillis, creationMillis, peer.reportExpiryMillis);
+    conflicts.recordSplitView(peer.reportExpiryMillis);
+  }
+
+  private static Members decodeProcessObject(Found found) {
     try {
-      return Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser())
-          .getCommitId();
+      return Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser());
     } catch (CorruptObjectException e) {
-      return 0; // The peer's next report replaces the object.
+      return Members.getDefaultInstance(); // The peer's next report replaces the object.
     }
   }
 }

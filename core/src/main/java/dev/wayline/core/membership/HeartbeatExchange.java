@@ -91,7 +91,7 @@ final class HeartbeatExchange {
     return peer != null && peer.isAbandoned();
   }
 
-  void countTick(boolean isOverloaded) {
+  void countTick(boolean isOverloaded, boolean isServing) {
     List<String> seedAddresses = storage.config().seedAddresses();
     peers.values().removeIf(peer -> peer.mayBeForgotten() && !seedAddresses.contains(peer.address));
     for (Peer peer : peers.values()) {
@@ -101,7 +101,7 @@ final class HeartbeatExchange {
         recordLoss(peer);
       }
     }
-    conflictReports.countTick(peers.values());
+    conflictReports.countTick(peers.values(), isServing);
   }
 
   /** With {@code hasChanged}, it does not wait for the response to a peer's previous heartbeat. */
@@ -134,6 +134,7 @@ final class HeartbeatExchange {
       }
     }
     Heartbeat.Builder response = createHeartbeat(heartbeat);
+    response.setHasNoRoute(peer != null && ConflictReports.hasNoRoute(peer, peers.values()));
     if (heartbeat.getIsHandshake()) {
       response.setClockReadings(storage.processClocks().exportReadings(loop));
     }
@@ -265,6 +266,7 @@ final class HeartbeatExchange {
         || heartbeat.getSequence() > previous.getSequence()) {
       peer.heartbeat = heartbeat;
       peer.processId = heartbeat.getProcessId();
+      conflictReports.acceptHeartbeat(peer, peers.values());
       listener.onHeartbeat(heartbeat);
     }
     listener.onPeerUpdate(peer, previous);
@@ -278,6 +280,7 @@ final class HeartbeatExchange {
         .setSequence(++heartbeatCount)
         .setFeatureLevel(storage.featureLevel().getActiveLevel())
         .setMaxFeatureLevel(self.getMaxFeatureLevel())
+        .setConflicts(storage.stalls().getConflicts().createReport(loop.getMonotonicMillis()))
         .setMonotonicMs(loop.getMonotonicMillis())
         .setClusterTimeMs(storage.clusterClock().getTimeMillis(loop));
   }

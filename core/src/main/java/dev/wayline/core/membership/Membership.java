@@ -172,7 +172,7 @@ public final class Membership {
     int previousShare = shares.getShare();
     // A server without roots proves its store link with probes.
     storeMonitor.updateStatus(shares.getShare() == 0 || absence.hasPeerWith(StoreStatus.SILENT));
-    heartbeats.countTick(shares.isOverloaded(latencyMonitor.getHealth()));
+    heartbeats.countTick(shares.isOverloaded(latencyMonitor.getHealth()), phase == Phase.SERVING);
     advancePhase();
     if (phase != Phase.REGISTERING && phase != Phase.DISCOVERING) {
       absence.countTick();

@@ -32,6 +32,7 @@ final class Peer {
   long processId;
 
   boolean isReportReadPending;
+  long reportExpiryMillis = Long.MIN_VALUE;
   long roundTripMillis;
   long lastResponseMillis;
   @Nullable Cancellable pendingCall;
@@ -39,7 +40,8 @@ final class Peer {
   private int silentTickCount;
   private int unreachableTickCount;
   private int refusalCount;
-  private long conflictCount;
+  private long reportProcessId;
+  private long reportMillis;
   private long ticksSinceReport;
 
   Peer(String address) {
@@ -54,14 +56,23 @@ final class Peer {
     return unreachableTickCount;
   }
 
-  /** Returns whether {@code count} is new, which proves that the peer has been running. */
-  boolean updateConflictCount(long count) {
-    if (count == conflictCount) {
+  /** Returns whether a report follows an earlier one, which proves that the peer is running. */
+  boolean updateReportTime(long remoteMillis) {
+    boolean isFirst = reportProcessId != processId;
+    if (!isFirst && remoteMillis <= reportMillis) {
       return false;
     }
-    conflictCount = count;
+    reportProcessId = processId;
+    reportMillis = remoteMillis;
     ticksSinceReport = 0;
-    return true;
+    // The caller has compared it with the report in the last heartbeat.
+    return !isFirst || heartbeat.getProcessId() == processId;
+  }
+
+  /** Returns whether a known process is unreachable, and has not been silent for minutes. */
+  boolean mayBeIsolated() {
+    // An earlier report could not be told from the last one of a crashed process.
+    return unreachableTickCount >= UNREACHABLE_TICK_COUNT && processId != 0 && !mayBeForgotten();
   }
 
   boolean isOwning() {

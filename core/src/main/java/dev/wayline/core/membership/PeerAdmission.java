@@ -7,6 +7,7 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.Unconditional;
+import dev.wayline.core.proto.ConflictReport;
 import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.Members.Member;
 import java.util.HashSet;
@@ -27,7 +28,7 @@ final class PeerAdmission {
   private final SequencedSet<Long> admittedProcessIds = new LinkedHashSet<>();
   private final Set<Long> pendingProcessIds = new HashSet<>();
   private boolean isPublishing;
-  private long conflictCount;
+  private long previousWriteMillis;
 
   PeerAdmission(Storage storage, Member self) {
     this.storage = storage;
@@ -38,28 +39,29 @@ final class PeerAdmission {
     return isPublishing;
   }
 
-  /** The object's {@code commit_id} carries {@code count} for {@link ConflictReports}. */
-  void publishConflictCount(long count) {
-    conflictCount = count;
-    publishProcess();
-  }
-
-  /** Writes this process's object, which others delete when they take the process for dead. */
+  /**
+   * Writes this process's object, which others delete when they take the process for dead. It also
+   * carries the report for {@link ConflictReports}.
+   */
   void publishProcess() {
     if (isPublishing) {
       return;
     }
     isPublishing = true;
+    long startMillis = storage.loop().getMonotonicMillis();
+    ConflictReport.Builder report = storage.stalls().getConflicts().createReport(startMillis);
+    report.setPreviousWriteMs(previousWriteMillis);
     storage
         .store()
         .putObject(
             ObjectNames.getProcessName(self.getProcessId()),
             Envelope.encodeObject(
                 Envelope.Kind.MEMBERS,
-                Members.newBuilder().addMembers(self).setCommitId(conflictCount).build()),
+                Members.newBuilder().addMembers(self).setConflicts(report).build()),
             new Unconditional(),
-            Priority.URGENT,
+            Priority.RENEWAL,
             (result, _) -> {
+              previousWriteMillis = storage.loop().getMonotonicMillis() - startMillis;
               isPublishing = result instanceof Failed;
               return !isPublishing;
             });

@@ -8,6 +8,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.clock.RootConflicts;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -58,7 +59,8 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private final Loop loop;
   private final EvictionTimer eviction;
   private final RootStalls stalls;
-  private final WritePauses pauses = new WritePauses();
+  private final WritePauses pauses;
+  private final BlockedCalls blockedCalls;
 
   /** The calls without a confirmed reply, in order of arrival. */
   private final Set<Call> openCalls = new LinkedHashSet<>(4);
@@ -84,6 +86,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   private long knownSequence;
   private long commitStartMillis;
   private long minSequence;
+  private String polledContentHash = "";
 
   /** The earliest deadline of the loaded version, without the uncommitted renewals. */
   private long loadedDeadlineMillis = Long.MAX_VALUE;
@@ -119,7 +122,11 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     this.loop = storage.loop();
     this.knownSequence = context.knownVersions().getSequence(id);
     this.eviction = new EvictionTimer(id, loop, storage.stateMemory().getLoadLimit(), this);
-    this.stalls = new RootStalls(storage.stalls(), loop.getMonotonicMillis());
+    long rootHash = id.getStableHash();
+    RootConflicts conflicts = storage.stalls().getConflicts();
+    this.stalls = new RootStalls(rootHash, storage.stalls(), loop.getMonotonicMillis());
+    this.pauses = new WritePauses(() -> conflicts.getPeerStallStartMillis(rootHash));
+    this.blockedCalls = new BlockedCalls(rootHash, loop, conflicts);
   }
 
   /** {@code moveMillis} is when the root changed its owner, if that was recently. */
@@ -144,6 +151,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     openCalls.add(call);
     uncommittedBytes += byteCount;
     recordPausedCall(call);
+    blockedCalls.addCall(call);
     if (activity instanceof RootWriter writer) {
       writer.raisePriority(call.getPriority());
     }
@@ -167,6 +175,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
 
   void removeCall(Call call) {
     openCalls.remove(call);
+    blockedCalls.removeCall(call);
     if (openCalls.isEmpty()) {
       uncommittedBytes = 0;
     }
@@ -179,6 +188,36 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
 
   boolean hasOpenCalls() {
     return !openCalls.isEmpty();
+  }
+
+  void reportOpenCalls() {
+    openCalls.forEach(blockedCalls::addCall);
+  }
+
+  Collection<Call> getOpenCalls() {
+    return openCalls;
+  }
+
+  /** In any other phase, a load or a CAS reveals a newer version. */
+  boolean isReady() {
+    return phase == Phase.READY && !isCommitRequested;
+  }
+
+  /** Each load leads to a commit, so two owners would reload in turn if only sequences counted. */
+  void reloadIfChanged(long sequence, String contentHash) {
+    if (!isReady() || sequence < knownSequence || contentHash.equals(polledContentHash)) {
+      return;
+    }
+    polledContentHash = contentHash;
+    if (sequence > knownSequence) {
+      minSequence = sequence;
+      discardRoot();
+      loadRoot(getPriority(openCalls));
+    }
+  }
+
+  private boolean isViewSplit() {
+    return storage.stalls().getConflicts().isViewSplit(loop.getMonotonicMillis());
   }
 
   /** Returns whether the next version would exceed {@code maxBytes}, or merges are behind. */
@@ -451,7 +490,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
         context.knownVersions().recordCommit(id, knownSequence);
         long endMillis = loop.getMonotonicMillis();
         stalls.recordCommit(startMillis, endMillis);
-        pauses.recordCommit(startMillis, endMillis);
+        blockedCalls.endStall();
         onCommitted(tag, endMillis - startMillis);
       }
       case Predicted(String tag) -> onPredicted(tag);
@@ -467,10 +506,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     Root current = requireNonNull(root);
     current.markConfirmed();
     // Before the waiters' actions, which may expire a row and so remove its deadline.
-    long nowMillis = loop.getMonotonicMillis();
-    boolean isPauseDue =
-        storage.stalls().hasRecentPeerConflict(nowMillis)
-            && pauses.isPauseDue(current.getNextDeadlineMillis(), nowMillis);
+    long deadlineMillis = current.getNextDeadlineMillis();
     String expectedReleaseKey = null;
     List<CommitWaiters> confirmedWaiters = List.copyOf(unconfirmedWaiters);
     unconfirmedWaiters.clear();
@@ -487,13 +523,16 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     if (current.getScope().isClosed()) {
       return;
     }
-    if (isPauseDue) {
+    if (isViewSplit()) {
+      reportOpenCalls();
+    }
+    if (pauses.tryStartPause(deadlineMillis, loop.getMonotonicMillis())) {
       phase = Phase.PAUSED;
       if (isCommitRequested) {
         openCalls.forEach(this::recordPausedCall);
       }
-      pauses.recordPause(nowMillis + WritePauses.PAUSE_MILLIS);
-      activity = loop.schedule(WritePauses.PAUSE_MILLIS, this::becomeReady);
+      blockedCalls.startStall(openCalls);
+      continuePause();
       return;
     }
     if (lingerTimer == null && expectedReleaseKey != null) {
@@ -516,6 +555,14 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     }
   }
 
+  private void continuePause() {
+    if (pauses.tryEndPause(loop.getMonotonicMillis())) {
+      becomeReady();
+    } else {
+      activity = loop.schedule(WritePauses.POLL_MILLIS, this::continuePause);
+    }
+  }
+
   private void onPredicted(String tag) {
     precondition = new IfMatch(tag);
     isCommitRequested = true;
@@ -526,6 +573,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     storage.counters().incrementCounter(Counter.CAS_CONFLICTS);
     minSequence = knownSequence + 1;
     discardRoot();
+    blockedCalls.startStall(openCalls);
     // Shortly before a deadline, the renewals must be open when the other writer pauses.
     boolean isDeadlineNear =
         loadedDeadlineMillis <= loop.getMonotonicMillis() + WritePauses.RETRY_LEAD_MILLIS;
@@ -566,6 +614,7 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
     eviction.cancel();
     retirementTimer.cancel();
     endMemoryWait();
+    blockedCalls.endStall();
     discardRoot();
     onClosed.accept(this, List.copyOf(openCalls));
   }

@@ -68,7 +68,10 @@ public final class RootHost {
         new LoopContext(
             storage,
             format,
-            new ServiceClock(storage.loop(), storage.stalls()),
+            new ServiceClock(
+                storage.loop(),
+                storage.stalls(),
+                new VersionPoller(storage, committers)::countTick),
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
             new EvictedDeadlines(
                 storage.loop(),

@@ -13,6 +13,7 @@ import dev.wayline.core.clock.ServerStalls;
 final class RootStalls {
   private static final long NONE = Long.MAX_VALUE;
 
+  private final long rootHash;
   private final ServerStalls serverStalls;
   private final GracePeriods gracePeriods = new GracePeriods();
 
@@ -30,7 +31,8 @@ final class RootStalls {
   /** The latest deadline that a change of owner does not delay. */
   private long inheritedHorizonMillis = GracePeriods.UNKNOWN_START;
 
-  RootStalls(ServerStalls serverStalls, long nowMillis) {
+  RootStalls(long rootHash, ServerStalls serverStalls, long nowMillis) {
+    this.rootHash = rootHash;
     this.serverStalls = serverStalls;
     // A renewal would have loaded the root, so a lease that ended earlier needs no commit first.
     this.provenMillis = Math.min(nowMillis, serverStalls.getHorizonMillis(nowMillis));
@@ -112,7 +114,9 @@ final class RootStalls {
     long rootMillis = Math.min(provenMillis, gracePeriods.getHorizonMillis(timeMillis));
     return Math.min(
         rootMillis == GracePeriods.UNKNOWN_START ? inheritedHorizonMillis : rootMillis,
-        serverStalls.getHorizonMillis(timeMillis));
+        Math.min(
+            serverStalls.getHorizonMillis(timeMillis),
+            serverStalls.getConflicts().getHorizonMillis(rootHash, nowMillis)));
   }
 
   private void endStall(long nowMillis) {

@@ -12,18 +12,20 @@ import dev.wayline.core.port.Loop;
  * <p>It reports the outages, and the pauses of its loop, to {@link ServerStalls}.
  */
 final class ServiceClock {
-  private static final long TICK_MILLIS = 500;
+  static final long TICK_MILLIS = 500;
 
   private final Loop loop;
   private final ServerStalls stalls;
+  private final Runnable onTick;
   private Outage outage = Outage.NONE;
   private long pauseStartMillis;
   private long endedPauseMillis;
   private long tickMillis;
 
-  ServiceClock(Loop loop, ServerStalls stalls) {
+  ServiceClock(Loop loop, ServerStalls stalls, Runnable onTick) {
     this.loop = loop;
     this.stalls = stalls;
+    this.onTick = onTick;
     this.tickMillis = loop.getMonotonicMillis();
     loop.execute(this::runTick);
   }
@@ -51,5 +53,6 @@ final class ServiceClock {
     long nowMillis = loop.getMonotonicMillis();
     stalls.recordTick(tickMillis, TICK_MILLIS, nowMillis);
     tickMillis = nowMillis;
+    onTick.run();
   }
 }

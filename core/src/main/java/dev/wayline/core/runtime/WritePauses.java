@@ -1,36 +1,49 @@
 package dev.wayline.core.runtime;
 
+import java.util.function.LongSupplier;
+
 /**
- * Decides when a root that has two owners must stay unwritten. An owner that writes continuously
- * wins every CAS, and would expire the leases whose renewals wait at the other. Times are
- * monotonic.
+ * Decides when a root that has two owners must stay unwritten: from shortly before a deadline until
+ * the other owner has committed its {@link BlockedCalls}. Times are monotonic.
  */
 final class WritePauses {
-  /** Covers the other owner's lost CAS, backoff, load and next CAS. */
-  static final long PAUSE_MILLIS = 1000;
+  static final long POLL_MILLIS = 50;
 
-  /** A pause starts this long before a deadline, and counts for those this long after its end. */
+  /** A pause starts at most this long before a deadline. */
   private static final long LEAD_MILLIS = 1500;
 
-  /** Exceeds {@link #LEAD_MILLIS} by a pause and the longest backoff. */
-  static final long RETRY_LEAD_MILLIS = LEAD_MILLIS + PAUSE_MILLIS + 2000;
+  /** Exceeds {@link #LEAD_MILLIS} by a slow write and the longest backoff. */
+  static final long RETRY_LEAD_MILLIS = LEAD_MILLIS + 1000 + 2000;
 
-  private long commitEndMillis = Long.MAX_VALUE;
-  private long coveredDeadlineMillis = Long.MIN_VALUE;
+  /** A peer that only had a stale version has committed and reported that within this time. */
+  private static final long MIN_STALL_MILLIS = 800;
 
-  void recordCommit(long startMillis, long nowMillis) {
-    if (commitEndMillis <= startMillis - PAUSE_MILLIS) {
-      recordPause(startMillis);
+  private static final long MAX_PAUSE_MILLIS = 4000;
+
+  private final LongSupplier peerStallStartMillis;
+  private long startMillis;
+  private long nextStartMillis = Long.MIN_VALUE;
+
+  WritePauses(LongSupplier peerStallStartMillis) {
+    this.peerStallStartMillis = peerStallStartMillis;
+  }
+
+  boolean tryStartPause(long deadlineMillis, long nowMillis) {
+    startMillis = nowMillis;
+    return nowMillis >= nextStartMillis
+        && deadlineMillis <= nowMillis + LEAD_MILLIS
+        && peerStallStartMillis.getAsLong() <= nowMillis - MIN_STALL_MILLIS;
+  }
+
+  boolean tryEndPause(long nowMillis) {
+    long pauseMillis = nowMillis - startMillis;
+    // Each report gives a slightly different start for the same stall.
+    if (pauseMillis < MAX_PAUSE_MILLIS
+        && peerStallStartMillis.getAsLong() <= startMillis - MIN_STALL_MILLIS / 2) {
+      return false;
     }
-    commitEndMillis = nowMillis;
-  }
-
-  void recordPause(long endMillis) {
-    coveredDeadlineMillis = endMillis + LEAD_MILLIS;
-  }
-
-  boolean isPauseDue(long deadlineMillis, long nowMillis) {
-    return Math.max(deadlineMillis, nowMillis) > coveredDeadlineMillis
-        && deadlineMillis <= nowMillis + LEAD_MILLIS;
+    // This owner keeps at least half of the time.
+    nextStartMillis = nowMillis + pauseMillis;
+    return true;
   }
 }

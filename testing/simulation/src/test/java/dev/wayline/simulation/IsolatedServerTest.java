@@ -13,11 +13,15 @@ import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server reaches the store and its clients but no peer, and writes one root continuously. */
 @ParameterizedClass
@@ -29,6 +33,7 @@ final class IsolatedServerTest {
 
   private final ScriptedCluster script;
   private final List<String> addresses;
+  private final Map<String, Long> longestRenewalsMillis = new HashMap<>();
   private boolean hasExpired;
   private boolean isHolderAlive = true;
 
@@ -60,32 +65,49 @@ final class IsolatedServerTest {
   @Test
   void holderKeepsItsLeaseWhileOnlyItsServersWritesAreSlow() {
     acquireKeyAndIsolateServer();
-    script.cluster.setWriteDelayMillis(address -> address.equals(addresses.getFirst()) ? 0 : 900);
+    delayWritesOfConnectedServers(900);
 
     script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
 
-    KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
+    assertThat(hasExpired).isFalse();
+  }
+
+  @Test
+  void renewalInAnUncontendedRootEndsWithinAShortTtl() {
+    acquireKeyAndIsolateServer();
+    script.scheduler.runForMillis(10_000);
+
+    holdShortLease();
+
+    assertThat(longestRenewalsMillis.get("short")).isLessThan(800);
+  }
+
+  @Test
+  void renewalInAContendedRootEndsWithinAShortTtl() {
+    acquireKeyAndIsolateServer();
+    delayWritesOfConnectedServers(100);
+    script.scheduler.runForMillis(10_000);
+    longestRenewalsMillis.clear();
+
+    script.scheduler.runForMillis(30_000);
+
+    KnownIssue.expectFailure(() -> assertThat(longestRenewalsMillis.get(KEY)).isLessThan(800));
   }
 
   @Test
   void pauseEndsNoShortLeaseWhoseRenewalItDelays() {
     acquireKeyAndIsolateServer();
     script.scheduler.runForMillis(10_000);
-    script.cluster.restrictClientsTo(addresses.getLast());
-    script
-        .clients
-        .createCall(AcquireRequest.newBuilder().setKey("short").setTtlMs(800))
-        .awaitSuccess();
 
-    renewLease("short", 800);
-    script.scheduler.runUntil(() -> hasExpired, 30_000);
+    holdShortLease();
 
     assertThat(hasExpired).isFalse();
   }
 
   /** The enqueues wait in each pause, so a grace period keeps an overdue delivery in the root. */
-  @Test
-  void overdueDeliverySuppressesNoPause() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200, 500})
+  void overdueDeliverySuppressesNoPause(int delayMillis) {
     script.enqueueMessage("");
     String receipt =
         script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(20_000)).getFirst().getReceipt();
@@ -94,7 +116,7 @@ final class IsolatedServerTest {
       script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(15_000 + index * 7_300));
     }
     acquireKeyAndIsolateServer();
-    script.cluster.setWriteDelayMillis(address -> address.equals(addresses.getFirst()) ? 0 : 100);
+    delayWritesOfConnectedServers(delayMillis);
     startEnqueues();
 
     extendDelivery(receipt);
@@ -121,6 +143,18 @@ final class IsolatedServerTest {
     assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(TTL_MILLIS + 2_000 + 3_000);
   }
 
+  @Test
+  void leaseExpiresAfterTheCrashOfAServerThatReportedABlockedRenewal() {
+    acquireKeyAndIsolateServer();
+    delayWritesOfConnectedServers(200);
+    script.scheduler.runForMillis(3_200);
+
+    isHolderAlive = false;
+    List.copyOf(script.cluster.getProcesses()).getLast().kill();
+
+    assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(TTL_MILLIS + 3_000);
+  }
+
   private void acquireKeyAndIsolateServer() {
     script
         .clients
@@ -145,6 +179,21 @@ final class IsolatedServerTest {
     script.scheduler.scheduleMillis(20, () -> startLeaseReads(address));
   }
 
+  private void holdShortLease() {
+    script.cluster.restrictClientsTo(addresses.getLast());
+    script
+        .clients
+        .createCall(AcquireRequest.newBuilder().setKey("short").setTtlMs(800))
+        .awaitSuccess();
+    renewLease("short", 800);
+    script.scheduler.runUntil(() -> hasExpired, 30_000);
+  }
+
+  private void delayWritesOfConnectedServers(int delayMillis) {
+    script.cluster.setWriteDelayMillis(
+        address -> address.equals(addresses.getFirst()) ? 0 : delayMillis);
+  }
+
   private void startEnqueues() {
     var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).addMessages(script.createMessage(""));
     sendRequest(addresses.getFirst(), Request.newBuilder().setEnqueue(enqueue), _ -> {});
@@ -167,11 +216,13 @@ final class IsolatedServerTest {
     if (!isHolderAlive) {
       return;
     }
+    long startMillis = script.scheduler.getMillis();
     sendRequest(
         addresses.getLast(),
         Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(key).setToken(1)),
         response -> {
           hasExpired |= response.getFailure().getCode() == FailureCode.FENCED;
+          longestRenewalsMillis.merge(key, script.scheduler.getMillis() - startMillis, Math::max);
           script.scheduler.scheduleMillis(
               response.hasFailure() ? 200 : ttlMillis / 3, () -> renewLease(key, ttlMillis));
         });

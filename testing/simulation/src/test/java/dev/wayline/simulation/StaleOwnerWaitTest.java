@@ -1,6 +1,5 @@
 package dev.wayline.simulation;
 
-import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,13 +11,16 @@ import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call waits on one server, while another that it cannot reach writes and releases the key. */
 @ParameterizedClass
@@ -57,7 +59,75 @@ final class StaleOwnerWaitTest {
     startWaitAndRelease(AcquireRequest.newBuilder().setKey(KEY).setWaitMs(WAIT_MILLIS));
     script.scheduler.runForMillis(WAIT_MILLIS / 2);
 
-    expectFailure(() -> assertThat(responses).isNotEmpty());
+    assertThat(responses).isNotEmpty();
+  }
+
+  @Test
+  void watchGetsTheStateSoonAfterItsWrite() {
+    startWaitAndRelease(
+        GetStateRequest.newBuilder().setKey(KEY).setAfterVersion(0).setWaitMs(WAIT_MILLIS));
+    script.scheduler.runForMillis(2_000);
+
+    assertThat(responses).singleElement().matches(Response::hasGetState);
+  }
+
+  @Test
+  void dequeueGetsABlockedTaskSoonAfterItsKeysRelease() {
+    script.enqueueMessage(KEY);
+    startWaitAndRelease(newDequeue(QUEUE).setWaitMs(500));
+    script.cluster.restrictClientsTo(script.cluster.getScenario().getAddresses().getFirst());
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(3_000))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void pollGetsEachMessageSoonAfterItsEnqueue(int partitionCount) {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
+    startWaitAndRelease(GetLeaseRequest.newBuilder().setKey(KEY));
+    List<String> addresses = script.cluster.getScenario().getAddresses();
+    script.cluster.restrictClientsTo(addresses.getFirst());
+    List<ByteString> bodies = script.startConsumer();
+
+    for (int index = 0; index < 12; index++) {
+      // The partition's periodic commits reveal an enqueue too, so the phase varies.
+      script.scheduler.runForMillis(8_000 + 350 * index);
+      script.cluster.restrictClientsTo(addresses.getLast());
+      ByteString body = script.enqueueMessage("");
+      script.cluster.restrictClientsTo(addresses.getFirst());
+      script.scheduler.runForMillis(2_500);
+
+      assertThat(bodies).contains(body);
+    }
+  }
+
+  @Test
+  void waitingCallsOnBothSidesCauseNoCommitAtEachPoll() {
+    script.acquireKeys(List.of("held"));
+    startWaitAndRelease(GetLeaseRequest.newBuilder().setKey(KEY));
+    for (String address : script.cluster.getScenario().getAddresses()) {
+      script.cluster.restrictClientsTo(address);
+      script
+          .clients
+          .createCall(AcquireRequest.newBuilder().setKey("held").setWaitMs(WAIT_MILLIS))
+          .start(_ -> {});
+      script.scheduler.runForMillis(500);
+    }
+    script.scheduler.runForMillis(5_000);
+
+    List<String> writtenNames = new ArrayList<>();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> {
+          if (request.isWrite()) {
+            writtenNames.addAll(request.names());
+          }
+          return true;
+        });
+    script.scheduler.runForMillis(10_000);
+
+    assertThat(writtenNames)
+        .filteredOn(script.cluster.getBucket().listRootNames()::contains)
+        .hasSizeLessThan(10);
   }
 
   @Test
