@@ -8,6 +8,6 @@ Plain messages are in that lane too, so they wait, and dequeues were empty. The 
 **Fix of the answer.** Those messages are [withheld](bug-empty-dequeue-after-failed-read.md), so a dequeue waits, and then gets `UNAVAILABLE`. That can last for days, as the locks do.
 A first fix refused whenever the lane had messages. `KeyLockMemoryTest` and `OrderAndLimitTest` showed that a lane with only delayed tasks is truly empty, so that case is still answered as empty.
 
-**Still open.** The messages wait. The sequencer removes the limit, but needs feature level 3 and a queue whose dequeues have once caught up.
+The messages wait until feature level 3, when [the backlog is converted](bug-ordered-backlog-keeps-old-order.md).
 
-**Test.** `KnownOrderIssuesTest.queueAtItsLimitOfKeyLocksDeliversAPlainMessage` fails without the fix, and expects the failure of the delivery.
+**Test.** `FreshLaneConverterTest.queueAtItsLimitOfKeyLocksDeliversAfterTheUpgrade` has the assertion that fails without the fix.

@@ -18,7 +18,6 @@ A lookup inside the enqueue would have to be atomic with a relay's other partiti
 **Cost.** A row for each task instead of one for each run, a row for each key with tasks, and a lookup when a task arrives and when it ends.
 One run each of the model in [order-and-limit.md](order-and-limit.md) gave 5,898 cycles/s in `packed` and 4,908 in `objects`, against 5,219 and 4,975 there. The added CPU time was not measured on real servers.
 
-**Still open.** The new rows need feature level 3. New tasks would overtake the runs that are already in the fresh lane, so a partition changes over only at an enqueue that finds that lane empty. Until then it keeps the locks
-of `KeyOrder` and all their faults. Converting the runs in the background would need a second format for the tasks that arrive meanwhile, and cannot pass a damaged run.
+The new rows need feature level 3. A backlog from before that, or from before the setting, is [converted in the background](bug-ordered-backlog-keeps-old-order.md).
 
-**Tests.** `KeySequencerTest`, whose first four tests fail without the fix. `KnownOrderIssuesTest` has the open case. The audit checks priorities in ordered queues again.
+**Tests.** `KeySequencerTest`, whose first four tests fail without the fix. The audit checks priorities in ordered queues again.

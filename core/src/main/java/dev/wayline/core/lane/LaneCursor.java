@@ -40,6 +40,7 @@ public final class LaneCursor {
   private long openSequence;
   private boolean isReading;
   private boolean wasLastFailureCorruption;
+  private int failureCount;
 
   /** Half of the runs that the last read-ahead covered, so that a busy consumer never waits. */
   private int runsUntilReadAhead;
@@ -55,6 +56,11 @@ public final class LaneCursor {
 
   public boolean isLoading() {
     return isReading || lane.isLoading();
+  }
+
+  /** Returns the number of failed reads of a first run. */
+  public int getFailureCount() {
+    return failureCount;
   }
 
   boolean wasLastFailureCorruption() {
@@ -122,6 +128,7 @@ public final class LaneCursor {
             root.getScope()
                 .guardCallback(
                     failure -> {
+                      failureCount++;
                       isReading = false;
                       if (isFirst(sequence)) {
                         wasLastFailureCorruption = failure.getCode() == FailureCode.DATA_CORRUPTED;

@@ -109,6 +109,15 @@ public final class Lanes {
     return addEntry(entry, MessageRules.selectLane(entry));
   }
 
+  /** Stores a new message of an ordered queue. */
+  public void addSingleMessage(Entry message) {
+    if (MessageRules.isTask(message)) {
+      sequencer.addTask(message);
+    } else {
+      addEntry(message);
+    }
+  }
+
   private RowKey addEntry(Entry entry, LaneKind kind) {
     RowKey key = getLaneSet(entry).addEntry(entry, kind);
     if (kind == LaneKind.RETRIED && !entry.hasRun()) {
@@ -232,7 +241,18 @@ public final class Lanes {
 
   /** Returns whether the lane of new messages with the normal priority is empty. */
   public boolean isFreshLaneEmpty() {
-    return laneSets.getFirst().fresh.lane.getMessageCount() == 0;
+    return getFreshCursor().lane.getMessageCount() == 0;
+  }
+
+  /** Returns the cursor of the new messages with the normal priority. */
+  public LaneCursor getFreshCursor() {
+    return laneSets.getFirst().fresh;
+  }
+
+  /** Moves a cursor's {@code first} run, which must have no due time, behind the retries. */
+  public void moveToRetryLane(LaneCursor cursor, Entry first) {
+    removeFirst(cursor, first);
+    addEntry(first, LaneKind.RETRIED);
   }
 
   /** Returns false if the lanes of new messages are known to have only tasks that are not due. */
@@ -382,7 +402,10 @@ public final class Lanes {
   }
 
   private LaneSet getLaneSet(Entry entry) {
-    return getLaneSet(MessageTraits.getTraits(entry).getPriority());
+    return getLaneSet(
+        entry.getRun().getDefersPriority()
+            ? MessagePriority.NORMAL
+            : MessageTraits.getTraits(entry).getPriority());
   }
 
   private LaneSet getLaneSet(MessagePriority priority) {

@@ -3,7 +3,6 @@ package dev.wayline.core.queue;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.lane.KeySequencer;
 import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.runtime.Call;
@@ -79,21 +78,23 @@ final class ArrivalLimit {
    */
   void awaitSequencer(Call call, Runnable closeRun, Runnable action) {
     closeRun.run();
-    KeySequencer sequencer = backlog.getLanes().sequencer;
-    sequencer.advance();
+    backlog.getLanes().sequencer.advance();
     pausingCalls.remove(call);
-    if (!sequencer.hasPendingArrivals()) {
+    int waitMillis = call.getMillisUntil(partition.root.getLoop().getMonotonicMillis());
+    // A conversion can take minutes, for which the queue's settings must stay readable.
+    if (backlog.converter.isActive() ? waitMillis > MAX_WAIT_MILLIS : !needsPause()) {
       if (call.isLive()) {
         action.run();
       }
       return;
     }
-    int waitMillis = call.getMillisUntil(partition.root.getLoop().getMonotonicMillis());
     if (call.isLive() && waitMillis > call.getCommand().getTimeoutMs() / 2) {
       failAsUnsequenced(call);
     }
     if (waitMillis < MAX_PAUSE_MILLIS) {
-      pausingCalls.add(call);
+      if (needsPause()) {
+        pausingCalls.add(call);
+      }
       partition.scope.scheduleTask(
           POLL_MILLIS,
           () ->
@@ -106,9 +107,13 @@ final class ArrivalLimit {
 
   /** Extends a present pause until {@code call}, often a retry, reaches {@link #awaitSequencer}. */
   void joinPause(Call call) {
-    if (!pausingCalls.isEmpty() && backlog.getLanes().sequencer.hasPendingArrivals()) {
+    if (!pausingCalls.isEmpty() && needsPause()) {
       pausingCalls.add(call);
     }
+  }
+
+  private boolean needsPause() {
+    return backlog.getLanes().sequencer.hasPendingArrivals() && !backlog.converter.isActive();
   }
 
   static void failAsUnsequenced(Call call) {

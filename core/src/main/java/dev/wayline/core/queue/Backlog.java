@@ -43,6 +43,7 @@ final class Backlog {
 
   final BlockedTasks blocked;
   final KeyOrder order;
+  final FreshLaneConverter converter;
   final InFlightLimit limit;
   private final Partition partition;
   private final Lane.Listener listener;
@@ -70,6 +71,7 @@ final class Backlog {
     blocked =
         new BlockedTasks(partition, keys, listener, cursor -> lanes.postponeUnreadable(cursor));
     order = new KeyOrder(partition, blocked);
+    converter = new FreshLaneConverter(partition, order, () -> lanes);
     limit = new InFlightLimit(partition, () -> countReady() > 0, listener::onMessagesReady);
   }
 
@@ -183,6 +185,7 @@ final class Backlog {
   /** Returns whether messages are being read or moved, which may turn out to be deliverable. */
   boolean isLoading() {
     return isAwaitingFlush
+        || converter.isActive()
         || lanes.sequencer.hasWork()
         || blocked.isLoading()
         || Iterables.any(lanes.listCursors(), LaneCursor::isLoading);
@@ -260,7 +263,7 @@ final class Backlog {
   }
 
   private @Nullable Entry peekReady(LaneCursor cursor) {
-    Entry first = lanes.peekReady(cursor);
+    Entry first = converter.ownsCursor(cursor) ? null : lanes.peekReady(cursor);
     return first != null && order.isFull() && lanes.isFresh(cursor) ? null : first;
   }
 
@@ -512,7 +515,8 @@ final class Backlog {
     }
     List<TakenMessage> messages =
         lanes.takeMessages(cursor, first, commonKey.isEmpty() ? selection.countSpace() : 1);
-    for (TakenMessage message : messages) {
+    for (TakenMessage taken : messages) {
+      TakenMessage message = first.hasRun() ? order.applyLockLimit(taken) : taken;
       String key = message.getKey();
       if (!key.isEmpty()
           && !order.tryRemoveLock(message.entry())
@@ -539,7 +543,7 @@ final class Backlog {
     }
   }
 
-  private static List<Entry> splitIfBatch(Entry entry) {
+  static List<Entry> splitIfBatch(Entry entry) {
     return MessageRules.isBatch(entry) ? MessageRules.splitBatch(entry) : List.of(entry);
   }
 

@@ -2,10 +2,13 @@ package dev.wayline.core.queue;
 
 import com.google.common.base.Utf8;
 import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyLock;
+import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
@@ -44,13 +47,15 @@ final class KeyOrder {
   }
 
   /** Makes a new run of tasks enter the lane of all others, whatever its priority and delay. */
-  static Entry toOrderedRun(Entry entry) {
+  static Entry toOrderedRun(Entry entry, boolean defersPriority) {
     Entry.Builder ordered = entry.toBuilder();
     ordered
         .getRunBuilder()
         .clearDueWallMs()
+        .setDefersPriority(defersPriority)
         .getTraitsBuilder()
-        .clearPriority()
+        .setPriority(
+            defersPriority ? entry.getRun().getTraits().getPriority() : MessagePriority.NORMAL)
         .setNotBeforeWallMs(
             Math.max(
                 entry.getRun().getDueWallMs(), entry.getRun().getTraits().getNotBeforeWallMs()));
@@ -77,6 +82,30 @@ final class KeyOrder {
 
   /** Returns whether new tasks must wait until a lock has been released. */
   boolean isFull() {
+    return isAtLockLimit() && !isSequencerSupported();
+  }
+
+  /** An earlier owner may have seen feature level 3 before this server. */
+  boolean isSequencerSupported() {
+    return partition.state.getUsesSequencer()
+        || partition.state.getConvertsFreshLane()
+        || partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4);
+  }
+
+  /**
+   * Exempts a message that leaves its run from locks, if those are at their limit. With the
+   * sequencer, consumers find only tasks from before the setting in runs, which have no order.
+   */
+  TakenMessage applyLockLimit(TakenMessage message) {
+    if (!needsLock(message.entry()) || !isAtLockLimit() || !isSequencerSupported()) {
+      return message;
+    }
+    Entry.Builder exempt = message.entry().toBuilder();
+    exempt.getMessageBuilder().setSkipsKeyLock(true);
+    return message.withContent(exempt.build(), message.body());
+  }
+
+  private boolean isAtLockLimit() {
     if (locksByKey.isEmpty()) {
       return false;
     }
@@ -102,7 +131,10 @@ final class KeyOrder {
 
   /** Returns whether {@code message} must keep its key locked while it is in a lane. */
   boolean needsLock(Entry message) {
-    return isEnabled() && MessageRules.isTask(message) && !message.getMessage().getIsKeyHead();
+    return isEnabled()
+        && MessageRules.isTask(message)
+        && !message.getMessage().getIsKeyHead()
+        && !message.getMessage().getSkipsKeyLock();
   }
 
   /** Stores the lock of a task that enters a lane, if the queue is ordered. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.core.lane.LaneKind;
 import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.MessageRules;
@@ -143,7 +144,15 @@ final class PartitionListing {
     Optional<RowRange> next =
         RowRange.findNext(listRanges(), position)
             .filter(range -> range.start().startsWith(lanePrefix));
-    if (next.isEmpty()) {
+    RowKey freshEnd = lanePrefix.withByte(LaneKind.FRESH.code).getPrefixEnd();
+    if (filter.getState() == MessageFilter.State.READY
+        && backlog.converter.hasConvertedDuring(call)
+        && startKey.isBefore(freshEnd)
+        && next.filter(range -> range.start().isBefore(freshEnd)).isEmpty()) {
+      // The next page waits until the sequencer has stored the tasks that have left the fresh lane.
+      page.getNextBuilder().setRow(freshEnd.getSuffixAfter(lanePrefix));
+      finishStep();
+    } else if (next.isEmpty()) {
       addDeliveries();
       finishStep();
     } else if (call.isLive()) {

@@ -112,6 +112,7 @@ final class PartitionMachine {
     clearDisabledOrder();
     cleaner.startIfNeeded();
     backlog.getLanes().sequencer.requestAdvance();
+    backlog.converter.startIfNeeded();
     settlement.recoverTasks(_ -> true);
     sizer.announceMessages();
     if (load.isOverloaded()) {
@@ -223,6 +224,7 @@ final class PartitionMachine {
     listingCalls.removeIf(call -> !call.isLive());
     backlog.listScans(false).forEach(SharedScan::start);
     mover.startIfNeeded();
+    backlog.converter.startIfNeeded();
     reopener.startIfNeeded();
   }
 
@@ -230,6 +232,7 @@ final class PartitionMachine {
     return cleaner.isRunning()
         || cancelCleaner.isRunning()
         || backlog.getLanes().sequencer.hasWork()
+        || backlog.converter.isRunning()
         || backlog.limit.isRunning()
         || coordinator.isRunning()
         || reopener.isRunning()
@@ -315,7 +318,7 @@ final class PartitionMachine {
   private void clearDisabledOrder() {
     if (!backlog.order.isEnabled()) {
       backlog.order.releaseAllLocks();
-      partition.state.clearUsesSequencer();
+      partition.state.clearUsesSequencer().clearConvertsFreshLane();
     }
   }
 
@@ -326,6 +329,7 @@ final class PartitionMachine {
       notifyCoordinator();
       enqueuer.appender.closeRun();
       mover.startIfNeeded();
+      backlog.converter.startIfNeeded();
       consumers.onMessagesReady();
     }
   }

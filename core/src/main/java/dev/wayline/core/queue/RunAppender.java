@@ -113,9 +113,9 @@ final class RunAppender {
     }
     boolean hasTasks = Iterables.any(openRuns, located -> located.run.getHasTasks());
     boolean isSplit = Iterables.any(openRuns, located -> mover.isSplitOnArrival(located.run));
-    boolean usesSequencer = backlog.order.isEnabled() && tryUseSequencer();
+    boolean usesSequencer = backlog.converter.tryUseSequencer();
     if (backlog.order.isEnabled() && hasTasks && !isSplit && !usesSequencer) {
-      entry = KeyOrder.toOrderedRun(entry);
+      entry = KeyOrder.toOrderedRun(entry, /* defersPriority= */ backlog.converter.isActive());
     }
     partition.groups.countEvent(entry, TallyEvent.ARRIVED);
     if (partition.groups.isCancelled(entry)) {
@@ -123,7 +123,7 @@ final class RunAppender {
     } else if (isSplit) {
       mover.splitNewRun(entry, data);
     } else if (usesSequencer && hasTasks) {
-      MessageRules.splitRun(entry, data).forEach(this::addSingleMessage);
+      MessageRules.splitRun(entry, data).forEach(backlog.getLanes()::addSingleMessage);
     } else {
       backlog.getLanes().addEntry(entry);
     }
@@ -131,23 +131,6 @@ final class RunAppender {
     openRuns.clear();
     openBytes = 0;
     openCount = 0;
-  }
-
-  /** The sequencer's tasks would overtake the runs that are still in the fresh lane. */
-  private boolean tryUseSequencer() {
-    if (partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)
-        && backlog.getLanes().isFreshLaneEmpty()) {
-      partition.state.setUsesSequencer(true);
-    }
-    return partition.state.getUsesSequencer();
-  }
-
-  private void addSingleMessage(Entry message) {
-    if (MessageRules.isTask(message)) {
-      backlog.getLanes().sequencer.addTask(message);
-    } else {
-      backlog.getLanes().addEntry(message);
-    }
   }
 
   private boolean canJoin(LocatedRun first, LocatedRun next) {

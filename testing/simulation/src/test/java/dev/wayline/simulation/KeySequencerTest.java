@@ -175,9 +175,10 @@ final class KeySequencerTest {
     script.createNack(dequeueMessage(), 20_000).awaitSuccess();
     assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(1_000))).isEmpty();
     bodies.add(enqueueMessage(KEY, "high"));
-    assertThat(listMessages("ready"))
+    assertThat(listMessages("ready")).isEmpty();
+    assertThat(listMessages("blocked"))
         .extracting(ListedMessage::getPriority)
-        .containsExactly("high");
+        .containsExactly("normal", "high", "high");
 
     assertThat(consumeAll()).isEqualTo(bodies);
   }

@@ -1,0 +1,178 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.ObjectSummary;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Ordered queues with a backlog from before their setting, or from before feature level 3. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class FreshLaneConverterTest {
+  private static final String KEY = "key";
+
+  private final Layout layout;
+  private ScriptedCluster script;
+
+  FreshLaneConverterTest(Layout layout) {
+    this.layout = layout;
+    script = new ScriptedCluster(layout);
+  }
+
+  @Test
+  void queueThatGetsItsOrderWithABacklogKeepsPrioritiesAndDelays() {
+    script.enqueueMessage("a");
+    enableOrder();
+    NewMessage high = script.createMessage("b").toBuilder().setPriority("high").build();
+    script.createEnqueue(QUEUE, List.of(high, createDelayedTask("c"))).awaitSuccess();
+
+    assertThat(script.getStatistics().getDelayedCount()).isOne();
+    assertThat(script.dequeueMessages(newDequeue(QUEUE)).getFirst().getBody())
+        .isEqualTo(high.getBody());
+  }
+
+  @Test
+  void queueAtItsLimitOfKeyLocksDeliversAfterTheUpgrade() {
+    // This budget allows 125 locks, which only the order of feature level 2 needs.
+    script =
+        new ScriptedCluster(
+            layout,
+            cluster -> {
+              cluster.setScenario(cluster.getScenario().withStateBytes(1_000_000));
+              cluster.useRelease03();
+            });
+    NewMessage unordered =
+        script.createMessage("unordered").toBuilder().setDelayMs(600_000).build();
+    script.createEnqueue(QUEUE, List.of(unordered)).awaitSuccess();
+    enableOrder();
+    var dequeue = newDequeue(QUEUE).setWaitMs(200);
+    for (int index = 0; index < 125; index++) {
+      script.createEnqueue(QUEUE, List.of(createDelayedTask(KEY + index))).awaitSuccess();
+      assertThat(script.dequeueMessages(dequeue)).isEmpty();
+    }
+    script.enqueueMessage(KEY + 0);
+    List<ByteString> expectedBodies =
+        new ArrayList<>(List.of(script.enqueueMessage(""), script.enqueueMessage("other")));
+    Response response = script.clients.createCall(dequeue).withRetries(false).awaitResponse();
+    assertThat(response.hasFailure() || response.getDequeue().getMessagesCount() > 0)
+        .as("the reply is not empty")
+        .isTrue();
+
+    upgradeServers();
+    expectedBodies.add(script.enqueueMessage(""));
+    expectedBodies.add(unordered.getBody());
+    script.scheduler.runForMillis(600_000);
+
+    assertThat(consumeAll()).containsExactlyInAnyOrderElementsOf(expectedBodies);
+  }
+
+  @Test
+  void conversionKeepsTheOrderAcrossNewTasksAndARestart() {
+    List<ByteString> bodies = startStalledConversion();
+    NewMessage high = script.createMessage(KEY).toBuilder().setPriority("high").build();
+    script.createEnqueue(QUEUE, List.of(high)).awaitSuccess();
+    bodies.add(high.getBody());
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+
+    restartServers();
+
+    assertThat(script.getStatistics().getBlockedCount()).isEqualTo(bodies.size() - 1);
+    assertThat(listMessages("blocked").getLast().getPriority()).isEqualTo("high");
+    assertThat(consumeAll()).isEqualTo(bodies);
+  }
+
+  @Test
+  void turningTheOrderOffDuringAConversionKeepsAllTasks() {
+    List<ByteString> bodies = startStalledConversion();
+    NewMessage low =
+        script.createMessage(KEY).toBuilder().setPriority("low").setDelayMs(20_000).build();
+    script.createEnqueue(QUEUE, List.of(low)).awaitSuccess();
+    bodies.add(low.getBody());
+
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(false));
+
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    assertThat(consumeAll()).containsExactlyInAnyOrderElementsOf(bodies);
+  }
+
+  @Test
+  void listingDuringAConversionHasEveryTask() {
+    script.cluster.getBucket().disableChecks();
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
+    List<String> keys = IntStream.range(0, 5000).mapToObj(index -> KEY + index).toList();
+    script.enqueueMessages(keys);
+
+    enableOrder();
+
+    assertThat(listMessages("ready").stream().map(ListedMessage::getKey).distinct().count())
+        .isEqualTo(keys.size());
+  }
+
+  /** Returns the bodies of the tasks of {@code KEY}, whose run the store does not return. */
+  private List<ByteString> startStalledConversion() {
+    ByteString body = script.clients.createPayload(500_000);
+    script
+        .createEnqueue(QUEUE, List.of(NewMessage.newBuilder().setKey(KEY).setBody(body).build()))
+        .awaitSuccess();
+    List<ByteString> bodies = new ArrayList<>(List.of(body));
+    bodies.addAll(script.enqueueMessages(List.of(KEY, KEY)));
+    script.scheduler.runForMillis(5_000);
+    ObjectSummary largestObject =
+        Collections.max(
+            script.cluster.getStore().listObjects(""),
+            Comparator.comparingLong(ObjectSummary::size));
+    restartServers();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> !request.names().contains(largestObject.name()));
+    enableOrder();
+    return bodies;
+  }
+
+  private List<ListedMessage> listMessages(String state) {
+    return MessageOperator.listAllMessages(script.clients, QUEUE, state, 1000);
+  }
+
+  private List<ByteString> consumeAll() {
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(60_000);
+    return bodies;
+  }
+
+  private void enableOrder() {
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+  }
+
+  private NewMessage createDelayedTask(String key) {
+    return script.createMessage(key).toBuilder().setDelayMs(86_400_000).build();
+  }
+
+  private void upgradeServers() {
+    for (String address : script.cluster.getScenario().getAddresses()) {
+      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
+    }
+    restartServers();
+    script.scheduler.runForMillis(60_000);
+  }
+
+  private void restartServers() {
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(15_000);
+  }
+}
