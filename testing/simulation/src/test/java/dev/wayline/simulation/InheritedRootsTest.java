@@ -134,7 +134,6 @@ final class InheritedRootsTest {
     script.cluster.startAllServers();
     script.scheduler.runForMillis(5_000);
     script.cluster.getProcesses().subList(1, 3).forEach(ServerProcess::kill);
-    script.cluster.restrictClientsTo("s0:1");
     runWithinLimitFor(10_000);
   }
 
