@@ -3,6 +3,7 @@ package dev.wayline.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.client.BootClock;
@@ -154,6 +155,7 @@ final class GuardedCommand implements AutoCloseable {
         session.signalGroups(SessionKiller.SIGKILL);
         // The leader is also killed by its ID, in case it has not yet created the session.
         process.destroyForcibly();
+        awaitUnkillableProcesses(session);
       }
     } finally {
       // The kernel may now reuse the session's ID, so the watchdog must not signal it later.
@@ -194,6 +196,26 @@ final class GuardedCommand implements AutoCloseable {
       }
     }
     return false;
+  }
+
+  /** A release would let the next holder run beside them, so no interrupt ends this wait. */
+  private void awaitUnkillableProcesses(SessionKiller session) throws IOException {
+    List<Integer> processIds = session.listUnkillableProcessIds();
+    if (processIds.isEmpty()) {
+      return;
+    }
+    System.err.printf(
+        "wayline: no permission to kill the command's processes %s; %s%n",
+        processIds,
+        remainingTime.get().isPresent()
+            ? "keeping the lease until they exit"
+            : "they run without a lease");
+    while (remainingTime.get().isPresent() && !session.listUnkillableProcessIds().isEmpty()) {
+      extendDeadline();
+      session.guardNewGroups();
+      session.signalGroups(SessionKiller.SIGKILL);
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL.multipliedBy(POLLS_PER_GROUP_SCAN));
+    }
   }
 
   private static boolean pollSessionEnd(Process leader, SessionKiller session)

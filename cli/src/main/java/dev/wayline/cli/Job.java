@@ -10,6 +10,7 @@ import dev.wayline.client.Grant;
 import dev.wayline.client.StateSource;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -99,17 +100,17 @@ final class Job implements AutoCloseable {
   }
 
   Optional<StateSource> getNewState() {
-    return Optional.of(newStateFile).filter(Files::exists).map(StateSource::of);
+    return Optional.of(newStateFile).filter(Job::wasCreated).map(StateSource::of);
   }
 
   Completion readCompletion(boolean isTask) throws IOException {
-    if (!isTask && Files.exists(newStateFile)) {
+    if (!isTask && wasCreated(newStateFile)) {
       throw new IllegalArgumentException(
           "the command wrote WAYLINE_NEW_STATE_FILE, but the message has no key; enqueue it with --key");
     }
     Completion completion = new Completion();
     getNewState().ifPresent(completion::setState);
-    if (Files.exists(followUpsFile)) {
+    if (wasCreated(followUpsFile)) {
       MessageFile.readFollowUps(followUpsFile).forEach(completion::addFollowUp);
     }
     return completion;
@@ -118,6 +119,11 @@ final class Job implements AutoCloseable {
   @Override
   public void close() {
     guard.close();
+  }
+
+  /** An output that cannot be read, such as a dangling link, must fail the job. */
+  private static boolean wasCreated(Path outputFile) {
+    return !Files.notExists(outputFile, LinkOption.NOFOLLOW_LINKS);
   }
 
   /** The launcher replaces LC_ALL for the JVM, and passes the caller's value as a property. */

@@ -99,6 +99,16 @@ final class SessionKiller implements AutoCloseable {
     return listProcesses().stream().anyMatch(process -> !process.hasExited());
   }
 
+  /** Returns the IDs of the live processes that this one may not signal, as under sudo. */
+  List<Integer> listUnkillableProcessIds() throws IOException {
+    return listProcesses().stream()
+        .filter(process -> !process.hasExited())
+        .map(ProcessStatus::id)
+        // kill also fails for a process that has been reaped since.
+        .filter(id -> callFunction(KILL, id, 0) < 0 && callFunction(GETSID, id) == sessionId)
+        .toList();
+  }
+
   @VisibleForTesting
   List<Integer> listDescriptors() {
     return pipes.stream()

@@ -1,8 +1,10 @@
 package dev.wayline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.MoreCollectors;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +78,51 @@ class CliJobsTest extends CliFixture {
     shell.assertFailure("flock --nonblock --verbose lock true", 1, "failed to get lock");
     shell.sendSignal(holder, finalSignal);
     assertThat(shell.runScript("flock --timeout 60 lock wc -c <log")).isEqualTo(size);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "lease run,,WAYLINE_NEW_STATE_FILE",
+    "work,--max-messages 1,WAYLINE_NEW_STATE_FILE",
+    "work,--max-messages 1,WAYLINE_FOLLOW_UPS_FILE"
+  })
+  void danglingOutputLinkFailsTheJob(String command, String flags, String variable)
+      throws Exception {
+    shell.setVariable("NAME", command.replace(' ', '-') + variable);
+    shell.runScript("wayline queue enqueue $NAME body --key $NAME");
+
+    shell.assertFailure(
+        "wayline %s $NAME %s -- sh -c 'ln -s missing $%s'"
+            .formatted(command, Objects.toString(flags, ""), variable),
+        1,
+        "such file or directory");
+  }
+
+  /** Without CAP_KILL, root cannot signal another user, like a user whose command runs sudo. */
+  @Test
+  void leaseIsKeptWhileAProcessCannotBeKilled() throws Exception {
+    String changeUser = "setpriv --reuid=61002 ";
+    String dropCapability = "setpriv --bounding-set=-kill --inh-caps=-kill ";
+    assumeTrue(shell.startScript(dropCapability + changeUser + "true").awaitResult().status() == 0);
+    Shell.Script holder =
+        shell.startScript(
+            """
+            mkfifo input; exec 3<>input
+            exec %s wayline lease run other-user --ttl 5s --grace-period 0 -- \\
+              %s sh -c 'echo started; read line' <&3
+            """
+                .formatted(dropCapability, changeUser));
+    holder.awaitOutput("started");
+
+    shell.sendSignal(holder, "TERM");
+
+    try {
+      shell.assertFailure("wayline lease run other-user --wait 7s -- true", 80, "LEASE_HELD");
+    } finally {
+      shell.runScript("echo >input");
+    }
+    assertThat(holder.awaitResult().errors()).contains("no permission to kill");
+    shell.runScript("wayline lease run other-user --wait 0 -- true");
   }
 
   @Test
