@@ -86,6 +86,8 @@ class Request:
     create_refund: "Callable[[Json], Request | None] | None" = None
     # Gets the path and the fields of each attempt before it is sent.
     record_attempt: Callable[[str, Json], None] | None = None
+    # Runs before each attempt and each chunk of its body, and ends the call by raising.
+    check_abort: Callable[[], None] | None = None
 
 
 def compute_attempt_timeout(ttl: float) -> float:
@@ -226,6 +228,8 @@ class Caller:
                     raise ValueError("the client is closed")
                 if not (request.is_renewal or request.ends_grant):
                     check_cancellation()
+                if request.check_abort:
+                    request.check_abort()
                 if is_mutation and not fields["request_id"]:
                     timeout = max(min(attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
                     if "partition_count" in fields:
@@ -246,7 +250,7 @@ class Caller:
                     request.record_attempt(request.path, fields)
                 target, headers, chunks = _encode_request(request, fields)
                 body_size = int(headers.get("Content-Length", 0))
-                chunks = _stop_at_deadline(chunks, settle_by)
+                chunks = _stop_at_deadline(chunks, settle_by, request.check_abort)
                 timeout = max(min(wait + attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
                 with endpoint.send_request(
                     request.method, target, headers, chunks, timeout
@@ -383,9 +387,13 @@ def _create_headers(content_type: str, size: int) -> dict[str, str]:
     return {"Content-Type": content_type, "Content-Length": str(size)}
 
 
-def _stop_at_deadline(chunks: Iterable[_T], deadline: float) -> Iterator[_T]:
+def _stop_at_deadline(
+    chunks: Iterable[_T], deadline: float, check_abort: Callable[[], None] | None
+) -> Iterator[_T]:
     """Keeps a slow upload from arriving after the record of its earlier attempt has expired."""
     for chunk in chunks:
+        if check_abort:
+            check_abort()
         if read_clock() > deadline:
             raise TimeoutError("the retry would end too close to the deduplication window's end")
         yield chunk

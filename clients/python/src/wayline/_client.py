@@ -10,10 +10,10 @@ from typing import Any
 from . import _state
 from ._backup import Backup
 from ._caller import Caller, Request
-from ._clock import read_clock
 from ._errors import LeaseHeldError, LeaseLostError, NotModifiedError
 from ._group import Group
 from ._lease import Lease, create_release
+from ._long_wait import TRANSIENT_ERRORS, LongWait
 from ._models import (
     KeyInfo,
     KeyPolicy,
@@ -33,7 +33,6 @@ from ._protocol import (
     MAX_KEY_PAGE_SIZE,
     Json,
     compute_expiry,
-    compute_wait_deadline,
     compute_wait_ms,
     encode_duration,
     encode_ttl,
@@ -96,7 +95,7 @@ class Client:
         Waits first in, first out: without limit, or for `wait` seconds before it raises
         `LeaseHeldError`. If this process dies, the key is free after `ttl` seconds.
         """
-        deadline = compute_wait_deadline(wait)
+        long_wait = LongWait(wait)
         fields: Json = {
             "key": key,
             "owner": self._get_owner(),
@@ -110,12 +109,15 @@ class Client:
             create_refund=lambda grant: create_release(key, int(grant["token"])),
         )
         while True:
-            fields["wait_ms"] = compute_wait_ms(deadline)
+            fields["wait_ms"] = compute_wait_ms(long_wait.deadline)
             try:
                 return self._create_lease(key, ttl, *self._caller.call_timed(request))
             except (LeaseHeldError, LeaseLostError):
-                if read_clock() >= deadline:
+                if long_wait.has_ended():
+                    long_wait.check_settled()
                     raise
+            except TRANSIENT_ERRORS as error:
+                long_wait.record_failure(error)
 
     def get_lease(self, key: str) -> LeaseInfo:
         return parse_lease_info(self._caller.call_json(Request("GET", "/v1/leases", {"key": key})))
@@ -144,14 +146,17 @@ class Client:
 
         Waits without limit, or for `wait` seconds before it raises `NotModifiedError`.
         """
-        deadline = compute_wait_deadline(wait)
+        long_wait = LongWait(wait)
         while True:
-            selection = {"after_version": after_version, "wait_ms": compute_wait_ms(deadline)}
+            wait_ms = compute_wait_ms(long_wait.deadline)
+            selection = {"after_version": after_version, "wait_ms": wait_ms}
             try:
                 return _state.read_state(self._caller, key, selection=selection)
             except NotModifiedError:
-                if read_clock() >= deadline:
+                if long_wait.has_ended():
                     raise
+            except TRANSIENT_ERRORS as error:
+                long_wait.record_failure(error)
 
     def list_state_versions(self, key: str) -> list[StateInfo]:
         """Returns the present state and the earlier ones that its policy keeps, newest first."""

@@ -8,8 +8,9 @@ from ._backup import Slot
 from ._caller import Caller, Request, compute_attempt_timeout
 from ._clock import read_clock
 from ._errors import LeaseLostError
+from ._long_wait import TRANSIENT_ERRORS, LongWait
 from ._models import Completion
-from ._protocol import Json, compute_wait_deadline, compute_wait_ms, encode_ttl
+from ._protocol import Json, compute_wait_ms, encode_ttl
 from ._refunds import create_refund
 from ._task import Task
 
@@ -41,13 +42,14 @@ class Consumer:
         self, max_messages: int, visibility: float, wait: float | None
     ) -> Iterator[tuple[list[Json], float]]:
         """Yields each non-empty dequeue result with its send time, until `wait` ends."""
-        deadline = compute_wait_deadline(wait)
+        long_wait = LongWait(wait)
+        poll_duration = max(visibility / 3, _MIN_POLL_DURATION)
         fields = self._create_fields(max_messages, visibility)
         overdue_hint_count = 0
         while overdue_hint_count <= _MAX_OVERDUE_HINT_COUNT and self._is_active():
             # A frozen server shows only when the poll ends, and the retry must then still find
             # the delivery valid.
-            poll_deadline = min(deadline, read_clock() + max(visibility / 3, _MIN_POLL_DURATION))
+            poll_deadline = min(long_wait.deadline, read_clock() + poll_duration)
             fields |= {"partition": self._partition, "wait_ms": compute_wait_ms(poll_deadline)}
             request = Request(
                 "POST",
@@ -58,14 +60,19 @@ class Consumer:
                 create_refund=functools.partial(create_refund, self._queue_path),
                 record_attempt=self._create_recorder(visibility),
             )
-            response, sent_at = self._caller.call_timed(request)
+            try:
+                response, sent_at = self._caller.call_timed(request)
+            except TRANSIENT_ERRORS as error:
+                long_wait.record_failure(error)
+                continue
             has_hint = self._follow_hint(response)
             if deliveries := response.get("messages"):
                 yield deliveries, sent_at
-            if read_clock() >= deadline:
+            if long_wait.has_ended():
                 if not has_hint:
-                    return
+                    break
                 overdue_hint_count += 1
+        long_wait.check_settled()
 
     def receive_task(self, visibility: float, wait: float | None) -> Task | None:
         for deliveries, sent_at in self.poll_deliveries(1, visibility, wait):

@@ -58,7 +58,9 @@ def open_upload(source: StateSource) -> Iterator[Upload]:
         yield Upload(stream)
 
 
-def put_state(caller: Caller, upload: Upload, fields: Json) -> Json:
+def put_state(
+    caller: Caller, upload: Upload, fields: Json, check_abort: Callable[[], None] | None = None
+) -> Json:
     is_small = upload.size <= MAX_INLINE_STATE_BYTES
     return caller.call_json(
         Request(
@@ -68,6 +70,7 @@ def put_state(caller: Caller, upload: Upload, fields: Json) -> Json:
             body=upload,
             is_resumable=True,
             attempt_timeout=FIRST_ATTEMPT_TIMEOUT if is_small else MAX_ATTEMPT_TIMEOUT,
+            check_abort=check_abort,
         )
     )
 

@@ -53,6 +53,7 @@ class Task(LeaseHandle):
         self._needs_completion = True
         self._has_timed_out = False
         self._was_stopped = False
+        self._is_grace_period_over: Callable[[], bool] = lambda: False
         self._visibility = visibility
         name = f"key {message.key!r}" if message.key else f"message {message.message_id}"
         extension = self._create_request(
@@ -186,11 +187,19 @@ class Task(LeaseHandle):
             fields = {"key": self.key, "token": self.token, "stage": True}
             try:
                 with self._renewer.guard_call():
-                    response = _state.put_state(self._caller, upload, fields)
+                    response = _state.put_state(
+                        self._caller, upload, fields, self._check_grace_period
+                    )
             except OutcomeUnknownError:
                 self._renewer.stop()  # After this error, the caller relies on a redelivery.
                 raise
             return {"staged_state": response["staged_state"]}
+
+    def _check_grace_period(self) -> None:
+        """The upload of a returned checkpoint runs after the handler's timer has ended."""
+        if self._is_grace_period_over():
+            self._was_stopped = True
+            raise TimeoutError("the worker's grace_period ended during the checkpoint's upload")
 
 
 def _format_error(error: BaseException | None) -> str:

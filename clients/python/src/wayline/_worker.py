@@ -159,6 +159,7 @@ class Worker:
         """Returns the next task, if it came with the completion of `task`."""
         with task:
             self._polled_task = None
+            task._is_grace_period_over = self.group.is_grace_period_over
             self.consumer.end_completion()
             task._renewer.set_backup(self.backup_slot, self.task_timeout or math.inf)
             is_claimed = self.backup_slot and not self.backup_slot.end_call()

@@ -1,0 +1,34 @@
+"""A wait that consists of several calls, each with a limited `wait_ms`."""
+
+from ._clock import read_clock
+from ._errors import OutcomeUnknownError, UnavailableError
+from ._protocol import compute_wait_deadline
+from ._renewer import logger
+
+TRANSIENT_ERRORS = (OutcomeUnknownError, UnavailableError)
+
+
+class LongWait:
+    """Outlasts an outage, because the client's `timeout` starts only after `wait`."""
+
+    def __init__(self, wait: float | None) -> None:
+        self.deadline = compute_wait_deadline(wait)
+        self._unknown_error: OutcomeUnknownError | None = None
+
+    def has_ended(self) -> bool:
+        return read_clock() >= self.deadline
+
+    def record_failure(self, error: OutcomeUnknownError | UnavailableError) -> None:
+        """Raises unless another call should follow. What an unknown call was granted expires."""
+        if isinstance(error, OutcomeUnknownError):
+            if not isinstance(error.__cause__, TRANSIENT_ERRORS):
+                raise error
+            self._unknown_error = error
+        if self.has_ended():
+            raise self._unknown_error or error
+        logger.warning("a call failed, and its wait continues: %s", error)
+
+    def check_settled(self) -> None:
+        """Raises if an earlier call may have been applied, which a later result does not settle."""
+        if self._unknown_error:
+            raise self._unknown_error
