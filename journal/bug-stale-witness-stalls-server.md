@@ -8,6 +8,6 @@ With stale reads every check is a write. One with an unknown outcome loses the w
 But a tester then got two holders with one token: after a failover to a replica that was 0.4 s behind, the first witness showed a conflict, and the standby, which had lost nothing, passed the checks until reads caught up.
 An idle server also kept writing both. That is worse than a stall, so it was not kept. A next attempt must let no standby pass after a conflict that no own write with an unknown outcome explains.
 
-That attempt also found a second cause: a hedge's 412 drops the first attempt's reply, which has the tag.
+That attempt also found a second cause: a hedge's 412 drops the first attempt's reply, which has the tag. [That one is fixed](bug-hedge-drops-witness-tag.md).
 
 `StaleWitnessTest.lostTagOfTheWitnessDelaysFewRenewals` is marked as expected to fail.

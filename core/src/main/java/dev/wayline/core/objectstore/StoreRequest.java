@@ -34,6 +34,7 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   private boolean checksAfterResult;
   private OptionalLong baseWriteMillis = OptionalLong.empty();
   private boolean isFinished;
+  private Consumer<R> onLateResult = _ -> {};
 
   /** Receives the result of each attempt. */
   @FunctionalInterface
@@ -78,6 +79,11 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
               cancel();
               onTimeout.run();
             });
+  }
+
+  /** Receives the results of the attempts that are in flight when the request ends. */
+  public void setLateResultHandler(Consumer<R> onLateResult) {
+    this.onLateResult = onLateResult;
   }
 
   @Override
@@ -246,7 +252,9 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     Failed alarm = operation.isCommit ? context.guard.getAlarm() : null;
     @SuppressWarnings("unchecked") // Failed is a result of every operation.
     R result = alarm != null ? (R) alarm : storeResult;
-    if (!isFinished && handler.acceptResult(result, this)) {
+    if (isFinished) {
+      onLateResult.accept(result);
+    } else if (handler.acceptResult(result, this)) {
       cancel();
     } else if (!isFinished) {
       nextAttempt.cancel();

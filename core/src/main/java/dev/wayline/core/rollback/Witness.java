@@ -6,6 +6,7 @@ import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.StoreClient;
+import dev.wayline.core.objectstore.StoreRequest;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
@@ -13,6 +14,7 @@ import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
+import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.WitnessVersion;
 import java.util.function.Consumer;
@@ -149,18 +151,26 @@ final class Witness {
       long sequence = base.sequence + 1;
       maxSentSequence = Math.max(maxSentSequence, sequence);
       ByteString body = encodeVersion(WitnessVersion.newBuilder().setSequence(sequence));
-      writeObject(
-          body,
-          base.precondition,
-          tag -> confirmVersion(sequence, tag, Verdict.INTACT),
-          () -> {
-            // Unless the store went back, another attempt with the same bytes was applied.
-            if (hasMd5Tags
-                && sequence
-                    <= Math.min(firstNewSequence, confirmed.sequence + MAX_PREDICTION_COUNT)) {
-              extendChain(new Version(sequence, new IfMatch(Digests.computeMd5Hex(body))));
-            } else {
-              readVersion();
+      var write =
+          writeObject(
+              body,
+              base.precondition,
+              tag -> confirmVersion(sequence, tag, Verdict.INTACT),
+              () -> {
+                // Unless the store went back, another attempt with the same bytes was applied.
+                if (hasMd5Tags
+                    && sequence
+                        <= Math.min(firstNewSequence, confirmed.sequence + MAX_PREDICTION_COUNT)) {
+                  extendChain(new Version(sequence, new IfMatch(Digests.computeMd5Hex(body))));
+                } else {
+                  readVersion();
+                }
+              });
+      // A hedge's rejection can overtake the only reply that has the tag.
+      write.setLateResultHandler(
+          result -> {
+            if (result instanceof Written(String tag) && sequence > confirmed.sequence) {
+              confirmed = new Version(sequence, new IfMatch(tag));
             }
           });
     }
@@ -216,13 +226,12 @@ final class Witness {
           MARKER, falsePrecondition, _ -> onVerdict.accept(Verdict.ROLLED_BACK), onRejected);
     }
 
-    private void writeObject(
+    private StoreRequest<PutResult> writeObject(
         ByteString body,
         Precondition precondition,
         Consumer<String> onWritten,
         Runnable onRejected) {
-
-      store.putObject(
+      return store.putObject(
           name,
           body,
           precondition,

@@ -40,6 +40,17 @@ final class StaleWitnessTest {
 
   @Test
   void lostTagOfTheWitnessDelaysFewRenewals() {
+    long delayedCount = countDelayedRenewals(/* errorFraction= */ 0.01);
+
+    KnownIssue.expectFailure(() -> assertThat(delayedCount).isLessThan(RENEWAL_COUNT / 20));
+  }
+
+  @Test
+  void rejectedHedgeOfTheWitnessDelaysFewRenewals() {
+    assertThat(countDelayedRenewals(/* errorFraction= */ 0)).isLessThan(RENEWAL_COUNT / 20);
+  }
+
+  private long countDelayedRenewals(double errorFraction) {
     scheduler.runForMillis(10_000);
     for (int index = 0; index < KEY_COUNT; index++) {
       var acquire = AcquireRequest.newBuilder().setKey("key" + index);
@@ -53,7 +64,7 @@ final class StaleWitnessTest {
             RollbackRun.HEALTHY
                 .withFixedReadLag(5_000)
                 .withSlowRequests(0.02, 1_000)
-                .withErrors(0.01));
+                .withErrors(errorFraction));
 
     List<Long> latencies = new ArrayList<>();
     for (int index = 0; index < RENEWAL_COUNT; index++) {
@@ -67,7 +78,6 @@ final class StaleWitnessTest {
     scheduler.runUntil(simulation.clients::isIdle, 60_000);
 
     assertThat(latencies).hasSize(RENEWAL_COUNT);
-    long delayedCount = latencies.stream().filter(millis -> millis > 2_000).count();
-    KnownIssue.expectFailure(() -> assertThat(delayedCount).isLessThan(RENEWAL_COUNT / 20));
+    return latencies.stream().filter(millis -> millis > 2_000).count();
   }
 }
