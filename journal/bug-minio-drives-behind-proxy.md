@@ -1,10 +1,12 @@
-# MinIO with several drives passes the probe behind a proxy
+# MinIO with several drives passed the probe behind a proxy
 
-**Open.** A model found it as a tester. Behind an nginx that forwards only the bucket's paths, `doctor` calls MinIO with four drives safe, although [it is not](bug-minio-drives-pass-probe.md).
+A model found it as a tester. Behind an nginx that forwards only the bucket's paths, `doctor` called MinIO with four drives safe, although [it is not](bug-minio-drives-pass-probe.md).
 
-**Cause.** Only `/minio/health/cluster` reports the drives. The proxy answers it with 403 or 404, and the probe takes a reply without `x-minio-write-quorum` for a store that is not affected.
+**Cause.** Only `/minio/health/cluster` reports the drives. The proxy answers it with 403 or 404, and the probe took a reply without `x-minio-write-quorum` for a store that is not affected.
 
-**Rejected fix.** The probe could refuse a MinIO whose health reply lacks that header. But one drive and four give the same replies through such a proxy, so that would also stop
-safe clusters of 0.3.0 at their upgrade. No S3 request shows the defect itself.
+**Fix.** The probe refuses a store that behaves like MinIO if 20 health requests get no such header, and its message names the path to forward.
 
-**Test.** `DoctorCommandTest.minioWithSeveralDrivesBehindAProxyThatForwardsOnlyTheBucketFails`, on a mock, is expected to fail.
+**Cost.** One drive and four give the same replies through such a proxy, and no S3 request shows the defect. So a safe cluster of 0.3.0 behind it must forward the path before its upgrade.
+Another store whose `If-Match` creates a missing object is refused too.
+
+**Test.** `DoctorCommandTest.minioWithSeveralDrivesBehindAProxyThatForwardsOnlyTheBucketFails` failed before.

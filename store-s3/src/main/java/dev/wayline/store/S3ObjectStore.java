@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates store calls to S3 requests, and S3 responses to results. */
 final class S3ObjectStore implements ObjectStore {
+  static final int UNKNOWN_QUORUM = -1;
+
   private static final int LIST_PAGE_SIZE = 1000;
   private static final Escaper KEY_ESCAPER = new PercentEscaper("-_.~/", false);
   private static final Escaper QUERY_ESCAPER = new PercentEscaper("-_.~", false);
@@ -150,7 +152,7 @@ final class S3ObjectStore implements ObjectStore {
 
   /**
    * Reports how many drives a write needs if MinIO serves the unused {@code name}, otherwise 0. The
-   * result is empty after a failure.
+   * result is {@link #UNKNOWN_QUORUM} if a proxy hides the number, and empty after a failure.
    */
   void fetchMinioWriteQuorum(String name, Consumer<OptionalInt> callback) {
     if (!hasCustomEndpoint) {
@@ -170,18 +172,18 @@ final class S3ObjectStore implements ObjectStore {
                 name,
                 new S3Request(
                     "GET", Endpoint.MINIO_HEALTH_PATH, "", List.of(), ByteString.EMPTY, 0),
-                health -> callback.accept(decodeWriteQuorum(health)),
+                health -> callback.accept(decodeWriteQuorum(health, UNKNOWN_QUORUM)),
                 onFailure);
           } else {
-            callback.accept(decodeWriteQuorum(write));
+            callback.accept(decodeWriteQuorum(write, 0));
           }
         },
         onFailure);
   }
 
-  private static OptionalInt decodeWriteQuorum(S3Response response) {
-    int quorum = response.headers().getInt("x-minio-write-quorum", 0);
-    return quorum == 0 && response.status() >= 500 ? OptionalInt.empty() : OptionalInt.of(quorum);
+  private static OptionalInt decodeWriteQuorum(S3Response response, int defaultQuorum) {
+    int quorum = response.headers().getInt("x-minio-write-quorum", defaultQuorum);
+    return quorum <= 0 && response.status() >= 500 ? OptionalInt.empty() : OptionalInt.of(quorum);
   }
 
   private static PutResult decodePutResponse(S3Response response, Precondition precondition) {

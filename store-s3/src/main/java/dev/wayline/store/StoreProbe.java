@@ -124,16 +124,27 @@ public final class StoreProbe {
 
   /** No trial shows this defect, which needs an object whose drives disagree. */
   private ProbeResult checkDrives(int endpointIndex, Safe trialResult) {
+    boolean isQuorumHidden = false;
     for (int attemptCount = 0; attemptCount < MAX_DRIVE_CHECK_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
       OptionalInt quorum = store.fetchMinioWriteQuorum(name).join();
-      if (quorum.isPresent()) {
+      if (quorum.equals(OptionalInt.of(S3ObjectStore.UNKNOWN_QUORUM))) {
+        // A proxy's refusal can be transient, such as HTTP 429.
+        isQuorumHidden = true;
+      } else if (quorum.isPresent()) {
         return quorum.getAsInt() <= 1
             ? trialResult
             : new Unsafe(
                 "the store is MinIO with several drives, which accepts a write with a false"
                     + " condition when a crash has left an object without a read quorum");
       }
+    }
+    if (isQuorumHidden) {
+      return new Unsafe(
+          "the store behaves like MinIO, which is safe only with one drive, and does not report"
+              + " its drives; let the proxy forward "
+              + Endpoint.MINIO_HEALTH_PATH
+              + " and the response header x-minio-write-quorum");
     }
     return new Unreachable("the check for MinIO with several drives got no answer");
   }

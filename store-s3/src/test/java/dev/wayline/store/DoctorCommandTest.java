@@ -1,7 +1,6 @@
 package dev.wayline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -13,7 +12,6 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import picocli.CommandLine;
@@ -101,13 +99,8 @@ final class DoctorCommandTest {
 
   @Test
   void minioWithSeveralDrivesBehindAProxyThatForwardsOnlyTheBucketFails() throws Exception {
-    int exitCode = runDoctorOnMinioWithFourDrives(/* forwardsHealthPath= */ false);
-
-    assertThatThrownBy(
-            () -> assertThat(exitCode).isOne(),
-            "the known issue is fixed; remove its mark and its README line")
-        .isInstanceOf(AssertionError.class);
-    Assumptions.abort("Expected failure of a known issue");
+    assertThat(runDoctorOnMinioWithFourDrives(/* forwardsHealthPath= */ false)).isOne();
+    assertThat(output.toString()).contains("let the proxy forward " + Endpoint.MINIO_HEALTH_PATH);
   }
 
   private int runDoctorOnMinioWithFourDrives(boolean forwardsHealthPath) throws IOException {
