@@ -10,6 +10,7 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.store.FutureStore;
 import dev.wayline.store.backup.BackupException;
 import dev.wayline.store.backup.ReferenceCheck;
+import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,17 +75,19 @@ public final class RecoverCommand extends BucketCommand {
                 new BucketRecovery(loop, store, onRefused)
                     .closeBucket(
                         generation.getMinGeneration(), (format, _) -> onFormat.accept(format)));
+    PrintWriter errorOutput = requireNonNull(command).commandLine().getErr();
     try {
       ReferenceCheck check = new ReferenceCheck(new FutureStore(store, loop::execute));
       if (store.getEndpointCount() > 1) {
         // Endpoints lose their writes independently, and a root's objects are on all of them.
         check.checkRoots();
       } else if (!check.tryCheckRoots()) {
-        requireNonNull(command)
-            .commandLine()
-            .getErr()
-            .println(
-                "wayline: the check for lost objects is incomplete, because requests fail or listings lag");
+        errorOutput.println(
+            "wayline: the check for lost objects is incomplete, because requests fail or listings lag");
+      }
+      for (String name : check.listSkippedNames()) {
+        errorOutput.println(
+            "wayline: the check for lost objects skipped " + name + ", because requests fail");
       }
     } catch (BackupException e) {
       throw new UnusableBucketException(requireNonNull(e.getMessage()));

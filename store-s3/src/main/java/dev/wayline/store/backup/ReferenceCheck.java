@@ -2,7 +2,6 @@ package dev.wayline.store.backup;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.node.ObjectInspector;
-import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore.Found;
@@ -26,6 +25,10 @@ import java.util.stream.Stream;
  */
 public final class ReferenceCheck {
   private static final int CONCURRENCY = 8;
+
+  /** More indicate an outage, in which each further object would cost a retry timeout. */
+  private static final int MAX_SKIPPED_OBJECT_COUNT = 16;
+
   private static final ByteString PLACEHOLDER =
       Envelope.encodeObject(Envelope.Kind.ITEM, V1Segment.getDefaultInstance());
   private static final List<String> ROOT_PREFIXES =
@@ -35,6 +38,7 @@ public final class ReferenceCheck {
 
   private final BlockingStore store;
   private final Set<String> unusableRootNames = new ConcurrentSkipListSet<>();
+  private final Set<String> skippedNames = new ConcurrentSkipListSet<>();
 
   public ReferenceCheck(FutureStore store) {
     this.store = new BlockingStore(store);
@@ -67,6 +71,11 @@ public final class ReferenceCheck {
     }
     throwIfRootsAreUnusable();
     return true;
+  }
+
+  /** Returns the objects that were not checked, because their requests kept failing. */
+  public List<String> listSkippedNames() {
+    return List.copyOf(skippedNames);
   }
 
   private void awaitListings() {
@@ -124,7 +133,7 @@ public final class ReferenceCheck {
         var _ = Parallel.mapAll(valueNames, CONCURRENCY, this::markIfLost);
       }
     } catch (BackupException e) {
-      rethrowUnlessDamage(e);
+      handleFailure(name, e);
     }
   }
 
@@ -134,14 +143,16 @@ public final class ReferenceCheck {
       return PLACEHOLDER.equals(
           found != null ? found.body() : store.createObject(name, PLACEHOLDER));
     } catch (BackupException e) {
-      rethrowUnlessDamage(e);
+      handleFailure(name, e);
       return false;
     }
   }
 
-  /** Servers report damage themselves, so it does not prevent a recovery. */
-  private static void rethrowUnlessDamage(BackupException exception) {
-    if (!(exception.getCause() instanceof CorruptObjectException)) {
+  /** Servers report damaged and unreadable objects themselves, so neither prevents a recovery. */
+  private void handleFailure(String name, BackupException exception) {
+    if (exception.isStoreFailure && skippedNames.size() < MAX_SKIPPED_OBJECT_COUNT) {
+      skippedNames.add(name);
+    } else if (!exception.isDamage()) {
       throw exception;
     }
   }

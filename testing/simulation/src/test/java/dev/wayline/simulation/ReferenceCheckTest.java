@@ -1,17 +1,31 @@
 package dev.wayline.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.store.backup.ReferenceCheck;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ReferenceCheckTest {
   @Test
-  void objectWhoseRequestsFailOnlyMakesTheOptionalCheckIncomplete() {
+  void outageEndsTheCheck() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.acquireKeys(IntStream.range(0, 40).mapToObj(index -> "key" + index).toList());
+    MemoryStore bucket = StoppedBucket.stopServers(script).bucket;
+    bucket.writeFilter = name -> name.contains("marker-");
+
+    assertThat(new ReferenceCheck(bucket.toFutureStore()).tryCheckRoots()).isFalse();
+    assertThatThrownBy(new ReferenceCheck(bucket.toFutureStore())::checkRoots)
+        .hasMessageContaining("fail: interrupted");
+  }
+
+  @Test
+  void objectWhoseRequestsFailIsSkippedAndReported() {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     script.acquireKeys(List.of("key"));
     StoppedBucket stopped = StoppedBucket.stopServers(script);
@@ -20,6 +34,10 @@ final class ReferenceCheckTest {
     String rootName = ObjectNames.getRootName(RootId.forKey(stopped.getFormat(), "key"));
     stopped.bucket.writeFilter = name -> !name.equals(rootName);
 
-    assertThat(new ReferenceCheck(stopped.bucket.toFutureStore()).tryCheckRoots()).isFalse();
+    ReferenceCheck check = new ReferenceCheck(stopped.bucket.toFutureStore());
+    check.checkRoots();
+
+    assertThat(check.listSkippedNames()).containsExactly(rootName);
+    assertThat(check.tryCheckRoots()).isTrue();
   }
 }
