@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * share one instance.
  */
 public interface StoreGuard {
+  /** Part of the storage format: see {@link #getRollbackCommitId}. */
+  long ROLLBACK_COMMIT_ID_BASE = 0x414c_4152_4d00_0000L;
+
   /** For commands that commit no root. */
   StoreGuard NONE =
       new StoreGuard() {
@@ -35,6 +38,11 @@ public interface StoreGuard {
 
         @Override
         public void recordRollback() {}
+
+        @Override
+        public long getRollbackCommitId() {
+          return ROLLBACK_COMMIT_ID_BASE;
+        }
       };
 
   /** Sees the requests to one endpoint, and holds back results until a check has passed. */
@@ -93,4 +101,7 @@ public interface StoreGuard {
 
   /** Raises the alarm, after a write has proved that an object went back. */
   void recordRollback();
+
+  /** Returns the {@code commit_id} that marks a root as rolled back in the current generation. */
+  long getRollbackCommitId();
 }

@@ -47,7 +47,7 @@ public final class RollbackDetector implements StoreGuard {
   private volatile Runnable raiseAlarm = () -> {};
 
   /** No stored alarm applies until the generation is known. */
-  private int generation = Integer.MAX_VALUE;
+  private volatile int generation = Integer.MAX_VALUE;
 
   public boolean isAlarmed() {
     return isAlarmed;
@@ -129,6 +129,11 @@ public final class RollbackDetector implements StoreGuard {
   @Override
   public void recordRollback() {
     raiseAlarm.run();
+  }
+
+  @Override
+  public long getRollbackCommitId() {
+    return ROLLBACK_COMMIT_ID_BASE + generation;
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.objectstore.StoreClient;
+import dev.wayline.core.objectstore.StoreGuard;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
@@ -97,9 +98,14 @@ final class RootLoader implements Cancellable {
                   if (version == null) {
                     return isFinished;
                   }
+                  StoreGuard guard = storage.store().getGuard();
+                  if (version.getCommitId() == guard.getRollbackCommitId()) {
+                    guard.recordRollback();
+                    return false;
+                  }
                   if (version.getSequence() < committedSequence
                       && request.getResultCount() % READS_PER_ROLLBACK_CHECK == 0) {
-                    checkForRollback(result);
+                    checkForRollback(version, getPrecondition(result));
                   }
                   if (version.getSequence() < knownSequence
                       || (version.getSequence() < expectedSequence
@@ -125,13 +131,17 @@ final class RootLoader implements Cancellable {
     discardRoot();
   }
 
-  /** Rewrites a version that was replaced, which succeeds only if the root has gone back to it. */
-  private void checkForRollback(GetResult oldVersion) {
+  /**
+   * Rewrites a version that was replaced, which succeeds only if the root has gone back to it. The
+   * same write marks the root, because this server may stop before its peers can read the alarm.
+   */
+  private void checkForRollback(RootVersion oldVersion, Precondition precondition) {
     StoreClient store = storage.store();
     store.putObject(
         ObjectNames.getRootName(id),
-        oldVersion instanceof Found found ? found.body() : RootCodec.EMPTY_ROOT,
-        getPrecondition(oldVersion),
+        RootCodec.encodeRoot(
+            oldVersion.toBuilder().setCommitId(store.getGuard().getRollbackCommitId())),
+        precondition,
         Priority.NORMAL,
         (result, _) -> {
           if (result instanceof Written) {

@@ -280,7 +280,7 @@ final class RollbackDetectionTest {
           .forEach(ServerProcess::kill);
     }
 
-    KnownIssue.expectFailure(() -> assertThat(responses).noneMatch(Response::hasAcquire));
+    assertThat(responses).noneMatch(Response::hasAcquire);
   }
 
   /** Each server's fence succeeds only once the others have stopped writing their witnesses. */
