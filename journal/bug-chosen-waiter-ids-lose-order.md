@@ -10,3 +10,5 @@ A model looked for a way to store the order without further writes. None of thes
 | Store the waiters in the key's row, with commits that happen anyway | Each renewal would rewrite all waiters, and those since the last commit would still be missing |
 | Add a request record for the `waiter_id` to its first refusal | A waiter in its first call has none. Records cannot be removed, so a worker that reuses its name after a grant would keep its old position |
 | Return the position for the client to send back | A client that can be changed can send a generated ID already |
+
+No complete fix keeps the promise that waiters cost no store requests. Let two waiters arrive, and all servers be killed during their first calls. The bucket and the retries are then the same for either order of arrival.

@@ -18,6 +18,9 @@ Two tests had been relaxed for such faults. The simulation draws network faults 
 An idle server's reads reveal an outage of the store, but not one of its writes alone. If such a server has not loaded a held key, the lease gets no grace. No renewal was waiting then, since one would have loaded the key
 and sent a write. Making every overdue lease wait after its load would refuse an acquire hours after the holder's death, and a probing write each second costs more than all else that an idle server does.
 
+**Failed attempt.** In `objects`, a server wrote `ping` after 600 ms without a commit or, in a second version, without any write, and the write counted as a stall. The holder then got its grace period in the simulation.
+But each version narrowly exceeded a limit of `QueueFloodTest` on idle writes (1,732 against 1,718, and 1,503 against 1,493), so it was undone. By the code, it also cannot serve several endpoints: an idle server would take the loss of the ping's endpoint for that of all.
+
 A fault between servers that begins less than 200 ms before a deadline can precede the next heartbeat. Waiting for one that was sent after the deadline would delay every expiry by up to 200 ms, for a holder that has left its
 renewal to the last moment. No server sees a renewal that is lost between the client and its server.
 
