@@ -14,10 +14,14 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -49,6 +53,7 @@ final class GuardedCommand implements AutoCloseable {
   private static final Path UPTIME_FILE = Path.of("/proc/uptime");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int POLLS_PER_GROUP_SCAN = 4;
+  private static final int POLLS_PER_FILE_ACCESS = 20;
 
   /**
    * Its arguments are the directory, this process's ID, SHELLOPTS, BASHOPTS and the command. The
@@ -194,8 +199,24 @@ final class GuardedCommand implements AutoCloseable {
       if (pollCount % POLLS_PER_GROUP_SCAN == 0) {
         session.guardNewGroups();
       }
+      if ((pollCount + 1) % POLLS_PER_FILE_ACCESS == 0) {
+        updateAccessTimes();
+      }
     }
     return false;
+  }
+
+  /** Keeps a cleaner of temporary files, such as systemd-tmpfiles, from deleting them by age. */
+  private void updateAccessTimes() {
+    for (File file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
+      try {
+        if (Files.isRegularFile(file.toPath(), LinkOption.NOFOLLOW_LINKS)) {
+          Files.setAttribute(file.toPath(), "lastAccessTime", FileTime.from(Instant.now()));
+        }
+      } catch (IOException _) {
+        // The command may have deleted the file, or given it another owner.
+      }
+    }
   }
 
   /** A release would let the next holder run beside them, so no interrupt ends this wait. */

@@ -98,6 +98,16 @@ class CliJobsTest extends CliFixture {
         "such file or directory");
   }
 
+  @Test
+  void filesOfARunningJobDoNotAge() throws Exception {
+    shell.runScript(
+        """
+        wayline lease run aging -- timeout 30 sh -c 'cd $(dirname $WAYLINE_STATE_FILE); sleep 0.1
+          start=@$(date +%s.%N)
+          while find . -type f ! -newerat $start | grep -q .; do sleep 0.1; done'
+        """);
+  }
+
   /** Without CAP_KILL, root cannot signal another user, like a user whose command runs sudo. */
   @Test
   void leaseIsKeptWhileAProcessCannotBeKilled() throws Exception {
