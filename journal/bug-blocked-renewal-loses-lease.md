@@ -27,3 +27,6 @@ were never suspended, and a dead holder's delivery in the contended root was at 
 
 A renewal in a root that the other side writes continuously waits until the pause, which needs a report of 0.8 s of waiting. A shorter lease is suspended meanwhile, but not lost.
 The fixed pause, which needed no such report, suspended those leases too. `renewalInAContendedRootEndsWithinAShortTtl` is expected to fail.
+
+A dead holder's key waits for the reports, and for the pauses of its root. Beside 16 holders with a TTL of 0.8 s, none of which was fenced, it was up to 2.9 s late on real servers.
+`deadHoldersLeaseExpiresOnTimeWhileOtherServersWritesAreSlow` is expected to fail.

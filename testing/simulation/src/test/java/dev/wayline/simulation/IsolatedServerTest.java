@@ -133,6 +133,19 @@ final class IsolatedServerTest {
     assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(TTL_MILLIS + 1_000);
   }
 
+  /** The expiry waits for the other servers' reports. */
+  @Test
+  void deadHoldersLeaseExpiresOnTimeWhileOtherServersWritesAreSlow() {
+    acquireKeyAndIsolateServer();
+    delayWritesOfConnectedServers(900);
+    isHolderAlive = false;
+
+    long elapsedMillis = script.measureMillisUntil(() -> hasExpired);
+
+    assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 3_000);
+    KnownIssue.expectFailure(() -> assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 1_000));
+  }
+
   /** An owner that commits after a backoff of up to 2 s grants the grace period of 3 s. */
   @Test
   void deadHoldersLeaseExpiresWhileBothOwnersWrite() {
