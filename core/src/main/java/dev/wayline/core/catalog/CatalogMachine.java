@@ -23,6 +23,7 @@ import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +38,12 @@ public final class CatalogMachine implements StateMachine {
   private static final int SCAN_BYTES = 128 << 10;
 
   private final Root root;
+  private final CommandSender sender;
   private final QueueAnnouncer announcer;
 
   public CatalogMachine(Root root, CommandSender sender) {
     this.root = root;
+    this.sender = sender;
     announcer = new QueueAnnouncer(root, sender);
   }
 
@@ -70,27 +73,89 @@ public final class CatalogMachine implements StateMachine {
   @Override
   public void applyCall(Call call) {
     Command command = call.getCommand();
-    String name = command.getQueue().getName();
     switch (command.getOperationCase()) {
       case LIST_QUEUES -> listQueues(call, RowKind.QUEUE, command.getListQueues());
       case LIST_ROOT_QUEUES -> listQueues(call, RowKind.ROOT_QUEUE, command.getListRootQueues());
       default ->
-          root.getTable()
-              .readPaged(
-                  reader ->
-                      reader
-                          .findEntry(toRowKey(RowKind.QUEUE, name))
-                          .or(() -> reader.findEntry(toRowKey(RowKind.DELETED_QUEUE, name)))
-                          .map(Entry::getQueue)
-                          .orElseGet(() -> QueueEntry.newBuilder().setName(name).build()),
-                  queue -> runRules(queue, call),
-                  call::sendFailure);
+          readQueue(
+              call,
+              queue -> {
+                if (mayHaveGoneBack(queue, command)) {
+                  reconcileQueue(queue, call);
+                } else {
+                  runRules(queue, call);
+                }
+              });
     }
   }
 
   @Override
   public boolean hasBackgroundWork() {
     return announcer.isRunning();
+  }
+
+  private void readQueue(Call call, Consumer<QueueEntry> onQueue) {
+    String name = call.getCommand().getQueue().getName();
+    root.getTable()
+        .readPaged(
+            reader ->
+                reader
+                    .findEntry(toRowKey(RowKind.QUEUE, name))
+                    .or(() -> reader.findEntry(toRowKey(RowKind.DELETED_QUEUE, name)))
+                    .map(Entry::getQueue)
+                    .orElseGet(() -> QueueEntry.newBuilder().setName(name).build()),
+            onQueue,
+            call::sendFailure);
+  }
+
+  /** Returns whether partitions may have a newer entry, from before the last recovery. */
+  private boolean mayHaveGoneBack(QueueEntry queue, Command command) {
+    // A call that finds no queue must not create a partition's root.
+    boolean needsEntry =
+        queue.getVersion() > 0
+            || command.getQueue().getVersion() > 0
+            || command.hasCreateQueue()
+            || command.hasConfigureQueue();
+    return needsEntry && queue.getVersion() < root.getNumberFloor();
+  }
+
+  /** Adopts the entry of partition 0 if it is newer, with a version above every lost one. */
+  private void reconcileQueue(QueueEntry queue, Call call) {
+    Consumer<Reply> onReply =
+        reply -> {
+          // A damaged partition 0 must not stop the others.
+          if (Failures.isRetryable(reply.getFailure().getCode())) {
+            call.sendFailure(FailureCode.UNAVAILABLE, "needs partition 0, which is unavailable");
+          } else {
+            readQueue(call, stored -> runRules(storeReconciled(stored, reply), call));
+          }
+        };
+    sender.sendCommand(
+        QueueRoutes.of(root.getFormat(), queue).getRoot(0),
+        Command.newBuilder().setQueue(queue).setUpdateQueue(Command.Empty.getDefaultInstance()),
+        root.getScope().guardCallback(onReply));
+  }
+
+  private QueueEntry storeReconciled(QueueEntry stored, Reply partitionReply) {
+    QueueEntry newest = partitionReply.getQueuesCount() > 0 ? partitionReply.getQueues(0) : stored;
+    if (stored.getVersion() >= root.getNumberFloor() || newest.getVersion() == 0) {
+      return stored;
+    }
+    QueueEntry next = raiseAboveFloor(newest);
+    storeQueue(stored, next, /* needsAnnouncement= */ true);
+    root.requestCommit();
+    return next;
+  }
+
+  private void storeQueue(QueueEntry previous, QueueEntry next, boolean needsAnnouncement) {
+    replaceQueue(root, previous, next);
+    announcer.recordChange(toRowKey(RowKind.QUEUE, next.getName()), next, needsAnnouncement);
+  }
+
+  private QueueEntry raiseAboveFloor(QueueEntry queue) {
+    return queue.getVersion() == 0 || queue.getVersion() > root.getNumberFloor()
+        ? queue
+        : queue.toBuilder().setVersion(root.getNumberFloor() + 1).build();
   }
 
   private void runRules(QueueEntry queue, Call call) {
@@ -102,8 +167,9 @@ public final class CatalogMachine implements StateMachine {
     boolean isNew = command.hasRequest() ? root.getDeduplicator().isNew(call) : call.isLive();
     QueueEntry next =
         isNew
-            ? CatalogRules.applyCommand(
-                queue, command, QueueRoutes.of(root.getFormat(), queue).getMaxCount())
+            ? raiseAboveFloor(
+                CatalogRules.applyCommand(
+                    queue, command, QueueRoutes.of(root.getFormat(), queue).getMaxCount()))
             : queue;
     Outcome result =
         next.getVersion() == 0
@@ -112,11 +178,7 @@ public final class CatalogMachine implements StateMachine {
     Supplier<Outcome> store =
         () -> {
           if (next.getVersion() != queue.getVersion()) {
-            replaceQueue(root, queue, next);
-            announcer.recordChange(
-                toRowKey(RowKind.QUEUE, next.getName()),
-                next,
-                command.hasConfigureQueue() || command.hasDeleteQueue());
+            storeQueue(queue, next, command.hasConfigureQueue() || command.hasDeleteQueue());
           }
           return result;
         };

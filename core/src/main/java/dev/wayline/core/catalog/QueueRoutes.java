@@ -44,7 +44,7 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
   public int getMaxCount() {
     return isPacked()
         ? entry.getRootPartitionCount() + format.getShardCount()
-        : Limits.MAX_PARTITION_COUNT;
+        : Math.max(Limits.MAX_PARTITION_COUNT, entry.getRootPartitionCount());
   }
 
   public int getMinCount() {

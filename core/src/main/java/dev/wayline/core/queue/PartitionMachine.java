@@ -179,7 +179,7 @@ final class PartitionMachine {
         call.sendReply(Reply.getDefaultInstance());
       }
       case CLOSE_PARTITION -> closeIfEmpty(call);
-      case UPDATE_QUEUE -> root.getDeduplicator().checkRequestId(call);
+      case UPDATE_QUEUE -> root.getDeduplicator().checkRequestId(call, partition.newReply(call));
       default ->
           call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
     }

@@ -113,9 +113,8 @@ public final class Deduplicator {
   }
 
   /** Answers an {@code update_queue}, which may look for a request ID or reserve it. */
-  public void checkRequestId(Call call) {
+  public void checkRequestId(Call call, Reply.Builder reply) {
     Command command = call.getCommand();
-    Reply.Builder reply = Reply.newBuilder();
     if (command.getFindV1Record()) {
       reply
           .setHasV1Record(records.hasFormat1Record(command.getRequest()))

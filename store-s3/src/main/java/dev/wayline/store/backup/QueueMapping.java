@@ -1,6 +1,7 @@
 package dev.wayline.store.backup;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.objectstore.Digests;
@@ -38,10 +39,10 @@ final class QueueMapping {
   QueueEntry addQueue(QueueEntry source) {
     // A shard holds at most one partition of a queue, so any excess become roots of their own.
     int shardCount = targetFormat.getShardCount();
+    boolean fitsObjects = shardCount == 0 && source.getSpan() <= Limits.MAX_PARTITION_COUNT;
     QueueEntry.Builder target =
         source.toBuilder()
-            .setRootPartitionCount(
-                shardCount == 0 ? 0 : Math.max(0, source.getSpan() - shardCount));
+            .setRootPartitionCount(fitsObjects ? 0 : Math.max(0, source.getSpan() - shardCount));
     int maxCount = QueueRoutes.of(targetFormat, target.build()).getMaxCount();
     target
         .setPartitionCount(Math.min(maxCount, source.getPartitionCount()))

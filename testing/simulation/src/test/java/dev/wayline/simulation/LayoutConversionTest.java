@@ -4,12 +4,14 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static dev.wayline.simulation.UnrecordedCalls.sendUnrecorded;
 import static java.util.Collections.nCopies;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
@@ -31,11 +33,13 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
+import dev.wayline.core.queue.Receipts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +84,24 @@ final class LayoutConversionTest {
         });
 
     assertThat(consumeMessages(scripted, 10)).isEqualTo(bodies);
+  }
+
+  @Test
+  void consumerReachesAPartitionAboveTheLimitOfObjects() {
+    int shardCount = Limits.MAX_PARTITION_COUNT + 8;
+    ScriptedCluster scripted = new ScriptedCluster(Layout.PACKED);
+    StoppedBucket.convertBucket(scripted, shardCount);
+    scripted.enqueueMessages(IntStream.range(0, 10_000).mapToObj(index -> "k" + index).toList());
+    scripted.scheduler.runForMillis(20_000);
+    assertThat(scripted.getStatistics().getPartitionCount()).isEqualTo(shardCount);
+
+    StoppedBucket.convertBucket(scripted, 0);
+
+    assertThat(scripted.dequeueMessages(newDequeue(QUEUE).setPartition(shardCount - 1)))
+        .extracting(
+            delivery ->
+                requireNonNull(Receipts.decodeReceipt(QUEUE, delivery.getReceipt())).getPartition())
+        .containsExactly(shardCount - 1);
   }
 
   @Test
