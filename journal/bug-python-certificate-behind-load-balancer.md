@@ -1,13 +1,12 @@
-# One wrong certificate behind a load balancer ends a Python call
+# One wrong certificate behind a load balancer ended a Python worker
 
-**Open.** A model noted it while it fixed [the case of several addresses](bug-python-certificate-refusal-ends-worker.md). A failed certificate check is final once every endpoint has failed it.
-With one address, that is the first failure, although the next connection could reach a server with a valid certificate. The call raises `AccessDeniedError`, which ends a worker.
+A model noted it while it fixed [the case of several addresses](bug-python-certificate-refusal-ends-worker.md). A failed certificate check was final once every endpoint had failed it.
+With one address, that was the first failure, although the next connection could reach a server with a valid certificate.
 
-The client cannot tell one misconfigured server behind an address from a wrong CA or an expired certificate. Two changes were considered, and neither was built:
+**Fix.** Once a client has had a successful call, it retries that failure until the call's `timeout`. **Cost.** If every certificate becomes invalid, `AccessDeniedError` comes that much later.
 
-| Option | Verdict |
-|---|---|
-| Fail after several refusals in a row | A balancer that picks at random or by the client's address still produces them |
-| Never fail an address that has passed the check before | After a certificate expires, workers would retry without end, where the documentation promises `AccessDeniedError` |
+**Open** for a client's first call, which cannot tell one misconfigured server from a wrong CA, and for a call whose last attempt reaches that server.
 
-Test: `test_certificate_of_one_server_behind_a_load_balancer_is_not_final`, expected to fail.
+Two options were rejected. A balancer that picks at random exceeds any small count of refusals. Retrying without end would hide an expired certificate.
+
+**Test.** `test_certificate_of_one_server_behind_a_load_balancer_is_not_final`, whose case of a first call is expected to fail.

@@ -254,12 +254,17 @@ def test_error_survives_pickling():
     )
 
 
-@pytest.mark.xfail(
+FIRST_CALL_FAILS = pytest.mark.xfail(
     strict=True,
     raises=wayline.AccessDeniedError,
-    reason="one address counts as one server, even if it is a load balancer's",
+    reason="a new client cannot tell one misconfigured server from a wrong CA",
 )
-def test_certificate_of_one_server_behind_a_load_balancer_is_not_final(fake, monkeypatch):
+
+
+@pytest.mark.parametrize("has_succeeded", [True, pytest.param(False, marks=FIRST_CALL_FAILS)])
+def test_certificate_of_one_server_behind_a_load_balancer_is_not_final(
+    fake, monkeypatch, has_succeeded
+):
     def refuse_certificate_once(*arguments):
         monkeypatch.undo()
         error = wayline.AccessDeniedError("verify failed", "CERTIFICATE_REFUSED")
@@ -267,7 +272,8 @@ def test_certificate_of_one_server_behind_a_load_balancer_is_not_final(fake, mon
 
     fake.set_replies("leases", {})
     with wayline.Client(fake.endpoints[:1]) as client:
-        client.get_lease("key")
+        if has_succeeded:
+            client.get_lease("key")
         monkeypatch.setattr(client._caller._endpoints[0], "send_request", refuse_certificate_once)
         client.get_lease("key")
 

@@ -137,6 +137,7 @@ class Caller:
         self._endpoints = endpoints
         self._timeout = timeout
         self.is_closed = False
+        self._has_succeeded = False
         self._cluster_clock = ClusterClock()
         self.partition_counts = PartitionCounts()
         self.reset_process_state()
@@ -256,6 +257,7 @@ class Caller:
                     request.method, target, headers, chunks, timeout
                 ) as reply:
                     result = read_response(reply)
+                self._has_succeeded = True
                 if attempt_count > 1:
                     self._budget.record_successful_retry()
                 return result, sent_at
@@ -292,7 +294,13 @@ class Caller:
             deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
             if _UNKNOWN_DIGEST_MESSAGE in error.message and fields.pop("sha256", None):
                 continue  # The server runs 0.3.0. A request's fingerprint omits this field.
-            if error.code not in _RETRYABLE_CODES:
+            # The TLS settings have worked, so a load balancer may have one misconfigured server.
+            is_certificate_retryable = (
+                error.code == "CERTIFICATE_REFUSED"
+                and self._has_succeeded
+                and read_clock() < timeout_at
+            )
+            if error.code not in _RETRYABLE_CODES and not is_certificate_retryable:
                 break
             endpoint.failed_at = read_clock()
             if not self._back_off(request, attempt_count, retry_after, deadline):
