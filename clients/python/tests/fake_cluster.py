@@ -32,7 +32,8 @@ CLUSTER_TIME_MS = 5_000_000
 def create_failure(code, retry_after_ms=0, **fields):
     outcome = "unknown" if code == "OUTCOME_UNKNOWN" else "not_applied"
     body = {"code": code, "message": "scripted", "outcome": outcome, **fields}
-    return Reply({**body, "retry_after_ms": retry_after_ms}, status=409)
+    headers = {"Connection": "keep-alive, wayline-direct"}
+    return Reply({**body, "retry_after_ms": retry_after_ms}, status=409, headers=headers)
 
 
 @dataclass

@@ -81,12 +81,26 @@ def test_refused_enqueue_keeps_its_id_because_a_proxy_may_have_sent_it_twice(fak
     assert len(set(fake.get_values("enqueue", "request_id"))) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=wayline.UnavailableError, reason="the client cannot see a proxy's retry"
+@pytest.mark.parametrize(
+    "header",
+    [
+        "keep-alive",
+        "wayline-direct",
+        pytest.param(
+            "keep-alive, wayline-direct",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=wayline.UnavailableError,
+                reason="a proxy that forwards the Connection header is undetectable",
+            ),
+        ),
+    ],
 )
-def test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused(fake, queue):
+def test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused(fake, queue, header):
     # The proxy has lost the reply of the applied copy, and passes on that of its retry.
-    fake.set_replies("enqueue", create_failure("UNAVAILABLE", retry_after_ms=3_600_000))
+    refusal = create_failure("UNAVAILABLE", retry_after_ms=3_600_000)
+    refusal.headers["Connection"] = header
+    fake.set_replies("enqueue", refusal)
     with pytest.raises(wayline.OutcomeUnknownError):
         queue.enqueue(b"")
 

@@ -78,9 +78,10 @@ class LateRequestTest {
     for (int index = 0; index < requestCount; index++) {
       RawHttp.Reply reply = http.readReply();
       assertThat(reply.status()).isEqualTo(503);
-      if (reply.headers().containsKey("connection")) {
+      if ("close, wayline-direct".equals(reply.headers().get("connection"))) {
         break;
       }
+      assertThat(reply.headers()).containsEntry("connection", "keep-alive, wayline-direct");
     }
     assertThat(server.node.requests).noneMatch(Request::hasPurgeQueue);
   }

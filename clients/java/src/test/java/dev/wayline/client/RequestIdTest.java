@@ -5,6 +5,7 @@ import static dev.wayline.api.v1.Request.OperationCase.GET_CLUSTER_TIME;
 import static dev.wayline.client.FakeServer.CLUSTER_TIME_MILLIS;
 import static dev.wayline.client.FakeServer.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -86,6 +87,19 @@ final class RequestIdTest extends ClientTestBase {
     assertThat(getAttempts())
         .extracting(EnqueueRequest::getPartitionCount)
         .containsExactly(1, 1, 48);
+  }
+
+  /** A known issue, expected to fail: gRPC does not show whether a proxy repeated the request. */
+  @Test
+  void enqueueIsUnknownIfOnlyTheRetriesOfAProxyAreRefused() throws Exception {
+    Response.Builder refusal = createFailure(FailureCode.UNAVAILABLE);
+    refusal.getFailureBuilder().setRetryAfterMs(3_600_000);
+    failures.add(refusal);
+
+    Outcome<?> outcome = queue.enqueue(List.of());
+
+    assertThatThrownBy(() -> assertThat(outcome).isInstanceOf(Outcome.Unknown.class))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -246,6 +246,7 @@ final class HttpCall {
         response.headers(),
         keepAlive ? request.protocolVersion() : HttpVersion.HTTP_1_1,
         keepAlive);
+    HttpResponses.markDirectRefusal(response, keepAlive);
     return true;
   }
 

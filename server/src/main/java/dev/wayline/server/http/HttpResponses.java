@@ -53,6 +53,18 @@ final class HttpResponses {
     return response;
   }
 
+  /**
+   * A transient refusal says nothing about a copy of the request that a proxy sent earlier. An HTTP
+   * proxy rewrites the Connection header, so its exact value shows a client that there is none.
+   */
+  static void markDirectRefusal(HttpResponse response, boolean keepAlive) {
+    if (response.status().equals(getStatus(FailureCode.UNAVAILABLE))
+        || response.status().equals(getStatus(FailureCode.OVERLOADED))) {
+      String persistence = keepAlive ? "keep-alive" : "close";
+      response.headers().set(HttpHeaderNames.CONNECTION, persistence + ", wayline-direct");
+    }
+  }
+
   static HttpResponse createStateHeaders(State state) {
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     setContentHeaders(response, BYTES, state.getSize());
