@@ -2,6 +2,7 @@ package dev.wayline.core.node;
 
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.StoreClient;
 import dev.wayline.core.objectstore.StoreGuard;
 import dev.wayline.core.port.Loop;
@@ -20,6 +21,9 @@ import java.util.function.ObjIntConsumer;
 public final class BucketRecovery {
   /** It keeps the floors below 2^53, which JSON readers represent exactly. */
   public static final int MAX_GENERATION = 8191;
+
+  /** 17 years in milliseconds. It leaves each generation half of its numbers. */
+  private static final long NUMBER_OFFSET_RANGE = 1L << 39;
 
   /** That release knows no witness, so only a starting server can find and fence its servers. */
   private static final String LEGACY_MESSAGE =
@@ -43,6 +47,11 @@ public final class BucketRecovery {
     this.fence = new ServerFence(client, store.getEndpointCount());
     this.onRefused = onRefused;
     this.newBucketId = loop.getRandom().nextLong();
+  }
+
+  /** Orders the numbers of two copies of a bucket that get the same generation. */
+  public static long computeNumberOffset(long wallMillis) {
+    return Math.floorMod(wallMillis, NUMBER_OFFSET_RANGE);
   }
 
   /** Keeps the bucket out of service for {@code waitMillis} before it raises the generation. */
@@ -75,8 +84,13 @@ public final class BucketRecovery {
   }
 
   private void raiseGeneration(Format format, int generation, Consumer<Format> onRecovered) {
+    Format.Builder recovered =
+        format.toBuilder().setBucketId(newBucketId).setGeneration(generation);
+    if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+      recovered.setNumberOffset(computeNumberOffset(loop.getWallMillis()));
+    }
     bucket.replaceFormat(
-        format.toBuilder().setBucketId(newBucketId).setGeneration(generation).build(),
+        recovered.build(),
         stored -> {
           if (stored.getBucketId() == newBucketId) {
             onRecovered.accept(stored);

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.node.BucketFormat;
+import dev.wayline.core.node.BucketRecovery;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
@@ -26,9 +27,6 @@ import java.util.OptionalInt;
  */
 public final class BucketRestore {
   private static final int PART_CONCURRENCY = 16;
-
-  /** 17 years in milliseconds. It leaves each restore half of its generation's numbers. */
-  private static final long NUMBER_OFFSET_RANGE = 1L << 39;
 
   private final Transfer transfer;
   private final BackupManifest backup;
@@ -104,7 +102,7 @@ public final class BucketRestore {
     Format.Builder restored = claim.getFormat().toBuilder().setGeneration(generation);
     if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
       restored.setRequestHorizonMs(horizonMillis);
-      restored.setNumberOffset(Math.floorMod(wallClock.millis(), NUMBER_OFFSET_RANGE));
+      restored.setNumberOffset(BucketRecovery.computeNumberOffset(wallClock.millis()));
     }
     return publishFormat(claim, restored.build());
   }

@@ -37,6 +37,26 @@ final class RecoveryTest {
   }
 
   @Test
+  void secondRecoveryOfOneSnapshotIssuesHigherTokens() {
+    long snapshotMicros = simulation.scheduler.getMicros();
+    long firstToken = acquireAfterRecovery();
+    simulation.cluster.killAllServers();
+    simulation.scheduler.runForMillis(5_000);
+    RollbackRun.restoreBucket(simulation.scheduler, simulation.cluster, snapshotMicros);
+    simulation.scheduler.runForMillis(20_000);
+
+    assertThat(acquireAfterRecovery()).isGreaterThan(firstToken);
+  }
+
+  private long acquireAfterRecovery() {
+    run.recoverBucket(RollbackRun.HEALTHY);
+    run.restartServers();
+    Request.Builder request = Request.newBuilder();
+    request.getAcquireBuilder().setKey("new").setTtlMs(60_000);
+    return run.awaitResult(request).getAcquire().getToken();
+  }
+
+  @Test
   void runningServerRepeatsNoTokenWhileReadsLag() {
     run.restartServers();
     run.recoverBucket(RollbackRun.HEALTHY.withFixedReadLag(15_000));
