@@ -312,6 +312,8 @@ final class Backlog {
         getPrioritiesOutsideLanes(),
         (turn, cursors) -> {
           selection.startTurn(turn);
+          selection.isAwaitingRead |=
+              !turn.usesCredits() && blocked.isCheckingAbove(turn.priority());
           if (includesReturned) {
             selection.listPriorities().forEach(priority -> takeReturned(priority, selection));
           }
@@ -597,7 +599,7 @@ final class Backlog {
     boolean mustFreeMemory;
     boolean isPrefetch;
 
-    /** Whether a task of a higher priority is being read, which ends the selection. */
+    /** Whether a task of a higher priority, or its key, is being read, which ends the selection. */
     boolean isAwaitingRead;
 
     /** The messages of this turn that change the priorities' credits. */

@@ -12,6 +12,7 @@ import dev.wayline.core.lane.LaneKind;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.MessageTraits;
 import dev.wayline.core.lane.OldestRowFinder;
+import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.lane.RowRange;
 import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.lane.TakenMessage;
@@ -49,6 +50,9 @@ final class BlockedTasks {
   private static final long MAX_CHECK_WAIT_MILLIS = 2000;
   private static final long CHECK_POLL_MILLIS = 20;
 
+  /** Bounds the time for which an unreachable key delays the lower priorities. */
+  private static final long MAX_PRIORITY_DELAY_MILLIS = 1000;
+
   private final Partition partition;
   private final KeyClient keys;
   private final Lane.Listener listener;
@@ -59,6 +63,9 @@ final class BlockedTasks {
 
   /** The watched keys whose owners have not yet said whether they are held. */
   private final Set<String> uncheckedKeys = new HashSet<>();
+
+  /** The monotonic start times of the first checks of keys that were loaded or set aside. */
+  private final PriorityQueues<String, Long> firstChecks = new PriorityQueues<>();
 
   /** The watched keys whose last query has failed. */
   private final Set<String> unreachableKeys = new HashSet<>();
@@ -90,6 +97,7 @@ final class BlockedTasks {
   /** Restores a stored lane, after the locks of the deliveries. */
   void loadKey(BlockedKey stored) {
     messageCount += openLane(stored.getKey(), stored).getMessageCount();
+    recordFirstCheck(stored.getKey());
   }
 
   long getMessageCount() {
@@ -201,10 +209,8 @@ final class BlockedTasks {
   }
 
   private void addRow(String key, UnaryOperator<RowKey> addPosition, Entry entry) {
-    KeyLanes lanes =
-        lanesByKey.containsKey(key)
-            ? getLanes(key)
-            : openLane(key, BlockedKey.getDefaultInstance());
+    boolean isNew = !lanesByKey.containsKey(key);
+    KeyLanes lanes = isNew ? openLane(key, BlockedKey.getDefaultInstance()) : getLanes(key);
     // A lone head overtakes nothing, and its lane tells the next owner its priority without a read.
     boolean isLoneHead = entry.getMessage().getIsKeyHead() && lanes.getMessageCount() == 0;
     MessagePriority priority =
@@ -217,6 +223,27 @@ final class BlockedTasks {
     messageCount += MessageRules.countMessages(entry);
     changedKeys.add(key);
     updateWokenPriority(key);
+    if (isNew) {
+      recordFirstCheck(key);
+    }
+  }
+
+  private void recordFirstCheck(String key) {
+    if (uncheckedKeys.contains(key)) {
+      firstChecks.put(
+          getLanes(key).findTopPriority(), key, partition.root.getLoop().getMonotonicMillis());
+    }
+  }
+
+  /** Returns whether the key of a task above {@code priority} may soon turn out to be free. */
+  boolean isCheckingAbove(MessagePriority priority) {
+    return Iterables.any(
+        firstChecks.getPriorities(),
+        other ->
+            PriorityRules.isHigher(other, priority)
+                && partition.root.getLoop().getMonotonicMillis()
+                        - requireNonNull(firstChecks.peekFirst(other))
+                    < MAX_PRIORITY_DELAY_MILLIS);
   }
 
   boolean usesPriorities() {
@@ -358,6 +385,7 @@ final class BlockedTasks {
   private void closeLane(String key) {
     requireNonNull(lanesByKey.remove(key)).close();
     cancelWatch(key);
+    firstChecks.remove(key);
     uncheckedKeys.remove(key);
     unreachableKeys.remove(key);
     wokenKeys.remove(key);
@@ -398,6 +426,7 @@ final class BlockedTasks {
 
   private void onWatchEnded(String key, Reply reply, long startMillis) {
     watches.remove(key);
+    firstChecks.remove(key);
     uncheckedKeys.remove(key);
     unreachableKeys.remove(key);
     if (Failures.isRetryable(reply.getFailure().getCode())) {

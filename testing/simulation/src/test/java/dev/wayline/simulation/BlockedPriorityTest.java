@@ -95,6 +95,21 @@ final class BlockedPriorityTest {
     assertThat(dequeueKeys(script, 2)).contains(KEY);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void highTaskBehindHeldKeysPrecedesALowerPriority(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    // The refusals of the first tasks make the partition set the next ones aside.
+    script.acquireKeys(List.of("a", "b", "c"));
+    for (String key : List.of("a", "b", "c", KEY)) {
+      NewMessage high = script.createMessage(key).toBuilder().setPriority("high").build();
+      script.createEnqueue(QUEUE, List.of(high)).awaitSuccess();
+    }
+    script.enqueueMessage("");
+
+    assertThat(dequeueKeys(script, 2)).containsExactly(KEY, "");
+  }
+
   private static List<String> dequeueKeys(ScriptedCluster script, int count) {
     return IntStream.range(0, count)
         .mapToObj(_ -> script.dequeueMessages(newDequeue(QUEUE)).getFirst().getKey())
