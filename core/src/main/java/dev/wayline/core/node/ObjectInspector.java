@@ -97,10 +97,12 @@ public final class ObjectInspector {
   public static List<Payload> listStructure(RootVersion version) {
     List<Payload> payloads = new ArrayList<>(version.getV1SegmentsList());
     for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
-      tree.getLayersList()
-          .forEach(
-              layer ->
-                  layer.getSegmentsList().forEach(segment -> payloads.add(segment.getIndex())));
+      tree.getLayersList().stream()
+          .flatMap(layer -> layer.getSegmentsList().stream())
+          .map(
+              segment ->
+                  segment.getIndex().toBuilder().setFingerprint(segment.getIndexFingerprint()))
+          .forEach(index -> payloads.add(index.build()));
     }
     version.getRecordLogsList().forEach(log -> payloads.addAll(log.getPartsList()));
     return payloads;

@@ -7,7 +7,7 @@ import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.proto.BackupPart;
@@ -187,8 +187,8 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
       throw new CorruptObjectException("it ends before offset " + endOffset);
     }
     ByteString value = data.substring(payload.getOffset() - startOffset, endOffset - startOffset);
-    Payloads.verifyChecksum(value, payload.getCrc32C(), payload.getOffset());
-    return value;
+    return ObjectRepair.verifyOrRepairRange(
+        value, payload.getOffset(), payload.getCrc32C(), payload.getFingerprint());
   }
 
   private Map<Payload, ByteString> readGroup(List<Payload> group) {

@@ -76,6 +76,28 @@ final class DamagedObjectTest {
   }
 
   @Test
+  void oneDamagedByteOfASegmentIndexDoesNotFailABackup() throws CorruptObjectException {
+    ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+    List<String> keys = writeKeysOfFirstShard(script);
+    RootId shard = RootId.forShard(0);
+    byte[] body = script.cluster.getStore().readObject(ObjectNames.getRootName(shard));
+    Payload index =
+        Envelope.decodeObject(ByteString.copyFrom(body), Envelope.Kind.ROOT, RootVersion.parser())
+            .getPaged()
+            .getLayers(0)
+            .getSegments(0)
+            .getIndex();
+    script
+        .cluster
+        .getStore()
+        .corruptObject(ObjectNames.getDataName(shard, index.getObject()), index.getOffset());
+
+    StoppedBucket.convertBucket(script, script.cluster.getFormat().getShardCount());
+
+    assertThat(listReadFailures(script, keys)).isEmpty();
+  }
+
+  @Test
   void oneDamagedByteOfTheFormatIsCorrected() {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     script.cluster.killAllServers();
@@ -120,8 +142,8 @@ final class DamagedObjectTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void oneDamagedByteOfARunIsCorrected(Layout layout) {
+  @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+  void oneDamagedByteOfARunIsCorrected(Layout layout, boolean isRestored) {
     ScriptedCluster script = new ScriptedCluster(layout);
     List<ByteString> bodies = List.of(createValue(MARKER, 200_000), createValue("", 200_000));
     var enqueue = EnqueueRequest.newBuilder().setQueue(ScriptedCluster.QUEUE);
@@ -135,6 +157,9 @@ final class DamagedObjectTest {
           assertThat(object.name()).contains("/data/");
           damageBytes(script, object, offset, 1);
         });
+    if (isRestored) {
+      StoppedBucket.convertBucket(script, 0);
+    }
 
     var dequeue =
         ScriptedCluster.newDequeue(ScriptedCluster.QUEUE).setMaxMessages(2).setWaitMs(5_000);
@@ -163,6 +188,13 @@ final class DamagedObjectTest {
   /** Returns the codes of the reads that fail. */
   private static List<FailureCode> readKeysOfDamagedBlock(int damagedByteCount) {
     ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+    List<String> keys = writeKeysOfFirstShard(script);
+    damageObjects(
+        script, (object, offset) -> damageBytes(script, object, offset, damagedByteCount));
+    return listReadFailures(script, keys);
+  }
+
+  private static List<String> writeKeysOfFirstShard(ScriptedCluster script) {
     RootId shard = RootId.forShard(0);
     List<String> keys =
         IntStream.iterate(0, index -> index + 1)
@@ -177,10 +209,10 @@ final class DamagedObjectTest {
       var _ = script.sendUnrecorded(Request.newBuilder().setPutState(write.setData(value)));
     }
     script.scheduler.runForMillis(10_000);
+    return keys;
+  }
 
-    damageObjects(
-        script, (object, offset) -> damageBytes(script, object, offset, damagedByteCount));
-
+  private static List<FailureCode> listReadFailures(ScriptedCluster script, List<String> keys) {
     return keys.stream()
         .map(key -> GetStateRequest.newBuilder().setKey(key))
         .map(read -> script.sendUnrecorded(Request.newBuilder().setGetState(read)))
