@@ -103,7 +103,7 @@ final class FreshLaneConverter {
         return;
       }
       partition.state.setConvertsFreshLane(true);
-      if (hasTasks(run, data)) {
+      if (run.getRun().getDefersPriority() || isDelayed(run) || hasTasks(run, data)) {
         rowCount += splitRun(cursor, run);
       } else {
         lanes.get().moveToRetryLane(cursor, run);
@@ -130,15 +130,18 @@ final class FreshLaneConverter {
 
   /** Gives the first messages of {@code run} a row each, and returns their number. */
   private int splitRun(LaneCursor cursor, Entry run) {
-    boolean isDelayed = run.getRun().getTraits().getNotBeforeWallMs() != 0;
     int rowCount = 0;
     for (TakenMessage taken : lanes.get().takeMessages(cursor, run, ROWS_PER_STEP)) {
       for (Entry message : Backlog.splitIfBatch(taken.entry())) {
-        lanes.get().addSingleMessage(isDelayed ? KeyOrder.toDelayedMessage(message) : message);
+        lanes.get().addSingleMessage(isDelayed(run) ? KeyOrder.toDelayedMessage(message) : message);
         rowCount++;
       }
     }
     return rowCount;
+  }
+
+  private static boolean isDelayed(Entry run) {
+    return run.getRun().getTraits().getNotBeforeWallMs() != 0;
   }
 
   private static boolean hasTasks(Entry run, ByteString data) {

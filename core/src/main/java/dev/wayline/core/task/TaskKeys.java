@@ -11,6 +11,7 @@ import dev.wayline.core.key.KeyWriter;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
@@ -31,11 +32,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys of one root: their clients' commands, and their side of the task protocol. */
 public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListener {
+  private static final long PROBE_COMMIT_DELAY_MILLIS = 3_000;
+
   private final Root root;
   private final KeyMachine keys;
   private final KeyWriter writer;
   private final TaskResults results;
   private final ClaimVerifier verifier;
+  private @Nullable Cancellable probeCommit;
 
   /** Creates keys that give the results of this root's own tasks to {@code localPartitions}. */
   public TaskKeys(
@@ -123,7 +127,27 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
 
   @Override
   public boolean hasBackgroundWork() {
-    return !results.isEmpty() || keys.hasBackgroundWork();
+    return !results.isEmpty() || keys.hasBackgroundWork() || probeCommit != null;
+  }
+
+  /** A stale copy hides a result, which nothing else may load until the lease's deadline. */
+  private void scheduleProbeCommit() {
+    // Frequent probes show a second owner that membership may not know yet.
+    if (probeCommit != null) {
+      probeCommit.cancel();
+    }
+    probeCommit = root.getScope().scheduleTask(PROBE_COMMIT_DELAY_MILLIS, this::runProbeCommit);
+  }
+
+  /** A second owner hands over its own results, and both would probe after each lost CAS. */
+  private void runProbeCommit() {
+    probeCommit = null;
+    long nowMillis = root.getLoop().getMonotonicMillis();
+    if (root.getStorage().stalls().getConflicts().isViewSplit(nowMillis)) {
+      scheduleProbeCommit();
+    } else {
+      root.requestCommit();
+    }
   }
 
   @Override
@@ -206,12 +230,11 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
       int ttlMillis = key.getState().getLease().getTtlMs();
       key.putEntry(KeyRules.renewIfDue(key.getEntry(), ttlMillis, root.getClockMillis()));
     }
-    if (answer == KeyAnswer.LEASE && call.getCommand().hasProbeTask()) {
+    if (answer == KeyAnswer.LEASE && call.getCommand().hasProbeTask() && root.isConfirmed()) {
       int remainingMillis =
           (int) Math.max(0, key.getEntry().getDeadlineMs() - root.getClockMillis());
-      // A stale copy would hide a result, which nothing else may load until the lease's deadline.
-      root.confirmReply(
-          call,
+      scheduleProbeCommit();
+      call.sendReply(
           Reply.newBuilder().setToken(holder.getToken()).setValidForMs(remainingMillis).build());
     } else {
       confirmAnswer(key, call, answer, result);

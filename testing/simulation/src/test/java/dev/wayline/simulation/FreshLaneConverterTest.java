@@ -48,6 +48,21 @@ final class FreshLaneConverterTest {
   }
 
   @Test
+  void plainMessagesBehindATaskInTheirBatchKeepTheirDelay() {
+    var _ = startStalledConversion();
+    List<NewMessage> batch = new ArrayList<>(List.of(createDelayedTask("other")));
+    while (batch.size() < 1000) {
+      batch.add(createDelayedTask(""));
+    }
+    script.createEnqueue(QUEUE, batch).awaitSuccess();
+
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    script.scheduler.runForMillis(60_000);
+
+    assertThat(script.getStatistics().getDelayedCount()).isEqualTo(batch.size());
+  }
+
+  @Test
   void queueAtItsLimitOfKeyLocksDeliversAfterTheUpgrade() {
     // This budget allows 125 locks, which only the order of feature level 2 needs.
     script =

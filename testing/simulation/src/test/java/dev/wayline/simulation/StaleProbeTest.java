@@ -8,16 +8,17 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.core.port.Layout;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A partition asks for a task's result at a server whose copy of the key is stale. */
 final class StaleProbeTest {
-  @Test
-  void followUpArrivesBeforeTheStaleLeaseEnds() {
-    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  private final List<String> addresses = script.cluster.getScenario().getAddresses();
+
+  private Delivery receiveTaskInPartition() {
     script.clients.flagAllFirstAttempts();
     script.enqueueMessage("key");
-    List<String> addresses = script.cluster.getScenario().getAddresses();
     for (String source : addresses) {
       for (String destination : addresses) {
         script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
@@ -25,7 +26,34 @@ final class StaleProbeTest {
     }
     script.scheduler.runForMillis(10_000);
     script.cluster.restrictClientsTo(addresses.getFirst());
-    Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    return script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+  }
+
+  @Test
+  void twoOwnersOfThePartitionDoNotWriteTheKeyAtEachLoad() {
+    var _ = receiveTaskInPartition();
+    AtomicInteger keyWriteCount = new AtomicInteger();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> {
+          if (request.isWrite() && request.names().getFirst().contains("/key/")) {
+            keyWriteCount.incrementAndGet();
+          }
+          return true;
+        });
+
+    int loadCount = 40;
+    for (int index = 0; index < loadCount; index++) {
+      script.cluster.restrictClientsTo(addresses.get(index % 2));
+      script.enqueueMessage("");
+      script.scheduler.runForMillis(1_000);
+    }
+
+    assertThat(keyWriteCount).hasValueBetween(1, loadCount / 4);
+  }
+
+  @Test
+  void followUpArrivesBeforeTheStaleLeaseEnds() {
+    Delivery task = receiveTaskInPartition();
     script.cluster.restrictClientsTo(addresses.getLast());
     script.enqueueMessage("");
     script.cluster.setStoreRequestFilter(
