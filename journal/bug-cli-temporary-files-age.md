@@ -4,6 +4,8 @@
 
 **Symptom and cause.** Nothing uses a job's `permit` file while renewals succeed, and its absence means that the watchdog has killed the command. So a long `lease run` exited with 81.
 
-**Fix.** The CLI sets the access time of each file in the job's directory every second, which also sets its change time. That protects an early checkpoint too. The libraries keep no idle temporary files. A cleaner that looks only at modification times still deletes them.
+**Fix.** The CLI sets the access time of its own files every second, and that of the job's other files once it is two days old. That protects an early checkpoint too. The libraries keep no idle temporary files. A cleaner that looks only at modification times still deletes them.
 
-**Test.** `CliJobsTest.filesOfARunningJobDoNotAge`.
+**Mistake.** The first fix updated every file each second. A tester, a model, showed that `tar` then fails on the checkpoint, whose change time moves.
+
+**Test.** `CliJobsTest.filesOfARunningJobDoNotAge` and `recentStateFileKeepsItsChangeTime`.

@@ -6,6 +6,6 @@
 
 **Fix.** A staged upload checks the grace period before each attempt and each chunk, and the task is then refunded. That covers `wayline.aio` too. A silent server delays the check by one attempt's timeout.
 
-**Mistake.** The first version gave `Request` a function as a default value, which the backup process cannot serialize. The worker's tests caught it.
+**Mistake.** The first version gave `Request` a function as a default value, which the backup process cannot serialize. The worker's tests caught it. The second also checked an upload inside the handler, and a tester showed that `except Exception` then took the error for a failure. The check now starts after the handler's return.
 
-**Test.** `test_grace_period_ends_the_upload_of_a_returned_checkpoint`.
+**Test.** `test_grace_period_ends_the_upload_of_a_checkpoint`.

@@ -52,15 +52,26 @@ def test_permanent_failure_after_an_unknown_attempt_ends_an_unlimited_wait(fake,
         fake_client.lease("key")
 
 
-def test_grace_period_ends_the_upload_of_a_returned_checkpoint(fake, fake_client):
+def return_checkpoint(_task):
+    return wayline.Completion(bytes(1 << 20))
+
+
+def complete_or_nack(task):
+    try:
+        task.complete(bytes(1 << 20))
+    except Exception:
+        task.nack()
+
+
+@pytest.mark.parametrize("handler", [return_checkpoint, complete_or_nack])
+def test_grace_period_ends_the_upload_of_a_checkpoint(fake, fake_client, handler):
     stop = threading.Event()
     fake.set_replies("dequeue", {"messages": [DELIVERY]})
-    refusal = create_failure("OVERLOADED", retry_after_ms=500)
-    fake.set_replies("state", lambda: stop.set() or refusal, refusal, {"staged_state": "staged"})
+    # The first retry precedes the handler's interrupt, and the second follows it.
+    refusals = [create_failure("OVERLOADED", retry_after_ms=delay) for delay in (0, 2000)]
+    fake.set_replies("state", lambda: stop.set() or refusals[0], refusals[1], {"staged_state": "s"})
 
-    fake_client.get_queue("jobs").run_worker(
-        lambda _: wayline.Completion(bytes(1 << 20)), stop=stop, grace_period=0.1
-    )
+    fake_client.get_queue("jobs").run_worker(handler, stop=stop, grace_period=0)
 
     assert fake.get_values("nack", "refund_attempt") == [True]
     assert not fake.requests["complete"]

@@ -159,7 +159,6 @@ class Worker:
         """Returns the next task, if it came with the completion of `task`."""
         with task:
             self._polled_task = None
-            task._is_grace_period_over = self.group.is_grace_period_over
             self.consumer.end_completion()
             task._renewer.set_backup(self.backup_slot, self.task_timeout or math.inf)
             is_claimed = self.backup_slot and not self.backup_slot.end_call()
@@ -189,6 +188,8 @@ class Worker:
                 else:
                     task._fail_attempt(error)
                 raise
+            # Not earlier, because a handler could take the upload's error for a failure.
+            task._is_grace_period_over = self.group.is_grace_period_over
             completion = result if isinstance(result, Completion) else Completion()
             if not task._needs_completion or task._renewer.is_inherited():
                 return None

@@ -2,6 +2,7 @@ package dev.wayline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.Failures;
@@ -16,6 +17,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,6 +56,11 @@ final class GuardedCommand implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int POLLS_PER_GROUP_SCAN = 4;
   private static final int POLLS_PER_FILE_ACCESS = 20;
+  private static final ImmutableSet<String> GUARD_FILE_NAMES =
+      ImmutableSet.of("guarded", "permit", "session");
+
+  /** With relatime, a file that is being read has an access time from the last day. */
+  private static final Duration MAX_FILE_IDLE_TIME = Duration.ofDays(2);
 
   /**
    * Its arguments are the directory, this process's ID, SHELLOPTS, BASHOPTS and the command. The
@@ -210,13 +217,24 @@ final class GuardedCommand implements AutoCloseable {
   private void updateAccessTimes() {
     for (File file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
       try {
-        if (Files.isRegularFile(file.toPath(), LinkOption.NOFOLLOW_LINKS)) {
+        if (GUARD_FILE_NAMES.contains(file.getName()) || isIdleFile(file.toPath())) {
           Files.setAttribute(file.toPath(), "lastAccessTime", FileTime.from(Instant.now()));
         }
       } catch (IOException _) {
         // The command may have deleted the file, or given it another owner.
       }
     }
+  }
+
+  /** An update also sets the change time, which would fail a concurrent read by tar. */
+  private static boolean isIdleFile(Path file) throws IOException {
+    var attributes =
+        Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    return attributes.isRegularFile()
+        && attributes
+            .lastAccessTime()
+            .toInstant()
+            .isBefore(Instant.now().minus(MAX_FILE_IDLE_TIME));
   }
 
   /** A release would let the next holder run beside them, so no interrupt ends this wait. */

@@ -102,9 +102,20 @@ class CliJobsTest extends CliFixture {
   void filesOfARunningJobDoNotAge() throws Exception {
     shell.runScript(
         """
-        wayline lease run aging -- timeout 30 sh -c 'cd $(dirname $WAYLINE_STATE_FILE); sleep 0.1
+        wayline lease run aging -- timeout 30 sh -c 'cd $(dirname $WAYLINE_STATE_FILE)
+          touch -a -d "3 days ago" state; sleep 0.1
           start=@$(date +%s.%N)
           while find . -type f ! -newerat $start | grep -q .; do sleep 0.1; done'
+        """);
+  }
+
+  /** tar fails if the change time of a file moves during its read. */
+  @Test
+  void recentStateFileKeepsItsChangeTime() throws Exception {
+    shell.runScript(
+        """
+        wayline lease run recent -- sh -c 'before=$(stat -c %z $WAYLINE_STATE_FILE); sleep 2
+          test "$before" = "$(stat -c %z $WAYLINE_STATE_FILE)"'
         """);
   }
 
