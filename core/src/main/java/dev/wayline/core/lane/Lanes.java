@@ -104,6 +104,16 @@ public final class Lanes {
     partition.state.setPriorityCredits(credits);
   }
 
+  /** Reverts the credits for one message that {@code priority} has spent its credits on. */
+  public void refundCredits(MessagePriority priority) {
+    partition.state.setPriorityCredits(
+        PriorityRules.recordTurn(
+            partition.state.getPriorityCredits(),
+            Set.copyOf(PriorityRules.HIGHEST_FIRST),
+            priority,
+            -1));
+  }
+
   /** Stores a run, or a message that is not in flight, and returns the key of its row. */
   public RowKey addEntry(Entry entry) {
     return addEntry(entry, MessageRules.selectLane(entry));

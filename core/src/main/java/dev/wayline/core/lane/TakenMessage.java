@@ -11,15 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param body the payload's bytes, if they are at hand
  * @param turnPriority the priority at which a dequeue has selected it, if any has. It keeps that
  *     priority if it is returned, and earns the lower ones no further credit.
+ * @param chargedPriority the priority that has spent its credits on it, if any has
  */
 public record TakenMessage(
-    Entry entry, @Nullable ByteString body, @Nullable MessagePriority turnPriority) {
+    Entry entry,
+    @Nullable ByteString body,
+    @Nullable MessagePriority turnPriority,
+    @Nullable MessagePriority chargedPriority) {
   public TakenMessage(Entry entry, @Nullable ByteString body) {
-    this(entry, body, null);
+    this(entry, body, null, null);
   }
 
   public TakenMessage withContent(Entry newEntry, @Nullable ByteString newBody) {
-    return new TakenMessage(newEntry, newBody, turnPriority);
+    return new TakenMessage(newEntry, newBody, turnPriority, chargedPriority);
   }
 
   public MessagePriority getEffectivePriority() {

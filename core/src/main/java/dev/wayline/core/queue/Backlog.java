@@ -13,6 +13,7 @@ import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.proto.BlockedKey;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionState;
@@ -102,6 +103,12 @@ final class Backlog {
     }
   }
 
+  void loadBlockedKey(BlockedKey stored) {
+    blocked.loadKey(stored);
+    String key = stored.getKey();
+    resolvePriorityInversion(key, blocked.findTopPriority(key), /* mayPreempt= */ false);
+  }
+
   int getReturnedCount() {
     return returnedMessages.size();
   }
@@ -133,6 +140,8 @@ final class Backlog {
   void returnDelivery(TakenMessage message) {
     boolean keepsBody = Payloads.getSize(message.entry().getPayload()) <= MAX_RETURNED_BODY_BYTES;
     addReturned(keepsBody ? message : message.withContent(message.entry(), null));
+    String key = message.getKey();
+    resolvePriorityInversion(key, blocked.findTopPriority(key), blocked.usesPriorities());
     listener.onMessagesReady();
   }
 
@@ -180,6 +189,19 @@ final class Backlog {
   void recordAttempt(boolean wasRefused) {
     lookAheadCount = wasRefused ? lookAheadWindow : 0;
     lookAheadWindow = wasRefused ? Math.clamp(8L * lookAheadWindow, 8, MAX_LOOK_AHEAD_COUNT) : 0;
+  }
+
+  /**
+   * Refunds the credits of a task whose key was refused, unless the key keeps the turn. Refunds end
+   * at the largest look-ahead, so that held keys cannot stall the higher priorities.
+   */
+  void refundCredits(TakenMessage task) {
+    MessagePriority priority = task.chargedPriority();
+    if (priority != null
+        && lookAheadWindow < MAX_LOOK_AHEAD_COUNT
+        && !blocked.isPromoted(task.getKey())) {
+      lanes.refundCredits(priority);
+    }
   }
 
   /** Returns whether messages are being read or moved, which may turn out to be deliverable. */
@@ -309,7 +331,7 @@ final class Backlog {
 
   private void fillSelection(Selection selection, boolean includesReturned) {
     lanes.takeByPriority(
-        getPrioritiesOutsideLanes(),
+        Sets.union(getPrioritiesOutsideLanes(), blocked.getUncheckedPriorities()),
         (turn, cursors) -> {
           selection.startTurn(turn);
           selection.isAwaitingRead |=
@@ -318,8 +340,15 @@ final class Backlog {
             selection.listPriorities().forEach(priority -> takeReturned(priority, selection));
           }
           takeInTurns(turn.priority(), cursors, selection);
+          if (includesReturned) {
+            // A returned task may have inherited this priority meanwhile.
+            takeReturned(turn.priority(), selection);
+          }
           selection.isAwaitingRead |=
-              !turn.usesCredits() && blocked.delaysLowerPriorities(turn.priority());
+              turn.usesCredits()
+                  ? selection.hasSpace()
+                      && blocked.getUncheckedPriorities().contains(turn.priority())
+                  : blocked.delaysLowerPriorities(turn.priority());
           return selection.creditedCount;
         });
     if (!isLoading()) {
@@ -558,29 +587,40 @@ final class Backlog {
   }
 
   /**
-   * Takes the lock of {@code key} from a returned task whose priority is below {@code priority}.
+   * Keeps a returned task that has locked {@code key} from delaying a task of a higher {@code
+   * priority}. It loses the lock if {@code mayPreempt}, and otherwise inherits that priority.
    */
-  private void preemptReturnedTask(String key, MessagePriority priority) {
+  private void resolvePriorityInversion(
+      String key, @Nullable MessagePriority priority, boolean mayPreempt) {
     Long sequence = blocked.findLockingSequence(key);
-    if (sequence == null || !blocked.usesPriorities()) {
+    if (sequence == null
+        || priority == null
+        || partition.getQueue().getSettings().getOrderedByKey()) {
       return;
     }
     MessagePriority returnedPriority = returnedMessages.findPriority(sequence);
     Entry task = partition.findDelivery(sequence);
-    if (task != null
-        && returnedPriority != null
-        && PriorityRules.isHigher(priority, returnedPriority)) {
+    if (task == null
+        || returnedPriority == null
+        || !PriorityRules.isHigher(priority, returnedPriority)) {
+      return;
+    }
+    if (mayPreempt) {
       returnedMessages.remove(sequence);
       partition.replaceDelivery(task, null);
       blocked.addUnclaimed(task);
       blocked.unlockKey(task);
       releaseLease.accept(sequence);
+      partition.root.requestCommit();
+    } else {
+      returnedMessages.changePriority(sequence, priority);
     }
   }
 
   private void blockEntry(String key, Entry entry) {
     blocked.addEntry(key, entry);
-    preemptReturnedTask(key, MessageTraits.getTraits(entry).getPriority());
+    resolvePriorityInversion(
+        key, MessageTraits.getTraits(entry).getPriority(), blocked.usesPriorities());
     partition.root.requestCommit();
     if (!isAwaitingFlush && !entry.hasRun() && partition.table.getInlineBytes() > MAX_MOVED_BYTES) {
       isAwaitingFlush = true;
@@ -599,7 +639,7 @@ final class Backlog {
     boolean mustFreeMemory;
     boolean isPrefetch;
 
-    /** Whether a task of a higher priority, or its key, is being read, which ends the selection. */
+    /** Whether a task of an earlier turn, or its key, is being read, which ends the selection. */
     boolean isAwaitingRead;
 
     /** The messages of this turn that change the priorities' credits. */
@@ -639,7 +679,11 @@ final class Backlog {
       messages.add(
           isPrefetch && turnPriority == message.getEffectivePriority()
               ? message
-              : new TakenMessage(message.entry(), message.body(), turnPriority));
+              : new TakenMessage(
+                  message.entry(),
+                  message.body(),
+                  turnPriority,
+                  turn.usesCredits() ? turn.priority() : message.chargedPriority()));
       if (message.turnPriority() == null || turn.usesCredits()) {
         creditedCount += MessageRules.countMessages(message.entry());
       }

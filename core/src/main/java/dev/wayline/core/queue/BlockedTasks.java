@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.core.lane.KeyLanes;
@@ -50,7 +51,7 @@ final class BlockedTasks {
   private static final long MAX_CHECK_WAIT_MILLIS = 2000;
   private static final long CHECK_POLL_MILLIS = 20;
 
-  /** Bounds the time for which an unreachable key delays the lower priorities. */
+  /** Bounds the time for which an unreachable key delays the other priorities. */
   private static final long MAX_PRIORITY_DELAY_MILLIS = 1000;
 
   private final Partition partition;
@@ -64,7 +65,9 @@ final class BlockedTasks {
   /** The watched keys whose owners have not yet said whether they are held. */
   private final Set<String> uncheckedKeys = new HashSet<>();
 
-  /** The monotonic start times of the first checks of keys that were loaded or set aside. */
+  /**
+   * The monotonic start times of the first checks of keys that were loaded, set aside or reserved.
+   */
   private final PriorityQueues<String, Long> firstChecks = new PriorityQueues<>();
 
   /** The watched keys whose last query has failed. */
@@ -163,6 +166,15 @@ final class BlockedTasks {
     return lockingSequences.get(key);
   }
 
+  /** Returns the highest priority in the lanes of {@code key}, or null if it has none. */
+  @Nullable MessagePriority findTopPriority(String key) {
+    return lanesByKey.containsKey(key) ? getLanes(key).findTopPriority() : null;
+  }
+
+  boolean isPromoted(String key) {
+    return promotedKeys.contains(key);
+  }
+
   void lockKey(Entry task) {
     lockingSequences.putIfAbsent(task.getMessage().getKey(), task.getMessage().getSequence());
   }
@@ -192,6 +204,7 @@ final class BlockedTasks {
     addUnclaimed(task);
     if (lockingSequences.remove(key, task.getMessage().getSequence())) {
       startWatch(key, /* isHeld= */ !isReserved);
+      recordFirstCheck(key);
     }
   }
 
@@ -223,13 +236,11 @@ final class BlockedTasks {
     messageCount += MessageRules.countMessages(entry);
     changedKeys.add(key);
     updateWokenPriority(key);
-    if (isNew) {
-      recordFirstCheck(key);
-    }
+    recordFirstCheck(key);
   }
 
   private void recordFirstCheck(String key) {
-    if (uncheckedKeys.contains(key)) {
+    if (uncheckedKeys.contains(key) && firstChecks.findPriority(key) != findTopPriority(key)) {
       firstChecks.put(
           getLanes(key).findTopPriority(), key, partition.root.getLoop().getMonotonicMillis());
     }
@@ -238,12 +249,17 @@ final class BlockedTasks {
   /** Returns whether the key of a task above {@code priority} may soon turn out to be free. */
   boolean isCheckingAbove(MessagePriority priority) {
     return Iterables.any(
+        getUncheckedPriorities(), other -> PriorityRules.isHigher(other, priority));
+  }
+
+  /** Returns a view of the priorities with a task whose key may soon turn out to be free. */
+  Set<MessagePriority> getUncheckedPriorities() {
+    return Sets.filter(
         firstChecks.getPriorities(),
-        other ->
-            PriorityRules.isHigher(other, priority)
-                && partition.root.getLoop().getMonotonicMillis()
-                        - requireNonNull(firstChecks.peekFirst(other))
-                    < MAX_PRIORITY_DELAY_MILLIS);
+        priority ->
+            partition.root.getLoop().getMonotonicMillis()
+                    - requireNonNull(firstChecks.peekFirst(priority))
+                < MAX_PRIORITY_DELAY_MILLIS);
   }
 
   boolean usesPriorities() {
@@ -426,7 +442,10 @@ final class BlockedTasks {
 
   private void onWatchEnded(String key, Reply reply, long startMillis) {
     watches.remove(key);
-    firstChecks.remove(key);
+    // Consecutive reservations share one MAX_PRIORITY_DELAY_MILLIS.
+    if (reply.getLease().getHeld() || !reply.getIsReserved()) {
+      firstChecks.remove(key);
+    }
     uncheckedKeys.remove(key);
     unreachableKeys.remove(key);
     if (Failures.isRetryable(reply.getFailure().getCode())) {
@@ -434,6 +453,7 @@ final class BlockedTasks {
       watchKey(key, 0, startMillis);
     } else if (reply.getLease().getHeld() || reply.getIsReserved()) {
       continueWatch(key, reply.getLease().getHeld(), startMillis);
+      recordFirstCheck(key);
     } else {
       wakeKey(key);
     }

@@ -283,6 +283,7 @@ final class Claimer {
         return decision;
       }
       case Block(Entry row) -> {
+        backlog.refundCredits(message);
         partition.replaceDelivery(row, null);
         backlog.blocked.addRefused(row, candidate.grant.reply().getIsReserved());
       }

@@ -10,7 +10,6 @@ import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.runtime.Call;
@@ -578,7 +577,7 @@ final class ConsumerQueue implements Claimer.Listener {
       List<TakenMessage> messages =
           backlog.takeMessages(call.getCommand().getDequeue().getMaxMessages(), lacksMemory);
       if (messages.isEmpty()) {
-        if (backlog.blocked.isCheckingAbove(MessagePriority.LOW) && backlog.hasReady()) {
+        if (!backlog.blocked.getUncheckedPriorities().isEmpty() && backlog.hasReady()) {
           // A check that finds its key held, or takes too long, notifies nobody.
           pauseDispatch();
         }

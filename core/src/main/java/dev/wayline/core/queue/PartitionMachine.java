@@ -98,7 +98,7 @@ final class PartitionMachine {
   /** Restores a delivery, a key lock or a blocked key. The blocked keys must come last. */
   void loadRow(Entry entry) {
     if (entry.hasBlockedKey()) {
-      backlog.blocked.loadKey(entry.getBlockedKey());
+      backlog.loadBlockedKey(entry.getBlockedKey());
     } else if (entry.hasKeyLock()) {
       backlog.order.loadLock(entry);
     } else {

@@ -23,6 +23,14 @@ final class PriorityQueues<K, V> {
     queues.computeIfAbsent(priority, _ -> new LinkedHashMap<>()).put(key, value);
   }
 
+  void changePriority(K key, MessagePriority priority) {
+    SequencedMap<K, V> queue = queues.get(findPriority(key));
+    V value = queue == null ? null : queue.get(key);
+    if (value != null) {
+      put(priority, key, value);
+    }
+  }
+
   void remove(K key) {
     queues.values().removeIf(queue -> queue.remove(key) != null && queue.isEmpty());
   }

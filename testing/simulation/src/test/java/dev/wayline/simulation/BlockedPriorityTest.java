@@ -7,12 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.Request;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The priorities of tasks that wait for one key. */
 final class BlockedPriorityTest {
@@ -110,6 +115,57 @@ final class BlockedPriorityTest {
     assertThat(dequeueKeys(script, 2)).containsExactly(KEY, "");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnedLowTaskDoesNotDelayAHighTaskOfItsKey(boolean isRelease03) {
+    ScriptedCluster script =
+        new ScriptedCluster(Layout.OBJECTS, isRelease03 ? Cluster::useRelease03 : _ -> {});
+    String keyRoot = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), KEY));
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> !request.isWrite() || !request.names().contains(keyRoot));
+    List<ByteString> taskBodies = new ArrayList<>();
+    for (String priority : List.of("low", "high")) {
+      taskBodies.addAll(enqueueMessages(script, priority, List.of(KEY)));
+      script.sendUnrecorded(
+          Request.newBuilder().setTimeoutMs(400).setDequeue(newDequeue(QUEUE).setWaitMs(0)));
+    }
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    script.scheduler.runForMillis(8_000);
+    script.enqueueMessages(Collections.nCopies(5, ""));
+
+    List<ByteString> bodies = script.startConsumer();
+    script.measureMillisUntil(() -> bodies.size() == 7);
+
+    // Below feature level 3, the tasks of one key keep their order.
+    List<ByteString> expectedBodies = isRelease03 ? taskBodies : List.of(taskBodies.getLast());
+    assertThat(bodies.subList(0, expectedBodies.size())).isEqualTo(expectedBodies);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void highTaskOfAKeyReservedForAnIdleQueuePrecedesALowerPriority(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.acquireKeys(List.of(KEY));
+    script.createEnqueue("idle", List.of(script.createMessage(KEY))).awaitSuccess();
+    assertThat(script.dequeueMessages(newDequeue("idle").setWaitMs(500))).isEmpty();
+    enqueueBlockedTasks(script, "high", 1);
+    script.enqueueMessage("");
+    script.createRelease(KEY, 1).awaitSuccess();
+
+    assertThat(dequeueKeys(script, 2)).containsExactly(KEY, "");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void tasksOfHeldKeysSpendNoCredits(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.acquireKeys(List.of("a", "b", "c"));
+    script.enqueueMessages(List.of("a", "b", "c", KEY));
+    enqueueMessages(script, "high", Collections.nCopies(80, ""));
+
+    assertThat(dequeueKeys(script, 81).indexOf(KEY)).isEqualTo(16);
+  }
+
   private static List<String> dequeueKeys(ScriptedCluster script, int count) {
     return IntStream.range(0, count)
         .mapToObj(_ -> script.dequeueMessages(newDequeue(QUEUE)).getFirst().getKey())
@@ -118,12 +174,18 @@ final class BlockedPriorityTest {
 
   private static List<ByteString> enqueueBlockedTasks(
       ScriptedCluster script, String priority, int count) {
+    List<ByteString> bodies = enqueueMessages(script, priority, Collections.nCopies(count, KEY));
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(1_000))).isEmpty();
+    return bodies;
+  }
+
+  private static List<ByteString> enqueueMessages(
+      ScriptedCluster script, String priority, List<String> keys) {
     List<NewMessage> tasks =
-        IntStream.range(0, count)
-            .mapToObj(_ -> script.createMessage(KEY).toBuilder().setPriority(priority).build())
+        keys.stream()
+            .map(key -> script.createMessage(key).toBuilder().setPriority(priority).build())
             .toList();
     script.createEnqueue(QUEUE, tasks).awaitSuccess();
-    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(1_000))).isEmpty();
     return tasks.stream().map(NewMessage::getBody).toList();
   }
 }
