@@ -18,6 +18,7 @@ final class AbsenceTracker {
   private int remainingReturnTickCount;
   private long absentTickCount;
   private long peerRespondingTickCount;
+  private boolean isSilenceWithinPeerLatency;
 
   AbsenceTracker(StoreMonitor storeMonitor, Collection<Peer> peers) {
     this.storeMonitor = storeMonitor;
@@ -27,6 +28,8 @@ final class AbsenceTracker {
   /** Runs once a tick from when the server has joined. */
   void countTick() {
     peerRespondingTickCount = hasPeerWith(StoreStatus.RESPONDING) ? peerRespondingTickCount + 1 : 0;
+    isSilenceWithinPeerLatency =
+        !storeMonitor.isDown() && storeMonitor.getSilentMillis() < 2 * findMinPeerLatencyMillis();
     if (peers.isEmpty() || hasReachablePeer()) {
       remainingReturnTickCount = 0;
     } else if (storeMonitor.getStatus() == StoreStatus.SILENT) {
@@ -37,12 +40,16 @@ final class AbsenceTracker {
     absentTickCount = canOwn() ? 0 : absentTickCount + 1;
   }
 
-  /** In an outage that peers share, moving roots gains nothing and loses caches and waiters. */
+  /**
+   * In an outage or a slowness that peers share, moving roots gains nothing and loses caches and
+   * waiters.
+   */
   boolean canOwn() {
     return !isAwaitingPeers()
         && (storeMonitor.getStatus() != StoreStatus.SILENT
             || peers.isEmpty()
-            || (peerRespondingTickCount < OUTAGE_SKEW_TICK_COUNT && hasReachablePeer()));
+            || ((peerRespondingTickCount < OUTAGE_SKEW_TICK_COUNT || isSilenceWithinPeerLatency)
+                && hasReachablePeer()));
   }
 
   /** After an isolation, the store can answer before the peers do, who have the roots. */
@@ -56,8 +63,20 @@ final class AbsenceTracker {
   }
 
   boolean hasPeerWith(StoreStatus status) {
+    return peers.stream().anyMatch(peer -> hasStatus(peer, status));
+  }
+
+  /** Returns the write latency of the fastest responding peer, or 0 if it is unknown. */
+  private long findMinPeerLatencyMillis() {
     return peers.stream()
-        .anyMatch(peer -> peer.isReachable() && peer.heartbeat.getStoreStatus() == status);
+        .filter(peer -> hasStatus(peer, StoreStatus.RESPONDING))
+        .mapToLong(peer -> peer.heartbeat.getHealth().getStoreLatencyUs() / 1000)
+        .min()
+        .orElse(0);
+  }
+
+  private static boolean hasStatus(Peer peer, StoreStatus status) {
+    return peer.isReachable() && peer.heartbeat.getStoreStatus() == status;
   }
 
   private boolean hasReachablePeer() {

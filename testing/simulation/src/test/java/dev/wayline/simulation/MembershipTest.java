@@ -157,6 +157,27 @@ final class MembershipTest {
     assertThat(listViewNumbers()).isEqualTo(viewNumbers);
   }
 
+  /** Each write outlasts the time after which the store counts as silent. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_400, 1_500, 1_600, 1_800, 2_000, 2_500})
+  void steadilySlowWritesMoveNothingUntilAServerIsCutOff(int writeDelayMillis) {
+    startCluster(3);
+    simulation.cluster.setWriteDelayMillis(writeDelayMillis);
+    readLeases(10_000);
+    simulation.scheduler.runForMillis(60_000);
+    List<Long> viewNumbers = listViewNumbers();
+
+    for (int round = 0; round < 30; round++) {
+      readLeases(400);
+      simulation.scheduler.runForMillis(3_000 + 100 * round);
+    }
+
+    assertThat(listViewNumbers()).isEqualTo(viewNumbers);
+    simulation.cluster.getStore().setCallerConnected(FIRST_ADDRESS, false);
+    readLeases(8_000);
+    assertThat(heartbeats.get(FIRST_ADDRESS).getOwning()).isFalse();
+  }
+
   @Test
   void stallDuringGeneralSlownessCostsNoShare() {
     startCluster(3);
