@@ -37,11 +37,16 @@ final class OmittedDeliveryTest {
 
   private static List<Result> runDequeues() {
     // Whether a task's lease ends before the second forward depends on the time of the crash.
-    return Stream.of(200, 300, 400, 500, 600, 800).map(OmittedDeliveryTest::runDequeue).toList();
+    // It also depends on the phase of the heartbeats, because an unanswered one delays expiries.
+    return Stream.of(200, 300, 400, 500, 600, 800)
+        .flatMap(
+            delayMillis ->
+                Stream.of(0, 50, 100, 150).map(phaseMillis -> runDequeue(delayMillis, phaseMillis)))
+        .toList();
   }
 
   /** Pauses the owner while the store applies its claim, and kills it {@code delayMillis} later. */
-  private static Result runDequeue(int delayMillis) {
+  private static Result runDequeue(int delayMillis, int phaseMillis) {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     script.clients.flagAllFirstAttempts();
     script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
@@ -54,7 +59,7 @@ final class OmittedDeliveryTest {
           return true;
         });
     script.enqueueMessages(List.of("", "a", "b", "c", "d", "e"));
-    script.scheduler.runForMillis(1_000);
+    script.scheduler.runForMillis(1_000L + phaseMillis);
     ServerProcess owner = writers.getLast();
     List<ServerProcess> otherServers = new ArrayList<>(script.cluster.getProcesses());
     otherServers.remove(owner);
