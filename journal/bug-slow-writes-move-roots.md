@@ -12,3 +12,4 @@ The cost: while its peers' writes take over 0.7 s, a server that has lost the st
 The latency is a median of recent writes, so roots can still move in the first seconds of a slowdown. No other fix was tried.
 
 `MembershipTest.steadilySlowWritesMoveNothingUntilAServerIsCutOff` counts 24 to 170 changes of the view without the fix, and none with it.
+On real processes behind a proxy that delays writes by 1.5 s, release 0.3.0 changed its view 26 times in 30 s, and the fixed code never. A cut-off server left the view after 2.3 s and 4.0 s.
