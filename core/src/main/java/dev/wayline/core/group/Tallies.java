@@ -223,16 +223,34 @@ public final class Tallies {
     return reporter.isReporting() || !membersToClean.isEmpty();
   }
 
+  /** A join that was already open may have reached the home before the group's creation. */
   private void joinGroup(
       PartitionRef member,
       String group,
       Consumer<GroupPhase> onPhase,
       Consumer<Failure> onFailure) {
+    GroupTally request = GroupTally.newBuilder().setGroup(group).setMember(member).build();
+    boolean wasOpen = openJoins.containsKey(GroupIds.toRowKey(RowKind.GROUP_TALLY, request));
+    shareJoin(
+        request,
+        phase -> {
+          if (wasOpen && !hasJoined(member, group)) {
+            shareJoin(request, onPhase, onFailure);
+          } else {
+            onPhase.accept(phase);
+          }
+        },
+        onFailure);
+  }
+
+  private void shareJoin(
+      GroupTally request, Consumer<GroupPhase> onPhase, Consumer<Failure> onFailure) {
+    PartitionRef member = request.getMember();
+    String group = request.getGroup();
     if (hasJoined(member, group)) {
       onPhase.accept(getPhase(member, group));
       return;
     }
-    GroupTally request = GroupTally.newBuilder().setGroup(group).setMember(member).build();
     RowKey key = GroupIds.toRowKey(RowKind.GROUP_TALLY, request);
     if (!openJoins.containsKey(key)) {
       if (!root.getStorage().stateMemory().tryAdmitGrowth(0, root.getLoop().getMonotonicMillis())) {

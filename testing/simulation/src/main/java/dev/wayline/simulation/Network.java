@@ -6,6 +6,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The delays, losses and partitions between clients and servers, and among servers. */
@@ -18,6 +20,7 @@ final class Network {
   private final VirtualScheduler scheduler;
   private final RandomSource random;
   private final Multiset<Link> blockedLinks = HashMultiset.create();
+  private final Map<Link, Long> resumeMicrosByLink = new HashMap<>();
   private final Multiset<ForwardId> forwardedRequests = HashMultiset.create();
   private long forwardWindow;
   private double lossFraction;
@@ -73,6 +76,11 @@ final class Network {
     dropsAbandonments = true;
   }
 
+  /** Delays the link's messages until the end of {@code durationMillis}. */
+  void pauseLink(Link link, long durationMillis) {
+    resumeMicrosByLink.put(link, scheduler.getMicros() + 1000 * durationMillis);
+  }
+
   void blockLink(Link link, long durationMillis) {
     scheduler.traceEvent("network", "blocks", link, "for", durationMillis, "ms");
     blockedLinks.add(link);
@@ -112,6 +120,8 @@ final class Network {
     if (hasFaults && traffic != Traffic.CHOSEN_ID_REQUEST) {
       delayMicros += drawHoldMicros();
     }
+    long resumeMicros = resumeMicrosByLink.getOrDefault(new Link(source, destination), 0L);
+    delayMicros += Math.max(0, resumeMicros - scheduler.getMicros());
     boolean isBlocked =
         (dropsAbandonments && traffic == Traffic.ABANDONMENT)
             || (!blockedLinks.isEmpty() && blockedLinks.contains(new Link(source, destination)));
