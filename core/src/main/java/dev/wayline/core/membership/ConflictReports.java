@@ -12,7 +12,9 @@ import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.proto.ConflictReport;
 import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.Members;
+import dev.wayline.core.proto.Members.Member;
 import java.util.Collection;
+import java.util.function.Consumer;
 
 /**
  * Exchanges {@link RootConflicts} with peers: in heartbeats, and through the process objects while
@@ -35,11 +37,17 @@ final class ConflictReports {
   private final Storage storage;
   private final PeerAdmission admission;
   private final RootConflicts conflicts;
+  private final Consumer<Member> onMember;
   private long ticksSinceReport = INTERVAL_TICK_COUNT;
+  private boolean isMembersReadPending;
 
-  ConflictReports(Storage storage, PeerAdmission admission) {
+  /** Outlasts the reports of the other side, whose only server may be restarting. */
+  private boolean isPartitioned;
+
+  ConflictReports(Storage storage, PeerAdmission admission, Consumer<Member> onMember) {
     this.storage = storage;
     this.admission = admission;
+    this.onMember = onMember;
     this.conflicts = storage.stalls().getConflicts();
   }
 
@@ -49,10 +57,15 @@ final class ConflictReports {
     if (!isServing) {
       return;
     }
-    if (++ticksSinceReport >= (conflicts.isViewSplit(nowMillis) ? 1 : INTERVAL_TICK_COUNT)
-        && peers.stream().anyMatch(Peer::mayBeIsolated)) {
+    boolean hasIsolatedPeer = peers.stream().anyMatch(Peer::mayBeIsolated);
+    boolean isViewSplit = conflicts.isViewSplit(nowMillis);
+    isPartitioned = hasIsolatedPeer && (isPartitioned || isViewSplit);
+    if (++ticksSinceReport >= (isViewSplit ? 1 : INTERVAL_TICK_COUNT) && hasIsolatedPeer) {
       ticksSinceReport = 0;
       admission.publishProcess();
+      if (isPartitioned && !isMembersReadPending) {
+        readMembers();
+      }
     }
     for (Peer peer : peers) {
       int tickCount = peer.getUnreachableTickCount() - FIRST_READ_TICK_COUNT;
@@ -83,6 +96,23 @@ final class ConflictReports {
         && peer.findRoute(peers).isEmpty();
   }
 
+  /** Only the member list names a process that has started on the other side of a partition. */
+  private void readMembers() {
+    isMembersReadPending = true;
+    storage
+        .store()
+        .getObject(
+            ObjectNames.MEMBERS,
+            Priority.RENEWAL,
+            (result, _) -> {
+              isMembersReadPending = false;
+              if (result instanceof Found found) {
+                decodeMembers(found).getMembersList().forEach(onMember);
+              }
+              return true;
+            });
+  }
+
   private void readReport(Peer peer) {
     long processId = peer.processId;
     peer.isReportReadPending = true;
@@ -94,7 +124,7 @@ final class ConflictReports {
             (result, _) -> {
               peer.isReportReadPending = false;
               if (result instanceof Found found && peer.processId == processId) {
-                Members object = decodeProcessObject(found);
+                Members object = decodeMembers(found);
                 if (object.hasConflicts()) {
                   acceptStoredReport(peer, object.getConflicts());
                 }
@@ -123,11 +153,11 @@ final class ConflictReports {
     conflicts.recordSplitView(peer.reportExpiryMillis);
   }
 
-  private static Members decodeProcessObject(Found found) {
+  private static Members decodeMembers(Found found) {
     try {
       return Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser());
     } catch (CorruptObjectException e) {
-      return Members.getDefaultInstance(); // The peer's next report replaces the object.
+      return Members.getDefaultInstance(); // The next report or refresh replaces the object.
     }
   }
 }

@@ -57,7 +57,7 @@ final class HeartbeatExchange {
     this.bucketId = bucketId;
     this.transport = transport;
     this.admission = new PeerAdmission(storage, self);
-    this.conflictReports = new ConflictReports(storage, admission);
+    this.conflictReports = new ConflictReports(storage, admission, this::recordListedProcess);
     this.listener = listener;
   }
 
@@ -77,13 +77,19 @@ final class HeartbeatExchange {
   }
 
   void addMember(Member member) {
-    addPeer(member.getAddress());
-    Peer peer = peers.get(member.getAddress());
-    if (peer != null && !peer.isReachable()) {
-      peer.processId = member.getProcessId();
-    }
+    recordListedProcess(member);
     // Saves a round of refused heartbeats.
     var _ = admission.tryAdmit(member.getProcessId());
+  }
+
+  private void recordListedProcess(Member member) {
+    addPeer(member.getAddress());
+    Peer peer = peers.get(member.getAddress());
+    if (peer != null && !peer.isReachable() && peer.processId != member.getProcessId()) {
+      peer.processId = member.getProcessId();
+      // Only its second report counts, so its object is read at every tick for a while.
+      peer.reportExpiryMillis = loop.getMonotonicMillis() + GracePeriods.MAX_GRACE_MILLIS;
+    }
   }
 
   boolean isAbandoned(Member member) {

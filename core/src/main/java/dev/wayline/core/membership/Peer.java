@@ -109,8 +109,9 @@ final class Peer {
     return Optional.empty();
   }
 
+  /** A peer that reports stays in the member list, where a starting server must find it. */
   boolean isAbandoned() {
-    return silentTickCount > ABANDONED_TICK_COUNT;
+    return Math.min(silentTickCount, ticksSinceReport) > ABANDONED_TICK_COUNT;
   }
 
   boolean mayBeForgotten() {

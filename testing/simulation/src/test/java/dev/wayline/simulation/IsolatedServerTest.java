@@ -34,12 +34,14 @@ final class IsolatedServerTest {
   private final ScriptedCluster script;
   private final List<String> addresses;
   private final Map<String, Long> longestRenewalsMillis = new HashMap<>();
+  private String holderAddress;
   private boolean hasExpired;
   private boolean isHolderAlive = true;
 
   IsolatedServerTest(Layout layout) {
     script = new ScriptedCluster(layout);
     addresses = script.cluster.getProcesses().stream().map(ServerProcess::getAddress).toList();
+    holderAddress = addresses.getLast();
   }
 
   @Test
@@ -123,6 +125,43 @@ final class IsolatedServerTest {
     script.scheduler.runUntil(() -> hasExpired, 60_000);
 
     assertThat(hasExpired).isFalse();
+  }
+
+  /** After 120 s, a silent server is removed from the member list. */
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, 21_000, 141_000, 148_000})
+  void holderKeepsItsLeaseAfterItsServerRestarts(int restartMillis) {
+    acquireKeyAndIsolateServer();
+    holderAddress = addresses.get(1);
+    script.scheduler.runForMillis(restartMillis);
+
+    script.cluster.getProcess(addresses.getLast()).kill();
+    script.cluster.startServer(addresses.getLast());
+    script.scheduler.runForMillis(4_000);
+    holderAddress = addresses.getLast();
+    script.cluster.getProcess(addresses.get(1)).kill();
+    delayWritesOfConnectedServers(200);
+    script.scheduler.runUntil(() -> hasExpired, 30_000);
+
+    assertThat(hasExpired).isFalse();
+  }
+
+  /** A server without unreachable peers reads the member list only every 15 s. */
+  @Test
+  void holderKeepsItsLeaseThroughANewServerThatNeverReachedAPeer() {
+    addresses.stream().skip(1).forEach(address -> script.cluster.getProcess(address).kill());
+    script.scheduler.runForMillis(261_000);
+    holderAddress = addresses.getFirst();
+    script.cluster.restrictClientsTo(holderAddress);
+    acquireKeyAndIsolateServer();
+
+    script.cluster.startServer(addresses.getLast());
+    script.scheduler.runForMillis(4_000);
+    holderAddress = addresses.getLast();
+    delayWritesOfConnectedServers(200);
+    script.scheduler.runUntil(() -> hasExpired, 30_000);
+
+    KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
   }
 
   @Test
@@ -231,7 +270,7 @@ final class IsolatedServerTest {
     }
     long startMillis = script.scheduler.getMillis();
     sendRequest(
-        addresses.getLast(),
+        holderAddress,
         Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(key).setToken(1)),
         response -> {
           hasExpired |= response.getFailure().getCode() == FailureCode.FENCED;
