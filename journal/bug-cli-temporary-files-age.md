@@ -4,8 +4,8 @@
 
 **Symptom and cause.** Nothing uses a job's `permit` file while renewals succeed, and its absence means that the watchdog has killed the command. So a long `lease run` exited with 81.
 
-**Fix.** The CLI sets the access time of its own files every second, and that of the job's other files once it is two days old. That protects an early checkpoint too. The libraries keep no idle temporary files. A cleaner that looks only at modification times still deletes them.
+**Fix.** The CLI sets the access time of each of the job's files once it is two days old. That protects an early checkpoint too. The libraries keep no idle temporary files. A cleaner with a shorter age, such as the 3 s of the tester's script, or one that looks only at modification times, still deletes them. The job then fails, and commits nothing.
 
-**Mistake.** The first fix updated every file each second. A tester, a model, showed that `tar` then fails on the checkpoint, whose change time moves.
+**Mistakes.** The first fix updated every file each second. A tester, a model, showed that `tar` then fails on the checkpoint, whose change time moves. The second updated only the CLI's own files each second, and another tester showed that a cleaner with a short age then deleted just the outputs: the task completed without them.
 
-**Test.** `CliJobsTest.filesOfARunningJobDoNotAge` and `recentStateFileKeepsItsChangeTime`.
+**Test.** `CliJobsTest.filesOfARunningJobDoNotAge` and `recentFilesKeepTheirChangeTimes`.

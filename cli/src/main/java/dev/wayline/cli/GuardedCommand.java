@@ -2,7 +2,6 @@ package dev.wayline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.Failures;
@@ -56,8 +55,6 @@ final class GuardedCommand implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int POLLS_PER_GROUP_SCAN = 4;
   private static final int POLLS_PER_FILE_ACCESS = 20;
-  private static final ImmutableSet<String> GUARD_FILE_NAMES =
-      ImmutableSet.of("guarded", "permit", "session");
 
   /** With relatime, a file that is being read has an access time from the last day. */
   private static final Duration MAX_FILE_IDLE_TIME = Duration.ofDays(2);
@@ -217,7 +214,7 @@ final class GuardedCommand implements AutoCloseable {
   private void updateAccessTimes() {
     for (File file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
       try {
-        if (GUARD_FILE_NAMES.contains(file.getName()) || isIdleFile(file.toPath())) {
+        if (isIdleFile(file.toPath())) {
           Files.setAttribute(file.toPath(), "lastAccessTime", FileTime.from(Instant.now()));
         }
       } catch (IOException _) {

@@ -295,8 +295,11 @@ public final class Lanes {
   public void postponeUnreadable(LaneCursor cursor) {
     Entry first = requireNonNull(cursor.lane.peekEntry());
     // Nothing may overtake a run of ordered tasks. With the sequencer, only a key's lane has those.
+    boolean isSequenced =
+        partition.state.getUsesSequencer()
+            || (partition.state.getConvertsFreshLane() && !cursor.equals(getFreshCursor()));
     if (partition.state.getQueue().getSettings().getOrderedByKey()
-        && !(partition.state.getUsesSequencer() && cursors.contains(cursor))) {
+        && !(isSequenced && cursors.contains(cursor))) {
       return;
     }
     removeFirst(cursor, first);

@@ -103,19 +103,19 @@ class CliJobsTest extends CliFixture {
     shell.runScript(
         """
         wayline lease run aging -- timeout 30 sh -c 'cd $(dirname $WAYLINE_STATE_FILE)
-          touch -a -d "3 days ago" state; sleep 0.1
+          touch -a -d "3 days ago" *; sleep 0.1
           start=@$(date +%s.%N)
           while find . -type f ! -newerat $start | grep -q .; do sleep 0.1; done'
         """);
   }
 
-  /** tar fails if the change time of a file moves during its read. */
+  /** A new change time fails tar, and a cleaner must not delete an output before the permit. */
   @Test
-  void recentStateFileKeepsItsChangeTime() throws Exception {
+  void recentFilesKeepTheirChangeTimes() throws Exception {
     shell.runScript(
         """
-        wayline lease run recent -- sh -c 'before=$(stat -c %z $WAYLINE_STATE_FILE); sleep 2
-          test "$before" = "$(stat -c %z $WAYLINE_STATE_FILE)"'
+        wayline lease run recent -- sh -c 'cd $(dirname $WAYLINE_STATE_FILE)
+          before=$(stat -c %z *); sleep 2; test "$before" = "$(stat -c %z *)"'
         """);
   }
 

@@ -5,9 +5,11 @@ import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.ListedMessage;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
@@ -17,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -60,6 +63,32 @@ final class FreshLaneConverterTest {
     script.scheduler.runForMillis(60_000);
 
     assertThat(script.getStatistics().getDelayedCount()).isEqualTo(batch.size());
+  }
+
+  @Test
+  void damagedMessageInTheRetryLaneWithholdsNoConvertedTask() {
+    NewMessage plain =
+        NewMessage.newBuilder().setBody(script.clients.createPayload(400_000)).build();
+    script.createEnqueue(QUEUE, List.of(plain)).awaitSuccess();
+    script.scheduler.runForMillis(5_000);
+    FaultInjector.expectCorruptionReports(script.scheduler);
+    script.cluster.getStore().corruptObject(findLargestObject().name(), 50_000);
+    restartServers();
+    Request.Builder dequeue = Request.newBuilder().setDequeue(newDequeue(QUEUE).setWaitMs(1_000));
+    assertThat(script.sendUnrecorded(dequeue).hasFailure()).isTrue();
+    // A large body gets an object of its own, which stays readable.
+    ByteString converted = script.clients.createPayload(400_000);
+    script
+        .createEnqueue(
+            QUEUE, List.of(NewMessage.newBuilder().setKey("converted").setBody(converted).build()))
+        .awaitSuccess();
+
+    var _ = startStalledConversion();
+
+    assertThat(Stream.generate(() -> script.sendUnrecorded(dequeue)).limit(5))
+        .flatMap(response -> response.getDequeue().getMessagesList())
+        .map(Delivery::getBody)
+        .containsExactly(converted);
   }
 
   @Test
@@ -148,15 +177,17 @@ final class FreshLaneConverterTest {
     List<ByteString> bodies = new ArrayList<>(List.of(body));
     bodies.addAll(script.enqueueMessages(List.of(KEY, KEY)));
     script.scheduler.runForMillis(5_000);
-    ObjectSummary largestObject =
-        Collections.max(
-            script.cluster.getStore().listObjects(""),
-            Comparator.comparingLong(ObjectSummary::size));
+    ObjectSummary largestObject = findLargestObject();
     restartServers();
     script.cluster.setStoreRequestFilter(
         (_, request) -> !request.names().contains(largestObject.name()));
     enableOrder();
     return bodies;
+  }
+
+  private ObjectSummary findLargestObject() {
+    return Collections.max(
+        script.cluster.getStore().listObjects(""), Comparator.comparingLong(ObjectSummary::size));
   }
 
   private List<ListedMessage> listMessages(String state) {
