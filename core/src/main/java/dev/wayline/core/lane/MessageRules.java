@@ -179,4 +179,8 @@ public final class MessageRules {
     }
     return entry.toBuilder().clearDeadlineMs().clearRevision().setMessage(message).build();
   }
+
+  public static List<Entry> splitIfBatch(Entry entry) {
+    return isBatch(entry) ? splitBatch(entry) : List.of(entry);
+  }
 }

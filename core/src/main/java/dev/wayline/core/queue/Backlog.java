@@ -160,7 +160,7 @@ final class Backlog {
             delivery.toBuilder()
                 .setMessage(delivery.getMessage().toBuilder().clearDueWallMs())
                 .build();
-        splitIfBatch(ready).forEach(this::requeueMessage);
+        MessageRules.splitIfBatch(ready).forEach(this::requeueMessage);
         partition.root.requestCommit();
       }
     }
@@ -566,16 +566,13 @@ final class Backlog {
   private void selectOrDelay(TakenMessage message, Selection selection) {
     Entry entry = message.entry();
     if (order.isEarly(entry)) {
-      splitIfBatch(entry).forEach(early -> requeueMessage(KeyOrder.toDelayedMessage(early)));
+      MessageRules.splitIfBatch(entry)
+          .forEach(early -> requeueMessage(KeyOrder.toDelayedMessage(early)));
       partition.root.requestCommit();
     } else {
       partition.replaceDelivery(null, entry);
       selection.addMessage(message);
     }
-  }
-
-  static List<Entry> splitIfBatch(Entry entry) {
-    return MessageRules.isBatch(entry) ? MessageRules.splitBatch(entry) : List.of(entry);
   }
 
   private boolean tryLookAhead() {

@@ -3,6 +3,7 @@ package dev.wayline.core.queue;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.Lanes;
+import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.proto.Entry;
@@ -132,7 +133,7 @@ final class FreshLaneConverter {
   private int splitRun(LaneCursor cursor, Entry run) {
     int rowCount = 0;
     for (TakenMessage taken : lanes.get().takeMessages(cursor, run, ROWS_PER_STEP)) {
-      for (Entry message : Backlog.splitIfBatch(taken.entry())) {
+      for (Entry message : MessageRules.splitIfBatch(taken.entry())) {
         lanes.get().addSingleMessage(isDelayed(run) ? KeyOrder.toDelayedMessage(message) : message);
         rowCount++;
       }

@@ -3,6 +3,7 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
@@ -67,6 +68,7 @@ final class FreshLaneConverterTest {
 
   @Test
   void damagedMessageInTheRetryLaneWithholdsNoConvertedTask() {
+    assumeTrue(layout == Layout.OBJECTS, "in a shard, the stalled object has every row");
     NewMessage plain =
         NewMessage.newBuilder().setBody(script.clients.createPayload(400_000)).build();
     script.createEnqueue(QUEUE, List.of(plain)).awaitSuccess();
@@ -76,12 +78,7 @@ final class FreshLaneConverterTest {
     restartServers();
     Request.Builder dequeue = Request.newBuilder().setDequeue(newDequeue(QUEUE).setWaitMs(1_000));
     assertThat(script.sendUnrecorded(dequeue).hasFailure()).isTrue();
-    // A large body gets an object of its own, which stays readable.
-    ByteString converted = script.clients.createPayload(400_000);
-    script
-        .createEnqueue(
-            QUEUE, List.of(NewMessage.newBuilder().setKey("converted").setBody(converted).build()))
-        .awaitSuccess();
+    ByteString converted = script.enqueueMessage("converted");
 
     var _ = startStalledConversion();
 
