@@ -54,6 +54,11 @@ final class BlockedTasks {
   /** Bounds the time for which an unreachable key delays the other priorities. */
   private static final long MAX_PRIORITY_DELAY_MILLIS = 1000;
 
+  /** Beyond that delay, checks that find no free key get the elapsed time divided by this. */
+  private static final long CHECK_TIME_DIVISOR = 10;
+
+  private static final long MAX_CHECK_DEBT_MILLIS = MAX_PRIORITY_DELAY_MILLIS * CHECK_TIME_DIVISOR;
+
   private final Partition partition;
   private final KeyClient keys;
   private final Lane.Listener listener;
@@ -84,6 +89,12 @@ final class BlockedTasks {
   private final Set<String> changedKeys = new LinkedHashSet<>();
   private final OldestRowFinder oldestFinder;
   private long messageCount;
+
+  /** The monotonic time up to which checks have been charged, so that overlaps count once. */
+  private long checkChargeMillis = Long.MIN_VALUE;
+
+  /** The monotonic time at which the leaky bucket of charged checks is empty. */
+  private long checkDebtEndMillis = Long.MIN_VALUE;
 
   BlockedTasks(
       Partition partition,
@@ -252,8 +263,13 @@ final class BlockedTasks {
         getUncheckedPriorities(), other -> PriorityRules.isHigher(other, priority));
   }
 
-  /** Returns a view of the priorities with a task whose key may soon turn out to be free. */
+  /** Returns the priorities with a task whose key may soon turn out to be free. */
   Set<MessagePriority> getUncheckedPriorities() {
+    if (checkDebtEndMillis
+        > partition.root.getLoop().getMonotonicMillis() + MAX_CHECK_DEBT_MILLIS) {
+      // Otherwise a stream of tasks of held keys would starve the other priorities.
+      return Set.of();
+    }
     return Sets.filter(
         firstChecks.getPriorities(),
         priority ->
@@ -442,6 +458,9 @@ final class BlockedTasks {
 
   private void onWatchEnded(String key, Reply reply, long startMillis) {
     watches.remove(key);
+    if (reply.getLease().getHeld() || reply.hasFailure()) {
+      chargeFirstCheck(key);
+    }
     // Consecutive reservations share one MAX_PRIORITY_DELAY_MILLIS.
     if (reply.getLease().getHeld() || !reply.getIsReserved()) {
       firstChecks.remove(key);
@@ -456,6 +475,19 @@ final class BlockedTasks {
       recordFirstCheck(key);
     } else {
       wakeKey(key);
+    }
+  }
+
+  private void chargeFirstCheck(String key) {
+    Long startMillis = firstChecks.findValue(key);
+    if (startMillis != null) {
+      long nowMillis = partition.root.getLoop().getMonotonicMillis();
+      long durationMillis = nowMillis - Math.max(startMillis, checkChargeMillis);
+      checkChargeMillis = nowMillis;
+      checkDebtEndMillis =
+          Math.min(
+              Math.max(checkDebtEndMillis, nowMillis) + durationMillis * CHECK_TIME_DIVISOR,
+              nowMillis + MAX_CHECK_DEBT_MILLIS + MAX_PRIORITY_DELAY_MILLIS);
     }
   }
 

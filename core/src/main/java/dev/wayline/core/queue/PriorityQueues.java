@@ -23,9 +23,13 @@ final class PriorityQueues<K, V> {
     queues.computeIfAbsent(priority, _ -> new LinkedHashMap<>()).put(key, value);
   }
 
-  void changePriority(K key, MessagePriority priority) {
+  @Nullable V findValue(K key) {
     SequencedMap<K, V> queue = queues.get(findPriority(key));
-    V value = queue == null ? null : queue.get(key);
+    return queue == null ? null : queue.get(key);
+  }
+
+  void changePriority(K key, MessagePriority priority) {
+    V value = findValue(key);
     if (value != null) {
       put(priority, key, value);
     }

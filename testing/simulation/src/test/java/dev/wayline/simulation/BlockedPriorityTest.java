@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
@@ -15,7 +16,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -164,6 +167,46 @@ final class BlockedPriorityTest {
     enqueueMessages(script, "high", Collections.nCopies(80, ""));
 
     assertThat(dequeueKeys(script, 81).indexOf(KEY)).isEqualTo(16);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"high, normal", "normal, high"})
+  void arrivingTasksOfHeldKeysStarveNoPriority(String taskPriority, String readyPriority) {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1_000));
+    List<String> keys = IntStream.range(0, 3_000).mapToObj(index -> KEY + index).toList();
+    script.acquireKeys(keys);
+    List<ByteString> expectedBodies =
+        enqueueMessages(script, readyPriority, Collections.nCopies(60, ""));
+    List<ByteString> bodies = script.startConsumer();
+
+    for (String key : keys) {
+      NewMessage task = script.createMessage(key).toBuilder().setPriority(taskPriority).build();
+      script.createEnqueue(QUEUE, List.of(task)).start(_ -> {});
+      script.scheduler.runForMillis(10);
+      if (bodies.size() == expectedBodies.size()) {
+        break;
+      }
+    }
+
+    assertThat(bodies).isEqualTo(expectedBodies);
+  }
+
+  @Test
+  void highTaskPrecedesALowerPriorityDespiteASlowCheckOfItsKey() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.acquireKeys(List.of("a", "b"));
+    enqueueMessages(script, "high", List.of("a", "b", KEY));
+    script.enqueueMessage("");
+    String keyRoot = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), KEY));
+    long endMillis = script.scheduler.getMillis() + 2_000;
+    script.cluster.setStoreRequestFilter(
+        (_, request) ->
+            !request.names().contains(keyRoot) || script.scheduler.getMillis() > endMillis);
+
+    List<String> keys = dequeueKeys(script, 2);
+
+    KnownIssue.expectFailure(() -> assertThat(keys).containsExactly(KEY, ""));
   }
 
   private static List<String> dequeueKeys(ScriptedCluster script, int count) {
