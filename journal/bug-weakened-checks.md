@@ -32,3 +32,14 @@ These answers are fixed, and both checks always run.
 ## Unchanged
 
 The outage run keeps its second dequeue. The record of a dequeue is final, and its retry omits deliveries that have ended, so that empty reply is correct.
+
+## Clients and benchmarks
+
+A model that wrote none of these changes judged the last three rows by reading.
+
+| Change after a failure | Result |
+|---|---|
+| `InheritedRootsTest` sent its clients only to the survivor (d28eecb) | Undone; the test passes |
+| A simulated client skips a server that refuses connections (aefc696) | The old test was wrong, because the libraries do so too |
+| The capacity benchmark ends grants independently, and waits out refusals (f804f5e, d77b228, 5c79e7d) | The first works around the open stall of inherited roots, which has its own expected failure. The refusals are [fixed](bug-request-records-refuse-new-work.md), except for the rate that the heap limits |
+| The benchmark only reports `fifo_violations` | Kept: it compares clients' send times, which a busy machine distorts. `WaiterFailoverTest` and the audit fail on a wrong order, but not at that scale. One run of `hot-lease.json` at a tenth of its size had none |

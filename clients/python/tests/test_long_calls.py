@@ -44,12 +44,13 @@ def test_end_of_a_long_wait_does_not_settle_an_earlier_call(fake, client):
         client.get_queue("jobs").dequeue(wait=2)
 
 
-def test_permanent_failure_after_an_unknown_attempt_ends_an_unlimited_wait(fake, fake_client):
-    failures = create_failure("OUTCOME_UNKNOWN"), create_failure("UNAUTHENTICATED")
+@pytest.mark.parametrize("retry_after_ms", [0, 400], ids=["same_call", "earlier_call"])
+def test_permanent_failure_after_an_unknown_attempt_ends_a_wait(fake, client, retry_after_ms):
+    failures = create_failure("OUTCOME_UNKNOWN", retry_after_ms), create_failure("UNAUTHENTICATED")
     fake.set_replies("acquire", *failures)
 
-    with pytest.raises(wayline.OutcomeUnknownError, match="UNAUTHENTICATED"):
-        fake_client.lease("key")
+    with pytest.raises(wayline.OutcomeUnknownError):
+        client.lease("key")
 
 
 def return_checkpoint(_task):

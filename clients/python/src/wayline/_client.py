@@ -10,10 +10,10 @@ from typing import Any
 from . import _state
 from ._backup import Backup
 from ._caller import Caller, Request
-from ._errors import LeaseHeldError, LeaseLostError, NotModifiedError
+from ._errors import LeaseHeldError, LeaseLostError, NotModifiedError, WaylineError
 from ._group import Group
 from ._lease import Lease, create_release
-from ._long_wait import TRANSIENT_ERRORS, LongWait
+from ._long_wait import LongWait
 from ._models import (
     KeyInfo,
     KeyPolicy,
@@ -116,7 +116,7 @@ class Client:
                 if long_wait.has_ended():
                     long_wait.check_settled()
                     raise
-            except TRANSIENT_ERRORS as error:
+            except WaylineError as error:
                 long_wait.record_failure(error)
 
     def get_lease(self, key: str) -> LeaseInfo:
@@ -155,7 +155,7 @@ class Client:
             except NotModifiedError:
                 if long_wait.has_ended():
                     raise
-            except TRANSIENT_ERRORS as error:
+            except WaylineError as error:
                 long_wait.record_failure(error)
 
     def list_state_versions(self, key: str) -> list[StateInfo]:

@@ -7,8 +7,8 @@ from ._background import run_cleanup
 from ._backup import Slot
 from ._caller import Caller, Request, compute_attempt_timeout
 from ._clock import read_clock
-from ._errors import LeaseLostError
-from ._long_wait import TRANSIENT_ERRORS, LongWait
+from ._errors import LeaseLostError, WaylineError
+from ._long_wait import LongWait
 from ._models import Completion
 from ._protocol import Json, compute_wait_ms, encode_ttl
 from ._refunds import create_refund
@@ -62,7 +62,7 @@ class Consumer:
             )
             try:
                 response, sent_at = self._caller.call_timed(request)
-            except TRANSIENT_ERRORS as error:
+            except WaylineError as error:
                 long_wait.record_failure(error)
                 continue
             has_hint = self._follow_hint(response)

@@ -1,11 +1,11 @@
 """A wait that consists of several calls, each with a limited `wait_ms`."""
 
 from ._clock import read_clock
-from ._errors import OutcomeUnknownError, UnavailableError
+from ._errors import OutcomeUnknownError, UnavailableError, WaylineError
 from ._protocol import compute_wait_deadline
 from ._renewer import logger
 
-TRANSIENT_ERRORS = (OutcomeUnknownError, UnavailableError)
+_TRANSIENT_ERRORS = (OutcomeUnknownError, UnavailableError)
 
 
 class LongWait:
@@ -18,13 +18,13 @@ class LongWait:
     def has_ended(self) -> bool:
         return read_clock() >= self.deadline
 
-    def record_failure(self, error: OutcomeUnknownError | UnavailableError) -> None:
+    def record_failure(self, error: WaylineError) -> None:
         """Raises unless another call should follow. What an unknown call was granted expires."""
         if isinstance(error, OutcomeUnknownError):
-            if not isinstance(error.__cause__, TRANSIENT_ERRORS):
+            if not isinstance(error.__cause__, _TRANSIENT_ERRORS):
                 raise error
             self._unknown_error = error
-        if self.has_ended():
+        if self.has_ended() or not isinstance(error, _TRANSIENT_ERRORS):
             raise self._unknown_error or error
         logger.warning("a call failed, and its wait continues: %s", error)
 

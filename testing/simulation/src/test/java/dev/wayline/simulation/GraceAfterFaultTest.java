@@ -75,17 +75,27 @@ final class GraceAfterFaultTest {
     assertThat(renewLease()).isEqualTo(NO_FAILURE);
   }
 
-  /** The link is blocked in each phase of the heartbeats. */
   @Test
   void renewalThatIsLostBetweenServersKeepsTheLease() {
+    verifyRenewalsOverBlockedLink(500);
+  }
+
+  /** The deadline passes before a heartbeat can show the fault. */
+  @Test
+  void renewalThatIsLostJustBeforeTheDeadlineKeepsTheLease() {
+    expectFailure(() -> verifyRenewalsOverBlockedLink(650));
+  }
+
+  /** The link is blocked in each phase of the heartbeats. */
+  private static void verifyRenewalsOverBlockedLink(int delayMillis) {
     for (int phaseMillis = 0; phaseMillis < 400; phaseMillis += 10) {
-      assertThat(new GraceAfterFaultTest().renewOverBlockedLink(phaseMillis))
+      assertThat(new GraceAfterFaultTest().renewOverBlockedLink(phaseMillis, delayMillis))
           .as("phase %d ms", phaseMillis)
           .isEqualTo(NO_FAILURE);
     }
   }
 
-  private FailureCode renewOverBlockedLink(int phaseMillis) {
+  private FailureCode renewOverBlockedLink(int phaseMillis, int delayMillis) {
     script.scheduler.runForMillis(phaseMillis);
     // The grace period after one slow write could otherwise outlast the blocked link.
     script.cluster.getStore().setProfile(Profile.S3_EXPRESS);
@@ -97,7 +107,7 @@ final class GraceAfterFaultTest {
             .orElseThrow()
             .getAddress();
     script.cluster.restrictClientsTo(entryAddress);
-    script.scheduler.runForMillis(500);
+    script.scheduler.runForMillis(delayMillis);
 
     script.cluster.getNetwork().blockLink(new Network.Link(entryAddress, owner.getAddress()), 370);
 
