@@ -3,7 +3,7 @@
 A model noted it while it fixed [the case of several addresses](bug-python-certificate-refusal-ends-worker.md). A failed certificate check was final once every endpoint had failed it.
 With one address, that was the first failure, although the next connection could reach a server with a valid certificate.
 
-**Fix.** Once a client has had a successful call, it retries that failure until the call's `timeout`. **Cost.** If every certificate becomes invalid, `AccessDeniedError` comes that much later.
+**Fix.** Once a client has had any response (the first version needed status 200, which a tester's standby never got), it retries that failure until the call's `timeout`. **Cost.** If every certificate becomes invalid, `AccessDeniedError` comes that much later.
 
 **Open** for a client's first call, which cannot tell one misconfigured server from a wrong CA, and for a call whose last attempt reaches that server.
 

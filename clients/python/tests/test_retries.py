@@ -261,9 +261,11 @@ FIRST_CALL_FAILS = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("has_succeeded", [True, pytest.param(False, marks=FIRST_CALL_FAILS)])
+@pytest.mark.parametrize(
+    "first_call", ["get_lease", "read_state", pytest.param(None, marks=FIRST_CALL_FAILS)]
+)
 def test_certificate_of_one_server_behind_a_load_balancer_is_not_final(
-    fake, monkeypatch, has_succeeded
+    fake, monkeypatch, first_call
 ):
     def refuse_certificate_once(*arguments):
         monkeypatch.undo()
@@ -272,8 +274,9 @@ def test_certificate_of_one_server_behind_a_load_balancer_is_not_final(
 
     fake.set_replies("leases", {})
     with wayline.Client(fake.endpoints[:1]) as client:
-        if has_succeeded:
-            client.get_lease("key")
+        if first_call:
+            fake.set_replies("state", create_failure("NOT_FOUND"))
+            getattr(client, first_call)("key")
         monkeypatch.setattr(client._caller._endpoints[0], "send_request", refuse_certificate_once)
         client.get_lease("key")
 

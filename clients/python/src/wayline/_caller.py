@@ -137,7 +137,6 @@ class Caller:
         self._endpoints = endpoints
         self._timeout = timeout
         self.is_closed = False
-        self._has_succeeded = False
         self._cluster_clock = ClusterClock()
         self.partition_counts = PartitionCounts()
         self.reset_process_state()
@@ -257,7 +256,6 @@ class Caller:
                     request.method, target, headers, chunks, timeout
                 ) as reply:
                     result = read_response(reply)
-                self._has_succeeded = True
                 if attempt_count > 1:
                     self._budget.record_successful_retry()
                 return result, sent_at
@@ -297,7 +295,7 @@ class Caller:
             # The TLS settings have worked, so a load balancer may have one misconfigured server.
             is_certificate_retryable = (
                 error.code == "CERTIFICATE_REFUSED"
-                and self._has_succeeded
+                and any(other.has_responded for other in self._endpoints)
                 and read_clock() < timeout_at
             )
             if error.code not in _RETRYABLE_CODES and not is_certificate_retryable:

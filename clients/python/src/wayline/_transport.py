@@ -162,6 +162,7 @@ class Endpoint:
             raise ValueError(f"endpoint {address!r} must have the form host:port")
         self.address = address
         self.failed_at = -math.inf
+        self.has_responded = False
         self._host, self._port = url.hostname, url.port
         self._tls = tls
         self._shed_threshold = jitter.random()
@@ -194,6 +195,7 @@ class Endpoint:
             self._send_message(connection, chunks, timeout)
             with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
                 http_response = connection.getresponse()
+            self.has_responded = True
             with http_response:
                 response = Response(self.address, http_response)
                 failure = None if http_response.status == 200 else response.read_failure()

@@ -183,7 +183,9 @@ final class S3ObjectStore implements ObjectStore {
 
   private static OptionalInt decodeWriteQuorum(S3Response response, int defaultQuorum) {
     int quorum = response.headers().getInt("x-minio-write-quorum", defaultQuorum);
-    return quorum <= 0 && response.status() >= 500 ? OptionalInt.empty() : OptionalInt.of(quorum);
+    boolean isTransient =
+        response.status() >= 500 || response.status() == 429 || response.status() == 408;
+    return quorum <= 0 && isTransient ? OptionalInt.empty() : OptionalInt.of(quorum);
   }
 
   private static PutResult decodePutResponse(S3Response response, Precondition precondition) {

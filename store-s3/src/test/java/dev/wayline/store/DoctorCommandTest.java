@@ -103,11 +103,36 @@ final class DoctorCommandTest {
     assertThat(output.toString()).contains("let the proxy forward " + Endpoint.MINIO_HEALTH_PATH);
   }
 
+  @Test
+  void throttledHealthPathIsNoVerdict() throws Exception {
+    assertThat(runDoctorOnMinio(MockServer.formatResponse(429, ""))).isOne();
+    assertThat(output.toString()).contains("several drives got no answer");
+  }
+
+  @Test
+  void throttledWriteDoesNotRuleOutMinio() throws Exception {
+    try (MockServer server =
+        new MockServer(
+            request -> {
+              String body = request.readBody();
+              request.writeText(
+                  body.isEmpty() && request.head().contains('"' + "0".repeat(32))
+                      ? MockServer.formatResponse(429, "")
+                      : answerRequest(request.head(), body));
+            })) {
+      assertThat(runDoctor(server.getUrl())).isOne();
+    }
+    assertThat(output.toString()).contains("several drives got no answer");
+  }
+
   private int runDoctorOnMinioWithFourDrives(boolean forwardsHealthPath) throws IOException {
-    String health =
+    return runDoctorOnMinio(
         forwardsHealthPath
             ? MockServer.formatResponse(200, "", "x-minio-write-quorum: 3")
-            : MockServer.formatResponse(404, "");
+            : MockServer.formatResponse(404, ""));
+  }
+
+  private int runDoctorOnMinio(String health) throws IOException {
     try (MockServer server =
         new MockServer(
             request -> {

@@ -54,7 +54,7 @@ final class BlockedTasks {
   /** Bounds the time for which an unreachable key delays the other priorities. */
   private static final long MAX_PRIORITY_DELAY_MILLIS = 1000;
 
-  /** Beyond that delay, checks that find no free key get the elapsed time divided by this. */
+  /** Beyond that delay, checks get the elapsed time divided by this. */
   private static final long CHECK_TIME_DIVISOR = 10;
 
   private static final long MAX_CHECK_DEBT_MILLIS = MAX_PRIORITY_DELAY_MILLIS * CHECK_TIME_DIVISOR;
@@ -458,9 +458,7 @@ final class BlockedTasks {
 
   private void onWatchEnded(String key, Reply reply, long startMillis) {
     watches.remove(key);
-    if (reply.getLease().getHeld() || reply.hasFailure()) {
-      chargeFirstCheck(key);
-    }
+    chargeFirstCheck(key);
     // Consecutive reservations share one MAX_PRIORITY_DELAY_MILLIS.
     if (reply.getLease().getHeld() || !reply.getIsReserved()) {
       firstChecks.remove(key);

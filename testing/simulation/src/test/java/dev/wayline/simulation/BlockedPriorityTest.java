@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -156,6 +157,30 @@ final class BlockedPriorityTest {
     script.createRelease(KEY, 1).awaitSuccess();
 
     assertThat(dequeueKeys(script, 2)).containsExactly(KEY, "");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void overlappingReservationsStarveNoPriority(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    List<String> keys = IntStream.range(0, 60).mapToObj(index -> KEY + index).toList();
+    script.acquireKeys(keys);
+    script.createEnqueue("idle", keys.stream().map(script::createMessage).toList()).awaitSuccess();
+    assertThat(script.dequeueMessages(newDequeue("idle").setWaitMs(3_000))).isEmpty();
+    var _ = enqueueMessages(script, "high", keys);
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(3_000))).isEmpty();
+    List<List<ByteString>> bodies = Stream.generate(script::startConsumer).limit(8).toList();
+
+    List<ByteString> expectedBodies = List.of();
+    for (String key : keys) {
+      script.createRelease(key, 1).start(_ -> {});
+      script.scheduler.runForMillis(200);
+      if (key.equals(keys.get(2))) {
+        expectedBodies = script.enqueueMessages(Collections.nCopies(20, ""));
+      }
+    }
+
+    assertThat(bodies.stream().flatMap(List::stream)).containsAll(expectedBodies);
   }
 
   @ParameterizedTest

@@ -10,6 +10,8 @@ import dev.wayline.core.port.Layout;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition asks for a task's result at a server whose copy of the key is stale. */
 final class StaleProbeTest {
@@ -51,8 +53,9 @@ final class StaleProbeTest {
     assertThat(keyWriteCount).hasValueBetween(1, loadCount / 4);
   }
 
-  @Test
-  void followUpArrivesBeforeTheStaleLeaseEnds() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void followUpArrivesBeforeTheStaleLeaseEnds(int survivorCount) {
     Delivery task = receiveTaskInPartition();
     script.cluster.restrictClientsTo(addresses.getLast());
     script.enqueueMessage("");
@@ -61,7 +64,7 @@ final class StaleProbeTest {
     ByteString followUp = script.clients.createPayload(100);
     script.createComplete(task, QUEUE, followUp).awaitSuccess();
     script.cluster.getProcesses().stream()
-        .filter(process -> !process.getAddress().equals(addresses.getFirst()))
+        .filter(process -> addresses.indexOf(process.getAddress()) >= survivorCount)
         .toList()
         .forEach(ServerProcess::kill);
     script.cluster.setStoreRequestFilter((writer, _) -> writer.isAlive());
