@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListener {
   private static final long PROBE_COMMIT_DELAY_MILLIS = 3_000;
 
+  /** Two owners of a partition probe all its tasks after each lost CAS. */
+  private static final long SPLIT_PROBE_COMMIT_DELAY_MILLIS = 15_000;
+
   private final Root root;
   private final KeyMachine keys;
   private final KeyWriter writer;
@@ -136,18 +139,15 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
     if (probeCommit != null) {
       probeCommit.cancel();
     }
-    probeCommit = root.getScope().scheduleTask(PROBE_COMMIT_DELAY_MILLIS, this::runProbeCommit);
+    long nowMillis = root.getLoop().getMonotonicMillis();
+    boolean isViewSplit = root.getStorage().stalls().getConflicts().isViewSplit(nowMillis);
+    long delayMillis = isViewSplit ? SPLIT_PROBE_COMMIT_DELAY_MILLIS : PROBE_COMMIT_DELAY_MILLIS;
+    probeCommit = root.getScope().scheduleTask(delayMillis, this::runProbeCommit);
   }
 
-  /** A second owner hands over its own results, and both would probe after each lost CAS. */
   private void runProbeCommit() {
     probeCommit = null;
-    long nowMillis = root.getLoop().getMonotonicMillis();
-    if (root.getStorage().stalls().getConflicts().isViewSplit(nowMillis)) {
-      scheduleProbeCommit();
-    } else {
-      root.requestCommit();
-    }
+    root.requestCommit();
   }
 
   @Override
