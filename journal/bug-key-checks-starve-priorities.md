@@ -4,7 +4,7 @@ A model found it on real processes. While `high` tasks of held keys arrived at 2
 
 **Cause.** Lower priorities [wait for the first check of a key](bug-freed-task-overtakes-priority.md). The limit of 1 s applied to each check, and a check was nearly always open.
 
-**Fix.** `BlockedTasks` charges the checks that find no free key to a leaky bucket of 1 s, which drains by 100 ms a second. Nothing waits for a check while the bucket is full.
+**Fix.** `BlockedTasks` charges [the checks](bug-reservations-withhold-ready-messages.md) to a leaky bucket of 1 s, which drains by 100 ms a second. Nothing waits for a check while the bucket is full.
 
 **Cost.** A free key's task can be overtaken during its check while the bucket is full, or once the check has taken 1 s. That stays open: waiting for every check was the attempt that starved the others.
 

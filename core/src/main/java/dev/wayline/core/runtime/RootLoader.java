@@ -1,5 +1,6 @@
 package dev.wayline.core.runtime;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
@@ -8,6 +9,7 @@ import dev.wayline.core.async.Priority;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
@@ -136,16 +138,31 @@ final class RootLoader implements Cancellable {
    * same write marks the root, because this server may stop before its peers can read the alarm.
    */
   private void checkForRollback(RootVersion oldVersion, Precondition precondition) {
+    long commitId = storage.store().getGuard().getRollbackCommitId();
+    ByteString marked = RootCodec.encodeRoot(oldVersion.toBuilder().setCommitId(commitId));
+    writeMark(
+        marked,
+        precondition,
+        () -> {
+          // The refusal may be for a gateway's repeat of the applied write.
+          if (storage.config().hasMd5Tags()) {
+            writeMark(marked, new IfMatch(Digests.computeMd5Hex(marked)), () -> {});
+          }
+        });
+  }
+
+  private void writeMark(ByteString marked, Precondition precondition, Runnable onNotWritten) {
     StoreClient store = storage.store();
     store.putObject(
         ObjectNames.getRootName(id),
-        RootCodec.encodeRoot(
-            oldVersion.toBuilder().setCommitId(store.getGuard().getRollbackCommitId())),
+        marked,
         precondition,
         Priority.NORMAL,
         (result, _) -> {
           if (result instanceof Written) {
             store.getGuard().recordRollback();
+          } else {
+            onNotWritten.run();
           }
           return true;
         });

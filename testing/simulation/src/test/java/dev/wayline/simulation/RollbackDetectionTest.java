@@ -283,6 +283,28 @@ final class RollbackDetectionTest {
     assertThat(responses).noneMatch(Response::hasAcquire);
   }
 
+  /** The repeat of the write that marks the root fails its condition. */
+  @Test
+  void repeatedProofRaisesTheAlarmWithinTheReadLag() {
+    rollBackRootAfterSecondGrant();
+    store.setFaults(RollbackRun.HEALTHY.withFixedReadLag(15_000));
+    runLoad(16_000);
+    cluster.setStoreRequestFilter(
+        (_, request) -> {
+          double fraction = request.names().contains(rootName) ? 1 : 0;
+          store.setFaults(
+              RollbackRun.HEALTHY.withFixedReadLag(15_000).withRepeatedWrites(fraction));
+          return true;
+        });
+
+    for (int count = 0; count < 14; count++) {
+      sendRequest(createAcquire(), response -> assertThat(response.hasAcquire()).isFalse());
+      scheduler.runForMillis(1_000);
+    }
+
+    assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isOne();
+  }
+
   /** Each server's fence succeeds only once the others have stopped writing their witnesses. */
   @Test
   void rootsOfSeveralServersThatWentBackStopThemAllWhileReadsLag() {
