@@ -6,6 +6,6 @@
 
 **Fix.** The CLI sets the access time of each of the job's files once it is two days old. That protects an early checkpoint too. The libraries keep no idle temporary files. A cleaner with a shorter age, such as the 3 s of the tester's script, or one that looks only at modification times, still deletes them. The job then fails, and commits nothing.
 
-**Mistakes.** The first fix updated every file each second. A tester, a model, showed that `tar` then fails on the checkpoint, whose change time moves. The second updated only the CLI's own files each second, and another tester showed that a cleaner with a short age then deleted just the outputs: the task completed without them.
+**Mistakes.** The first fix updated every file each second. A tester, a model, showed that `tar` then fails on the checkpoint, whose change time moves. The second updated only the CLI's own files each second, and another tester showed that a cleaner with a short age then deleted just the outputs: the task completed without them. The third skipped symbolic links, with the same effect on an output that is a link.
 
 **Test.** `CliJobsTest.filesOfARunningJobDoNotAge` and `recentFilesKeepTheirChangeTimes`.

@@ -7,3 +7,5 @@
 **Cause and fix.** Only a status from 500 counted as no answer. Now 408 and 429 do too, so the check is repeated. There is no cost.
 
 **Test.** `DoctorCommandTest.throttledWriteDoesNotRuleOutMinio` and `throttledHealthPathIsNoVerdict`.
+
+**Open.** Another tester showed that a 403 for that write still rules out MinIO. No fix has been tried. Expected failure: `deniedWriteDoesNotRuleOutMinio`.

@@ -215,7 +215,11 @@ final class GuardedCommand implements AutoCloseable {
     for (File file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
       try {
         if (isIdleFile(file.toPath())) {
-          Files.setAttribute(file.toPath(), "lastAccessTime", FileTime.from(Instant.now()));
+          Files.setAttribute(
+              file.toPath(),
+              "lastAccessTime",
+              FileTime.from(Instant.now()),
+              LinkOption.NOFOLLOW_LINKS);
         }
       } catch (IOException _) {
         // The command may have deleted the file, or given it another owner.
@@ -227,7 +231,7 @@ final class GuardedCommand implements AutoCloseable {
   private static boolean isIdleFile(Path file) throws IOException {
     var attributes =
         Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-    return attributes.isRegularFile()
+    return (attributes.isRegularFile() || attributes.isSymbolicLink())
         && attributes
             .lastAccessTime()
             .toInstant()

@@ -1,6 +1,7 @@
 package dev.wayline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import picocli.CommandLine;
@@ -111,18 +113,33 @@ final class DoctorCommandTest {
 
   @Test
   void throttledWriteDoesNotRuleOutMinio() throws Exception {
+    assertThat(runDoctorWithRefusedDriveCheck(429)).isOne();
+    assertThat(output.toString()).contains("several drives got no answer");
+  }
+
+  @Test
+  void deniedWriteDoesNotRuleOutMinio() throws Exception {
+    int exitCode = runDoctorWithRefusedDriveCheck(403);
+
+    assertThatThrownBy(
+            () -> assertThat(exitCode).isOne(),
+            "the known issue is fixed; remove its mark and its README line")
+        .isInstanceOf(AssertionError.class);
+    Assumptions.abort("Expected failure of a known issue");
+  }
+
+  private int runDoctorWithRefusedDriveCheck(int status) throws IOException {
     try (MockServer server =
         new MockServer(
             request -> {
               String body = request.readBody();
               request.writeText(
                   body.isEmpty() && request.head().contains('"' + "0".repeat(32))
-                      ? MockServer.formatResponse(429, "")
+                      ? MockServer.formatResponse(status, "")
                       : answerRequest(request.head(), body));
             })) {
-      assertThat(runDoctor(server.getUrl())).isOne();
+      return runDoctor(server.getUrl());
     }
-    assertThat(output.toString()).contains("several drives got no answer");
   }
 
   private int runDoctorOnMinioWithFourDrives(boolean forwardsHealthPath) throws IOException {

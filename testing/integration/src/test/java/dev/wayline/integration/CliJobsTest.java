@@ -103,9 +103,9 @@ class CliJobsTest extends CliFixture {
     shell.runScript(
         """
         wayline lease run aging -- timeout 30 sh -c 'cd $(dirname $WAYLINE_STATE_FILE)
-          touch -a -d "3 days ago" *; sleep 0.1
+          ln -s state link; touch -h -a -d "3 days ago" *; sleep 0.1
           start=@$(date +%s.%N)
-          while find . -type f ! -newerat $start | grep -q .; do sleep 0.1; done'
+          while find . -type f,l ! -newerat $start | grep -q .; do sleep 0.1; done'
         """);
   }
 
