@@ -8,4 +8,7 @@
 
 **Test.** `DoctorCommandTest.throttledWriteDoesNotRuleOutMinio` and `throttledHealthPathIsNoVerdict`.
 
-**Open.** Another tester showed that a 403 for that write still rules out MinIO. No fix has been tried. Expected failure: `deniedWriteDoesNotRuleOutMinio`.
+**Second case.** Another tester showed that a 403 for that write still ruled out MinIO. The first fix listed the statuses that are no verdict, which was the wrong way round.
+Now only 412, or 404 with `NoSuchKey`, rules it out. `deniedWriteDoesNotRuleOutMinio` failed before with each of six statuses.
+
+**Cost.** A store that answers `If-Match` on a missing object in another way is not accepted. None is known.

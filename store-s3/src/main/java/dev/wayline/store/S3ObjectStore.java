@@ -161,7 +161,8 @@ final class S3ObjectStore implements ObjectStore {
     }
     Consumer<Failed> onFailure = _ -> callback.accept(OptionalInt.empty());
     List<Header> headers = new ArrayList<>(encryptionHeaders);
-    headers.add(new Header("if-match", '"' + "0".repeat(32) + '"'));
+    IfMatch condition = new IfMatch("0".repeat(32));
+    headers.add(new Header("if-match", '"' + condition.tag() + '"'));
     sendRequest(
         name,
         new S3Request("PUT", encodeKey(name), "", headers, ByteString.EMPTY, 0),
@@ -172,17 +173,20 @@ final class S3ObjectStore implements ObjectStore {
                 name,
                 new S3Request(
                     "GET", Endpoint.MINIO_HEALTH_PATH, "", List.of(), ByteString.EMPTY, 0),
-                health -> callback.accept(decodeWriteQuorum(health, UNKNOWN_QUORUM)),
+                health -> callback.accept(decodeWriteQuorum(health)),
                 onFailure);
           } else {
-            callback.accept(decodeWriteQuorum(write, 0));
+            // Any other refusal can be a proxy's, which says nothing about the store.
+            boolean isConclusive =
+                decodePutResponse(write, condition) instanceof PreconditionFailed;
+            callback.accept(isConclusive ? OptionalInt.of(0) : OptionalInt.empty());
           }
         },
         onFailure);
   }
 
-  private static OptionalInt decodeWriteQuorum(S3Response response, int defaultQuorum) {
-    int quorum = response.headers().getInt("x-minio-write-quorum", defaultQuorum);
+  private static OptionalInt decodeWriteQuorum(S3Response response) {
+    int quorum = response.headers().getInt("x-minio-write-quorum", UNKNOWN_QUORUM);
     boolean isTransient =
         response.status() >= 500 || response.status() == 429 || response.status() == 408;
     return quorum <= 0 && isTransient ? OptionalInt.empty() : OptionalInt.of(quorum);

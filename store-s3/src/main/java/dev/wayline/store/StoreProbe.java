@@ -146,7 +146,10 @@ public final class StoreProbe {
               + Endpoint.MINIO_HEALTH_PATH
               + " and the response header x-minio-write-quorum");
     }
-    return new Unreachable("the check for MinIO with several drives got no answer");
+    return new Unreachable(
+        "the check for MinIO with several drives got no answer from the store; a proxy must"
+            + " forward a PUT with If-Match and an empty body, and GET "
+            + Endpoint.MINIO_HEALTH_PATH);
   }
 
   private synchronized void recordResult(int endpointIndex, ProbeResult endpointResult) {

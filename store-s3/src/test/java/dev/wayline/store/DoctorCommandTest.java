@@ -1,7 +1,6 @@
 package dev.wayline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -13,9 +12,10 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Bucket settings and broken endpoints, on a mock with atomic conditional writes. */
@@ -117,15 +117,11 @@ final class DoctorCommandTest {
     assertThat(output.toString()).contains("several drives got no answer");
   }
 
-  @Test
-  void deniedWriteDoesNotRuleOutMinio() throws Exception {
-    int exitCode = runDoctorWithRefusedDriveCheck(403);
-
-    assertThatThrownBy(
-            () -> assertThat(exitCode).isOne(),
-            "the known issue is fixed; remove its mark and its README line")
-        .isInstanceOf(AssertionError.class);
-    Assumptions.abort("Expected failure of a known issue");
+  @ParameterizedTest
+  @ValueSource(ints = {302, 400, 401, 403, 404, 411})
+  void deniedWriteDoesNotRuleOutMinio(int proxyStatus) throws Exception {
+    assertThat(runDoctorWithRefusedDriveCheck(proxyStatus)).isOne();
+    assertThat(output.toString()).contains("several drives got no answer");
   }
 
   private int runDoctorWithRefusedDriveCheck(int status) throws IOException {
