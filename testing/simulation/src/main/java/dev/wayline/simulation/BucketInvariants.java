@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,23 @@ final class BucketInvariants implements Persistence {
     Set<String> orphans = new TreeSet<>(immutableObjects.keySet());
     referencesByRoot.values().forEach(orphans::removeAll);
     return orphans;
+  }
+
+  /** After a rollback, the next commit of each root follows its restored version. */
+  void restoreFeatureLevels(Function<String, byte @Nullable []> reader) {
+    featureLevelsByRoot.replaceAll(
+        (name, _) -> {
+          byte[] body = reader.apply(name);
+          try {
+            return body == null
+                ? 0
+                : Envelope.decodeObject(
+                        ByteString.copyFrom(body), Envelope.Kind.ROOT, RootVersion.parser())
+                    .getFeatureLevel();
+          } catch (CorruptObjectException e) {
+            throw new VerifyException("Restored root " + name + " is unreadable", e);
+          }
+        });
   }
 
   void setReferences(String rootName, Set<String> references) {

@@ -132,6 +132,7 @@ final class RollbackRun {
     scheduler.incrementCounter(COUNTER);
     SimulatedStore store = cluster.getStore();
     store.rollBack(backupMicros, scheduler.getMicros());
+    cluster.getBucket().restoreFeatureLevels(store::readObject);
     List<ObjectSummary> objects =
         store.listObjects("").stream()
             .filter(object -> ObjectNames.parseDataName(object.name()) != null)

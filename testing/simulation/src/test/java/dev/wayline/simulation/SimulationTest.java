@@ -31,6 +31,11 @@ final class SimulationTest {
           Counter.SAME_ROOT_TASKS);
 
   @Test
+  void acceptsRollbackMarkOnMissingRoot() {
+    assertThat(Simulation.runSeed(905_950, null).failure()).isNull();
+  }
+
+  @Test
   void keepsEveryPromiseUnderRandomFaults() {
     List<Simulation.Result> results =
         LongStream.rangeClosed(1, SEED_COUNT)
