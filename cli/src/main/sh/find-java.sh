@@ -24,3 +24,13 @@ Install one, or set JAVA_HOME to one that you have:
 END
   return 1
 }
+
+# Resets the options that a launcher changes to the caller's list $1. With an exported SHELLOPTS or
+# BASHOPTS, the command of `lease run` or `work` inherits them.
+wayline_restore_options() {
+  local option
+  for option in errexit nounset pipefail noclobber noglob; do
+    if [[ :$1: == *:$option:* ]]; then set -o "$option"; else set +o "$option"; fi
+  done
+  if [[ :$1: == *:failglob:* ]]; then shopt -s failglob; fi
+}
