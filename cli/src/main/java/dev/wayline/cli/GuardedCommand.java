@@ -82,6 +82,7 @@ final class GuardedCommand implements AutoCloseable {
   private final File permitFile;
   private final Process watchdog;
   private final PrintStream deadlines;
+  private final DeadlineChain deadlineChain;
   private long deadlineCentis;
 
   /**
@@ -96,6 +97,7 @@ final class GuardedCommand implements AutoCloseable {
     marginCentis = toCentis(ttl) / 10;
     directory = Files.createTempDirectory("wayline-");
     permitFile = Files.createFile(directory.resolve("permit")).toFile();
+    deadlineChain = new DeadlineChain(directory.toFile());
     watchdog = startWatchdog(directory, resumeTimeout);
     deadlines = new PrintStream(watchdog.getOutputStream(), /* autoFlush= */ true, UTF_8);
   }
@@ -137,6 +139,7 @@ final class GuardedCommand implements AutoCloseable {
     command.add(builder.environment().getOrDefault("SHELLOPTS", ""));
     command.add(builder.environment().getOrDefault("BASHOPTS", ""));
     command.addAll(builder.command());
+    deadlineChain.linkGuards(builder.environment());
     // Not earlier, because the download of a large checkpoint can take longer than the TTL.
     extendDeadline();
     checkLease();
@@ -285,11 +288,15 @@ final class GuardedCommand implements AutoCloseable {
     // The clock is read first, so that a pause between the two reads makes the deadline earlier.
     long nowCentis = BootClock.readUptimeMillis() / 10;
     Duration remaining = remainingTime.get().orElse(Duration.ZERO);
-    long newDeadlineCentis = nowCentis + toCentis(remaining) - marginCentis;
+    long newDeadlineCentis =
+        Math.min(
+            nowCentis + toCentis(remaining) - marginCentis,
+            deadlineChain.readOuterDeadlineCentis());
     if (remaining.isPositive() && newDeadlineCentis > deadlineCentis) {
       deadlineCentis = newDeadlineCentis;
       deadlines.print(deadlineCentis + "\n");
     }
+    deadlineChain.publishDeadline(deadlineCentis);
   }
 
   private static Process startWatchdog(Path directory, Duration resumeTimeout) throws IOException {

@@ -1,6 +1,7 @@
 package dev.wayline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.MoreCollectors;
@@ -122,18 +123,7 @@ class CliJobsTest extends CliFixture {
   /** Without CAP_KILL, root cannot signal another user, like a user whose command runs sudo. */
   @Test
   void leaseIsKeptWhileAProcessCannotBeKilled() throws Exception {
-    String changeUser = "setpriv --reuid=61002 ";
-    String dropCapability = "setpriv --bounding-set=-kill --inh-caps=-kill ";
-    assumeTrue(shell.startScript(dropCapability + changeUser + "true").awaitResult().status() == 0);
-    Shell.Script holder =
-        shell.startScript(
-            """
-            mkfifo input; exec 3<>input
-            exec %s wayline lease run other-user --ttl 5s --grace-period 0 -- \\
-              %s sh -c 'echo started; read line' <&3
-            """
-                .formatted(dropCapability, changeUser));
-    holder.awaitOutput("started");
+    Shell.Script holder = startUnkillableCommand("other-user");
 
     shell.sendSignal(holder, "TERM");
 
@@ -144,6 +134,72 @@ class CliJobsTest extends CliFixture {
     }
     assertThat(holder.awaitResult().errors()).contains("no permission to kill");
     shell.runScript("wayline lease run other-user --wait 0 -- true");
+  }
+
+  /**
+   * A known issue, expected to fail: the kernel refuses the signals of the CLI and its watchdog.
+   */
+  @Test
+  void commandOfAnotherUserEndsBeforeARevokedKeyIsFree() throws Exception {
+    Shell.Script holder = startUnkillableCommand("revoked-user");
+    ProcessHandle command =
+        ProcessHandle.of(Long.parseLong(shell.runScript("cat id"))).orElseThrow();
+    try {
+      shell.runScript(
+          """
+          wayline lease revoke revoked-user --token $(wayline lease get revoked-user --json | jq -r .token)
+          wayline lease run revoked-user -- true
+          """);
+
+      assertThatThrownBy(() -> assertThat(command.isAlive()).isFalse())
+          .isInstanceOf(AssertionError.class);
+    } finally {
+      shell.runScript("echo 1<>input");
+    }
+    assertThat(holder.awaitResult().errors()).contains("they run without a lease");
+  }
+
+  /** The command changes its user, and runs until the FIFO {@code input} has a line. */
+  private Shell.Script startUnkillableCommand(String key) throws Exception {
+    String changeUser = "setpriv --reuid=61002 ";
+    String dropCapability = "setpriv --bounding-set=-kill --inh-caps=-kill ";
+    assumeTrue(shell.startScript(dropCapability + changeUser + "true").awaitResult().status() == 0);
+    Shell.Script holder =
+        shell.startScript(
+            """
+            mkfifo input; exec 3<>input
+            exec %s wayline lease run %s --ttl 5s --grace-period 0 -- \\
+              sh -c 'echo $$ >id; exec %s sh -c "echo started; read line"' <&3
+            """
+                .formatted(dropCapability, key, changeUser));
+    holder.awaitOutput("started");
+    return holder;
+  }
+
+  @Test
+  void nestedCommandIsStoppedBeforeTheNextHolderOfTheOuterKeyRuns() throws Exception {
+    Shell.Script holder =
+        shell.startScript(
+            """
+            exec wayline lease run nested/outer --ttl 5s -- wayline lease run nested/inner --ttl 1h -- \\
+              sh -c 'echo $$ >id; echo started; exec sleep 600'
+            """);
+    holder.awaitOutput("started");
+
+    shell.sendSignal(holder, "STOP");
+
+    try {
+      assertThat(shell.runScript("wayline lease run nested/outer -- cat /proc/$(cat id)/status"))
+          .contains("T (stopped)");
+    } finally {
+      holder.process().destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void nestedCommandRunsPastTheTtlOfTheOuterLease() throws Exception {
+    shell.runScript(
+        "wayline lease run renewed/outer --ttl 5s -- wayline lease run renewed/inner -- sleep 7");
   }
 
   @Test
@@ -160,7 +216,14 @@ class CliJobsTest extends CliFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"export SHELLOPTS BASHOPTS", "set -o pipefail; export SHELLOPTS", "true"})
+  @ValueSource(
+      strings = {
+        "export SHELLOPTS BASHOPTS",
+        "set -o pipefail; export SHELLOPTS",
+        "set -o noglob -o noclobber; export SHELLOPTS",
+        "shopt -s failglob; export BASHOPTS",
+        "true"
+      })
   void commandGetsTheShellOptionsOfTheCaller(String setup) throws Exception {
     shell.runScript(
         """
