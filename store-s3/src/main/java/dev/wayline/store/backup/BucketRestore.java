@@ -100,7 +100,12 @@ public final class BucketRestore {
       generation = Generations.allocateGeneration(transfer.source, generation);
     }
     Format.Builder restored = claim.getFormat().toBuilder().setGeneration(generation);
-    if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+    // Keys expire from feature level 2. Such a key gets no root in `objects`, so only the format
+    // can hold its request horizon.
+    if (rebuildsIndex && shardCount == 0) {
+      restored.setFeatureLevel(Math.max(format.getFeatureLevel(), FeatureLevel.RELEASE_0_4));
+    }
+    if (restored.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
       restored.setRequestHorizonMs(horizonMillis);
       restored.setNumberOffset(BucketRecovery.computeNumberOffset(wallClock.millis()));
     }

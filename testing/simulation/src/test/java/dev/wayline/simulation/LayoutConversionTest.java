@@ -157,12 +157,9 @@ final class LayoutConversionTest {
     assertThat(retryOnExpiredKey(FeatureLevel.LATEST)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
   }
 
-  /** Below feature level 3, the format cannot have the horizon for roots that do not exist. */
   @Test
   void retryOnAnExpiredKeyOfRelease03IsNotAppliedAgain() {
-    FailureCode code = retryOnExpiredKey(FeatureLevel.RELEASE_0_3);
-
-    KnownIssue.expectFailure(() -> assertThat(code).isEqualTo(FailureCode.OUTCOME_UNKNOWN));
+    assertThat(retryOnExpiredKey(FeatureLevel.RELEASE_0_3)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
   }
 
   /** Repeats an acquisition after a conversion to {@code objects}, and a restore of that. */
