@@ -7,9 +7,13 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.StoreRequest;
+import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.proto.Heartbeat.StoreStatus;
 import dev.wayline.core.proto.WitnessVersion;
+import java.util.function.Consumer;
 
 /**
  * Detects that the store has stopped answering. It counts ticks, so a pause does not mislead it.
@@ -27,6 +31,8 @@ final class StoreMonitor {
   private final Progress writes = new Progress();
 
   private long commitCount;
+  private long otherPingSuccessCount;
+  private int ticksWithoutOtherPing = DOWN_TICK_COUNT;
   private int ticksWithoutCommit = SILENT_TICK_COUNT;
   private int unansweredTickCount;
 
@@ -34,7 +40,12 @@ final class StoreMonitor {
     this.storage = storage;
   }
 
-  /** Returns whether calls should be refused. Until then the store may only be slow. */
+  /** Returns whether calls should be refused, because no endpoint accepts writes. */
+  boolean isEveryEndpointDown() {
+    return isDown() && ticksWithoutOtherPing >= DOWN_TICK_COUNT;
+  }
+
+  /** Returns whether the silence is too long for a store that is only slow. */
   boolean isDown() {
     return unansweredTickCount >= DOWN_TICK_COUNT;
   }
@@ -67,17 +78,46 @@ final class StoreMonitor {
         newCommitCount == commitCount ? Math.min(ticksWithoutCommit + 1, SILENT_TICK_COUNT) : 0;
     commitCount = newCommitCount;
     long writeCount = counters.getTotal(Counter.STORE_WRITES);
-    writes.countTick(writeCount, counters.getTotal(Counter.STORE_WRITE_SUCCESSES));
+    // A server that alone loses the first endpoint must stay silent, so that its peers take over.
+    writes.countTick(
+        writeCount, counters.getTotal(Counter.STORE_WRITE_SUCCESSES) - otherPingSuccessCount);
     requests.countTick(
         writeCount + counters.getTotal(Counter.STORE_READS),
         counters.getTotal(Counter.STORE_SUCCESSES));
     unansweredTickCount = Math.max(writes.unansweredTickCount, requests.unansweredTickCount);
     if (unansweredTickCount > 1 || (mustProbe && writes.ticksWithoutSuccess > 0)) {
-      // A write, because owners need writes, and can do without reads.
-      storage
-          .store()
-          .putObject(ObjectNames.PING, PING_BODY, new IfAbsent(), Priority.CONTROL, (_, _) -> true)
-          .setTimeout(LatencyMonitor.TICK_MILLIS, () -> {});
+      sendPing(0, _ -> {});
+    }
+    ticksWithoutOtherPing = Math.min(ticksWithoutOtherPing + 1, DOWN_TICK_COUNT);
+    int otherEndpointCount = storage.store().getEndpointCount() - 1;
+    if (otherEndpointCount > 0 && getStatus() == StoreStatus.SILENT) {
+      // One endpoint for each tick: even 15 take fewer than DOWN_TICK_COUNT ticks.
+      sendPing(1 + unansweredTickCount % otherEndpointCount, this::recordOtherPing);
+    }
+  }
+
+  /** A write, because owners need writes, and can do without reads. */
+  private void sendPing(int endpointIndex, Consumer<PutResult> onResult) {
+    StoreRequest<PutResult> ping =
+        storage
+            .store()
+            .putObject(
+                ObjectNames.getPingName(endpointIndex),
+                PING_BODY,
+                new IfAbsent(),
+                Priority.CONTROL,
+                (result, _) -> {
+                  onResult.accept(result);
+                  return true;
+                });
+    ping.setLateResultHandler(onResult);
+    ping.setTimeout(LatencyMonitor.TICK_MILLIS, () -> {});
+  }
+
+  private void recordOtherPing(PutResult result) {
+    if (!(result instanceof Failed)) {
+      otherPingSuccessCount++;
+      ticksWithoutOtherPing = 0;
     }
   }
 

@@ -19,7 +19,6 @@ public final class ObjectNames {
   public static final String MEMBERS = "members";
   public static final String CLOCKS = "clocks";
   public static final String ALARM = "alarm";
-  public static final String PING = "ping";
   public static final int PREFIX_COUNT = 16;
 
   private static final String ROOT_REGEX =
@@ -40,6 +39,11 @@ public final class ObjectNames {
    * @param key the digest of the key that a chunk belongs to; null for an item or a segment
    */
   public record DataName(RootId root, long fence, long nonce, @Nullable Digest key) {}
+
+  /** The name has no slash, which would make it a root's for {@link #isRootName}. */
+  public static String getPingName(int endpointIndex) {
+    return endpointIndex == 0 ? "ping" : Character.forDigit(endpointIndex, PREFIX_COUNT) + "-ping";
+  }
 
   public static String getProcessName(long processId) {
     return "processes/" + HexFormat.of().toHexDigits(processId);

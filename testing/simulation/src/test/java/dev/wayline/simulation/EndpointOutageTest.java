@@ -30,9 +30,17 @@ final class EndpointOutageTest {
   void outageOfTheFirstEndpointLeavesOtherKeysAvailable() {
     disconnectEndpoint(0, processes);
 
-    long successCount = countSuccessfulAcquisitions();
+    assertThat(processes).allMatch(process -> process.getNode().isReady());
+    assertThat(countSuccessfulAcquisitions()).isPositive();
+  }
 
-    KnownIssue.expectFailure(() -> assertThat(successCount).isPositive());
+  @Test
+  void outageOfBothEndpointsFailsReadiness() {
+    disconnectEndpoint(0, processes);
+    script.cluster.setStoreRequestFilter((_, request) -> !request.isWrite());
+    script.scheduler.runForMillis(5_000);
+
+    assertThat(processes).noneMatch(process -> process.getNode().isReady());
   }
 
   @Test
