@@ -106,7 +106,12 @@ final class CompleteOperation {
     switch (request.getCheckpointCase()) {
       case STATE ->
           stateOperations.stageValue(
-              attempt, receipt.getKey(), receipt.getToken(), request.getState(), sendWithState);
+              attempt,
+              receipt.getKey(),
+              receipt.getToken(),
+              /* writeSequence= */ 0,
+              request.getState(),
+              sendWithState);
       case STAGED_STATE -> {
         complete.setStagedSha256(StateOperations.checkStagedState(request.getStagedState()));
         send.run();

@@ -56,22 +56,33 @@ final class StateOperations {
         attempt,
         request.getKey(),
         request.getToken(),
+        getWriteSequence(request),
         request.getData(),
         preparePut(attempt, request));
   }
 
   Service.Upload openUpload(Attempt attempt, PutStateRequest header) {
     ValueWriter writer =
-        createWriter(attempt, header.getKey(), header.getToken(), preparePut(attempt, header));
+        createWriter(
+            attempt,
+            header.getKey(),
+            header.getToken(),
+            getWriteSequence(header),
+            preparePut(attempt, header));
     writer.setInputEndListener(attempt::setArrivalMillis);
     writer.write(header.getData(), () -> {});
     return writer;
   }
 
-  /** Stages a value that has arrived whole. */
+  /** Stages a value that has arrived whole. See {@code Blob} for {@code writeSequence}. */
   void stageValue(
-      Attempt attempt, String key, long token, ByteString data, Consumer<NewState> onStaged) {
-    ValueWriter writer = createWriter(attempt, key, token, onStaged);
+      Attempt attempt,
+      String key,
+      long token,
+      long writeSequence,
+      ByteString data,
+      Consumer<NewState> onStaged) {
+    ValueWriter writer = createWriter(attempt, key, token, writeSequence, onStaged);
     Validation.checkSize(
         "byte count of a state that is not streamed",
         data.size(),
@@ -213,14 +224,20 @@ final class StateOperations {
     }
   }
 
+  /** A completion can publish a staged value whatever sequence the lease has accepted. */
+  private static long getWriteSequence(PutStateRequest request) {
+    return request.getStage() ? 0 : request.getSequence();
+  }
+
   private ValueWriter createWriter(
-      Attempt attempt, String key, long token, Consumer<NewState> onStaged) {
+      Attempt attempt, String key, long token, long writeSequence, Consumer<NewState> onStaged) {
     return new ValueWriter(
         storage,
         memory.requests(),
         sender.getKeyRoot(key),
         key,
         token,
+        writeSequence,
         onStaged,
         attempt::sendFailure);
   }

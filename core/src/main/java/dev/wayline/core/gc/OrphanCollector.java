@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.key.KeyRules;
+import dev.wayline.core.objectstore.Deleter;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
@@ -25,46 +26,49 @@ public final class OrphanCollector {
   private OrphanCollector() {}
 
   public static void collectOrphans(Root root, Call call) {
-    List<String> orphans = new ArrayList<>();
+    List<Runnable> deletions = new ArrayList<>();
     Pipeline.runSteps(
         call.getCommand().getCollect().getNamesList(),
         CONCURRENCY,
-        (name, onDone) ->
-            checkObject(
-                root,
-                requireNonNull(ObjectNames.parseDataName(name)),
-                isOrphan -> {
-                  if (isOrphan) {
-                    orphans.add(name);
-                  }
-                  onDone.run();
-                }),
-        () -> deleteAfterCommit(root, call, orphans));
+        (name, onDone) -> checkObject(root, name, deletions, onDone),
+        () -> deleteAfterCommit(root, call, deletions));
   }
 
-  private static void checkObject(Root root, DataName name, Consumer<Boolean> callback) {
+  /** Adds to {@code deletions} if {@code objectName} is an orphan. */
+  private static void checkObject(
+      Root root, String objectName, List<Runnable> deletions, Runnable onDone) {
+    DataName name = requireNonNull(ObjectNames.parseDataName(objectName));
+    Deleter deleter = root.getStorage().deleter();
     Digest key = name.key();
     if (key == null) {
-      callback.accept(root.getStager().tryFenceOrphan(name.fence(), name.nonce()));
-    } else {
-      KeyRow.loadWithHistory(
-          root,
-          KeyRow.toRowKey(key),
-          "",
-          row -> callback.accept(isBlobGarbage(row, name)),
-          _ -> callback.accept(false));
+      if (root.getStager().tryFenceOrphan(name.fence(), name.nonce())) {
+        deletions.add(() -> deleter.deleteObject(objectName));
+      }
+      onDone.run();
+      return;
     }
+    Consumer<KeyRow> onLoaded =
+        row -> {
+          if (!isInHistory(row, name)) {
+            if (KeyRules.isBlobGarbage(row.getState(), name.fence(), name.nonce())) {
+              deletions.add(() -> deleter.deleteObject(objectName));
+            } else if (KeyRules.isBlobSuperseded(
+                row.getState(), name.fence(), name.nonce(), name.writeSequence())) {
+              deletions.add(() -> deleter.deleteChunk(objectName));
+            }
+          }
+          onDone.run();
+        };
+    KeyRow.loadWithHistory(root, KeyRow.toRowKey(key), "", onLoaded, _ -> onDone.run());
   }
 
-  private static boolean isBlobGarbage(KeyRow key, DataName name) {
-    boolean isInHistory =
-        key.getHistory().stream()
-            .anyMatch(version -> version.getKey().getValue().getBlob().getNonce() == name.nonce());
-    return !isInHistory && KeyRules.isBlobGarbage(key.getState(), name.fence(), name.nonce());
+  private static boolean isInHistory(KeyRow key, DataName name) {
+    return key.getHistory().stream()
+        .anyMatch(version -> version.getKey().getValue().getBlob().getNonce() == name.nonce());
   }
 
-  private static void deleteAfterCommit(Root root, Call call, List<String> orphans) {
-    if (orphans.isEmpty() && root.getId().isSingleKey()) {
+  private static void deleteAfterCommit(Root root, Call call, List<Runnable> deletions) {
+    if (deletions.isEmpty() && root.getId().isSingleKey()) {
       // Keeping an object is safe on a stale version, and the next sweep loads the key again.
       call.sendReply(Reply.getDefaultInstance());
       return;
@@ -72,7 +76,7 @@ public final class OrphanCollector {
     root.confirmReply(
         call,
         () -> {
-          orphans.forEach(root.getStorage().deleter()::deleteObject);
+          deletions.forEach(Runnable::run);
           call.sendReply(Reply.getDefaultInstance());
         });
   }

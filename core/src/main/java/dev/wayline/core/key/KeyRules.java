@@ -124,6 +124,17 @@ public final class KeyRules {
     return hasTokenEnded && key.getValue().getBlob().getNonce() != nonce;
   }
 
+  /** Returns whether a blob is not referenced, and its lease refuses {@code writeSequence}. */
+  public static boolean isBlobSuperseded(KeyState key, long token, long nonce, long writeSequence) {
+    return token == key.getToken()
+        && isSuperseded(key, writeSequence)
+        && key.getValue().getBlob().getNonce() != nonce;
+  }
+
+  private static boolean isSuperseded(KeyState key, long writeSequence) {
+    return writeSequence != 0 && writeSequence <= key.getLease().getWriteSequence();
+  }
+
   public static boolean isHolder(KeyState key, Holder holder, boolean allowsRevoked) {
     return key.hasLease()
         && key.getToken() == holder.getToken()
@@ -204,7 +215,7 @@ public final class KeyRules {
     if (isUnordered && (key.getLease().getHasWritten() || key.getLease().getWriteSequence() > 0)) {
       return refuseCommand(entry, FailureCode.INVALID_ARGUMENT);
     }
-    if (write.getSequence() != 0 && write.getSequence() <= key.getLease().getWriteSequence()) {
+    if (isSuperseded(key, write.getSequence())) {
       return refuseCommand(entry, FailureCode.SUPERSEDED);
     }
     if (hasVersionMismatch(key, write)) {

@@ -311,7 +311,8 @@ public final class Membership {
     }
     owners.sort(Comparator.comparing(Owner::address));
     View newView =
-        new View(owners, planner.planPlacement(owners), processIds, storeMonitor.isEveryEndpointDown());
+        new View(
+            owners, planner.planPlacement(owners), processIds, storeMonitor.isEveryEndpointDown());
     if (!newView.equals(view)) {
       view = newView;
       viewNumber++;

@@ -57,8 +57,13 @@ public final class Deleter {
 
   public void deleteBlob(RootId root, String key, Blob blob) {
     for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
-      addDeletion(ObjectNames.getChunkName(root, key, blob, index), BLOB_GRACE_MILLIS);
+      deleteChunk(ObjectNames.getChunkName(root, key, blob, index));
     }
+  }
+
+  /** Leaves the chunk's readers time to call {@link #holdBlob}, also after a change of owner. */
+  public void deleteChunk(String name) {
+    addDeletion(name, BLOB_GRACE_MILLIS);
   }
 
   /** Keeps a blob that is being read, whether or not its deletion has been requested yet. */

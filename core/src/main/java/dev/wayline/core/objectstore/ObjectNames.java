@@ -28,7 +28,8 @@ public final class ObjectNames {
       Pattern.compile(
           "[0-9a-f]/data/"
               + ROOT_REGEX
-              + "_(?<fence>\\d{1,18})-(?<nonce>[0-9a-f]{16})(?:-(?<key>[0-9a-f]{32})\\.\\d+)?");
+              + "_(?<fence>\\d{1,18})-(?<nonce>[0-9a-f]{16})"
+              + "(?:-(?<key>[0-9a-f]{32})(?:-(?<sequence>[0-9a-f]{1,16}))?\\.\\d+)?");
 
   private ObjectNames() {}
 
@@ -37,8 +38,10 @@ public final class ObjectNames {
    *
    * @param fence the token (for a chunk) or the epoch under which the object can be published
    * @param key the digest of the key that a chunk belongs to; null for an item or a segment
+   * @param writeSequence the sequence of the only write that can publish a chunk; 0 if any can
    */
-  public record DataName(RootId root, long fence, long nonce, @Nullable Digest key) {}
+  public record DataName(
+      RootId root, long fence, long nonce, @Nullable Digest key, long writeSequence) {}
 
   /** The name has no slash, which would make it a root's for {@link #isRootName}. */
   public static String getPingName(int endpointIndex) {
@@ -68,9 +71,11 @@ public final class ObjectNames {
   }
 
   public static String getChunkName(RootId root, String key, Blob blob, int chunkIndex) {
+    String sequenceSuffix =
+        blob.getWriteSequence() == 0 ? "" : '-' + Long.toHexString(blob.getWriteSequence());
     return getDataPrefix(blob.getNonce() + chunkIndex)
         + formatData(root, blob.getToken(), blob.getNonce())
-        + ('-' + Digests.hashText(key).toHex() + '.' + chunkIndex);
+        + ('-' + Digests.hashText(key).toHex() + sequenceSuffix + '.' + chunkIndex);
   }
 
   /** Shards by a name's first character as a hexadecimal digit, or as 0 if it is not one. */
@@ -110,11 +115,13 @@ public final class ObjectNames {
       return null;
     }
     String keyHex = matcher.group("key");
+    String sequenceHex = matcher.group("sequence");
     return new DataName(
         parseRoot(matcher),
         Long.parseLong(matcher.group("fence")),
         HexFormat.fromHexDigitsToLong(matcher.group("nonce")),
-        keyHex == null ? null : Digest.parseHex(keyHex));
+        keyHex == null ? null : Digest.parseHex(keyHex),
+        sequenceHex == null ? 0 : HexFormat.fromHexDigitsToLong(sequenceHex));
   }
 
   /** Returns null when {@code name} is not the name of a root. */

@@ -39,9 +39,12 @@ class ObjectNamesTest {
     Blob blob = Blob.newBuilder().setToken(9).setNonce(6).build();
     for (RootId root : ROOTS) {
       assertThat(ObjectNames.parseDataName(ObjectNames.getDataName(root, object)))
-          .isEqualTo(new DataName(root, 3, -5, null));
+          .isEqualTo(new DataName(root, 3, -5, null, 0));
       assertThat(ObjectNames.parseDataName(ObjectNames.getChunkName(root, HOSTILE_TEXT, blob, 12)))
-          .isEqualTo(new DataName(root, 9, 6, Digests.hashText(HOSTILE_TEXT)));
+          .isEqualTo(new DataName(root, 9, 6, Digests.hashText(HOSTILE_TEXT), 0));
+      Blob sequenced = blob.toBuilder().setWriteSequence(Long.MAX_VALUE).build();
+      assertThat(ObjectNames.parseDataName(ObjectNames.getChunkName(root, "key", sequenced, 12)))
+          .isEqualTo(new DataName(root, 9, 6, Digests.hashText("key"), Long.MAX_VALUE));
     }
   }
 
