@@ -37,12 +37,16 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
   /** Two owners of a partition probe all its tasks after each lost CAS. */
   private static final long SPLIT_PROBE_COMMIT_DELAY_MILLIS = 15_000;
 
+  /** Counts from the first probe that no probe commit has followed. */
+  private static final long MAX_PROBE_COMMIT_DELAY_MILLIS = 30_000;
+
   private final Root root;
   private final KeyMachine keys;
   private final KeyWriter writer;
   private final TaskResults results;
   private final ClaimVerifier verifier;
   private @Nullable Cancellable probeCommit;
+  private long probeCommitDeadlineMillis;
 
   /** Creates keys that give the results of this root's own tasks to {@code localPartitions}. */
   public TaskKeys(
@@ -135,14 +139,20 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
 
   /** A stale copy hides a result, which nothing else may load until the lease's deadline. */
   private void scheduleProbeCommit() {
-    // Frequent probes show a second owner that membership may not know yet.
-    if (probeCommit != null) {
+    long nowMillis = root.getLoop().getMonotonicMillis();
+    if (probeCommit == null) {
+      probeCommitDeadlineMillis = nowMillis + MAX_PROBE_COMMIT_DELAY_MILLIS;
+    } else {
+      // Frequent probes show a second owner that membership may not know yet.
       probeCommit.cancel();
     }
-    long nowMillis = root.getLoop().getMonotonicMillis();
     boolean isViewSplit = root.getStorage().stalls().getConflicts().isViewSplit(nowMillis);
     long delayMillis = isViewSplit ? SPLIT_PROBE_COMMIT_DELAY_MILLIS : PROBE_COMMIT_DELAY_MILLIS;
-    probeCommit = root.getScope().scheduleTask(delayMillis, this::runProbeCommit);
+    probeCommit =
+        root.getScope()
+            .scheduleTask(
+                Math.clamp(probeCommitDeadlineMillis - nowMillis, 0, delayMillis),
+                this::runProbeCommit);
   }
 
   private void runProbeCommit() {

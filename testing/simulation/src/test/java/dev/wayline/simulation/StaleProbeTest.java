@@ -44,11 +44,7 @@ final class StaleProbeTest {
         });
 
     int loadCount = 40;
-    for (int index = 0; index < loadCount; index++) {
-      script.cluster.restrictClientsTo(addresses.get(index % 2));
-      script.enqueueMessage("");
-      script.scheduler.runForMillis(1_000);
-    }
+    reloadPartitionAlternately(loadCount);
 
     assertThat(keyWriteCount).hasValueBetween(1, loadCount / 4);
   }
@@ -56,7 +52,36 @@ final class StaleProbeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void followUpArrivesBeforeTheStaleLeaseEnds(int survivorCount) {
+    ByteString followUp = completeTaskAndKillServers(receiveTaskInPartition(), survivorCount);
+
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(20_000);
+
+    assertThat(bodies).contains(followUp);
+  }
+
+  @Test
+  void followUpArrivesWhileTwoOwnersOfThePartitionKeepProbing() {
     Delivery task = receiveTaskInPartition();
+    reloadPartitionAlternately(4);
+    ByteString followUp = completeTaskAndKillServers(task, 2);
+
+    List<ByteString> bodies = script.startConsumer();
+    reloadPartitionAlternately(40);
+
+    assertThat(bodies).contains(followUp);
+  }
+
+  private void reloadPartitionAlternately(int loadCount) {
+    for (int index = 0; index < loadCount; index++) {
+      script.cluster.restrictClientsTo(addresses.get(index % 2));
+      script.enqueueMessage("");
+      script.scheduler.runForMillis(1_000);
+    }
+  }
+
+  /** Returns the body of a follow-up that only the task's key has stored. */
+  private ByteString completeTaskAndKillServers(Delivery task, int survivorCount) {
     script.cluster.restrictClientsTo(addresses.getLast());
     script.enqueueMessage("");
     script.cluster.setStoreRequestFilter(
@@ -71,10 +96,6 @@ final class StaleProbeTest {
     script.cluster.restrictClientsTo(addresses.getFirst());
     // The conflict of this call's commit makes the server load the partition again.
     script.getStatistics();
-
-    List<ByteString> bodies = script.startConsumer();
-    script.scheduler.runForMillis(20_000);
-
-    assertThat(bodies).contains(followUp);
+    return followUp;
   }
 }
