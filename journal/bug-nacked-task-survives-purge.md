@@ -9,6 +9,6 @@ Holding the reply at the key was considered; a retry after a change of owner wou
 
 A task's nack now takes two commits in sequence, unless its key and its partition share a root. While the partition is unavailable, it ends with `OUTCOME_UNKNOWN`.
 
-A task whose lease expires, or is released through `Release` with its token, still counts as in flight until the key's hand-over has arrived.
+A task whose lease expires still counts as in flight until the key's hand-over has arrived. `Release` had [the same bug](bug-released-task-survives-purge.md).
 
 `NackedTaskTest` fails without the fix. It also covers a redrive.

@@ -207,7 +207,31 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
   }
 
   void sendToKey(String key, Command.Builder command, Consumer<Reply> onReply) {
-    sendCommand(sender.getKeyRoot(key), command.setKey(key), onReply);
+    sendCommand(
+        sender.getKeyRoot(key),
+        command.setKey(key),
+        reply -> {
+          if (reply.hasHandOver()) {
+            sendHandOver(reply.getHandOver(), reply, onReply);
+          } else {
+            onReply.accept(reply);
+          }
+        });
+  }
+
+  /**
+   * Has a task's partition commit the end of its lease, and then passes {@code keyReply} on. The
+   * key hands it over too, but a later purge, deletion or redrive could overtake that.
+   */
+  void sendHandOver(Command.HandOver handOver, Reply keyReply, Consumer<Reply> onReply) {
+    sendCommand(
+        sender.getPartitionRoot(handOver.getResult().getTask().getPartition()),
+        Command.newBuilder().setHandOver(handOver),
+        reply ->
+            onReply.accept(
+                reply.hasFailure()
+                    ? Reply.newBuilder().setFailure(Outcomes.toUnknown(reply.getFailure())).build()
+                    : keyReply));
   }
 
   /** Sends a command. {@code onReply} also receives failures. */

@@ -341,10 +341,7 @@ final class ReceiptOperations {
         : receipt;
   }
 
-  /**
-   * Returns a callback that has the task's partition commit a nack before {@code onReply} runs. The
-   * key hands it over too, but a later purge, deletion or redrive could overtake that.
-   */
+  /** Returns a callback that has the task's partition commit a nack before {@code onReply} runs. */
   private static Consumer<Reply> addHandOver(
       Attempt attempt, QueueRoutes queue, Command release, Consumer<Reply> onReply) {
     Holder holder = release.getRelease().getHolder();
@@ -357,17 +354,8 @@ final class ReceiptOperations {
         onReply.accept(reply);
         return;
       }
-      attempt.sendCommand(
-          partitionRoot,
-          Command.newBuilder()
-              .setHandOver(TaskRules.createResult(release.getKey(), holder, release)),
-          handOver ->
-              onReply.accept(
-                  handOver.hasFailure()
-                      ? Reply.newBuilder()
-                          .setFailure(Outcomes.toUnknown(handOver.getFailure()))
-                          .build()
-                      : reply));
+      attempt.sendHandOver(
+          TaskRules.createResult(release.getKey(), holder, release), reply, onReply);
     };
   }
 

@@ -13,6 +13,7 @@ import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.TaskResult;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
@@ -53,6 +54,9 @@ public final class KeyMachine {
 
     /** Returns whether the key has a result that its task's partition has not confirmed. */
     boolean hasTaskResult(RowKey rowKey);
+
+    /** Returns such a result of the lease with {@code token}, unless it is a completion. */
+    @Nullable TaskResult findUnfinishedResult(RowKey rowKey, long token);
   }
 
   private record EndedWait(RowKey rowKey, Call call) {}
@@ -294,8 +298,22 @@ public final class KeyMachine {
           call,
           KeyReplies.reportValidity(key, call, KeyRules.getHolder(command).getToken()).build());
     } else {
-      getIdleTimeGuard().confirmReply(key, call, Outcomes.createReply(outcome));
+      getIdleTimeGuard().confirmReply(key, call, createReply(key, command, outcome));
     }
+  }
+
+  /** The frontend of a release without a receipt does not know the task that it must hand over. */
+  private Reply createReply(KeyRow key, Command command, Outcome outcome) {
+    Reply reply = Outcomes.createReply(outcome);
+    boolean endsLease = command.hasRelease() || command.getWriteState().getRelease();
+    TaskResult result =
+        endsLease && !KeyRules.getHolder(command).hasTask()
+            ? taskLeases.findUnfinishedResult(
+                key.getRowKey(), KeyRules.getHolder(command).getToken())
+            : null;
+    return result == null
+        ? reply
+        : reply.toBuilder().setHandOver(Command.HandOver.newBuilder().setResult(result)).build();
   }
 
   private void replaceEntry(KeyRow key, Entry next, @Nullable Command command) {

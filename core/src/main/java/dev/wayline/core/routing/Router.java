@@ -21,6 +21,7 @@ import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Forward;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.proto.QualifiedReceiver;
@@ -149,6 +150,11 @@ public final class Router implements CommandSender {
   public String getOwnerAddress(RootId root) {
     Owner owner = view.placement().findOwner(root);
     return owner == null ? "" : owner.address();
+  }
+
+  @Override
+  public RootId getPartitionRoot(PartitionRef partition) {
+    return RootId.forPartition(format, partition);
   }
 
   @Override

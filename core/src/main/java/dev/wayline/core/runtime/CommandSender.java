@@ -3,6 +3,7 @@ package dev.wayline.core.runtime;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import java.util.function.Consumer;
 
@@ -32,6 +33,8 @@ public interface CommandSender {
   void requestLoad(RootId root);
 
   RootId getKeyRoot(String key);
+
+  RootId getPartitionRoot(PartitionRef partition);
 
   /** Returns the empty string while no server owns roots. */
   String getOwnerAddress(RootId root);

@@ -24,7 +24,6 @@ import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.RowKey;
-import dev.wayline.core.table.RowKind;
 import dev.wayline.core.task.TaskRules.KeyAnswer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -178,8 +177,15 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
 
   @Override
   public boolean hasTaskResult(RowKey rowKey) {
-    RowKey prefix = RowKind.TASK_RESULT.toKey().withDigest(rowKey.getDigest());
-    return !results.isEmpty() && !root.getTable().listResident(prefix).isEmpty();
+    return !results.listResults(rowKey).isEmpty();
+  }
+
+  @Override
+  public @Nullable TaskResult findUnfinishedResult(RowKey rowKey, long token) {
+    return results.listResults(rowKey).stream()
+        .filter(result -> result.getToken() == token && !result.getCompleted())
+        .findAny()
+        .orElse(null);
   }
 
   KeyAnswer acquireKey(KeyRow key, TaskResult result, Command.AcquireTask request) {

@@ -2,6 +2,7 @@ package dev.wayline.core.task;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.metrics.Counters.Counter;
@@ -21,6 +22,7 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,14 @@ public final class TaskResults {
   Entry findResult(RowKey keyRow, TaskId task) {
     Entry entry = isEmpty() ? null : root.getTable().getResident(toResultKey(keyRow, task));
     return requireNonNullElse(entry, Entry.getDefaultInstance());
+  }
+
+  List<TaskResult> listResults(RowKey keyRow) {
+    RowKey prefix = RowKind.TASK_RESULT.toKey().withDigest(keyRow.getDigest());
+    return isEmpty()
+        ? List.of()
+        : Lists.transform(
+            root.getTable().listResident(prefix), row -> row.getEntry().getTaskResult());
   }
 
   void addResult(RowKey keyRow, KeyState key, @Nullable Command command) {

@@ -7,6 +7,7 @@ import dev.wayline.core.objectstore.ScriptedStore;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.CommandSender;
@@ -61,6 +62,11 @@ class QueueDirectoryTest implements CommandSender {
 
   @Override
   public void requestLoad(RootId root) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public RootId getPartitionRoot(PartitionRef partition) {
     throw new UnsupportedOperationException();
   }
 

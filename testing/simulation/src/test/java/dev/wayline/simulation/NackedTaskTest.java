@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
+import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -32,6 +36,38 @@ final class NackedTaskTest {
       assertThat(purge.getPurgeQueue().getMessageCount()).isEqualTo(1);
     }
     assertThat(script.dequeueMessages(newDequeue(QUEUE))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void purgeRemovesATaskWhoseLeaseWasEndedByItsToken(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.cluster.getNetwork().setHandOverDelayMillis(2_000);
+
+    for (int index = 0; index < 24; index++) {
+      script.enqueueMessage("key" + index);
+      Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+      Request.Builder request =
+          listReleaseRequests(task.getKey(), task.getToken()).get(index / 2 % 2);
+      if (index % 2 == 0) {
+        // The awaited attempt is then a replay.
+        script.startUnrecorded(request, _ -> {});
+        script.scheduler.runForMillis(500);
+      }
+      assertThat(script.sendUnrecorded(request).hasFailure()).isFalse();
+      Response purge =
+          script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
+
+      assertThat(purge.getPurgeQueue().getMessageCount()).as("after %s", request).isOne();
+    }
+  }
+
+  private static List<Request.Builder> listReleaseRequests(String key, long token) {
+    var release = ReleaseRequest.newBuilder().setKey(key).setToken(token).setRequestId(key);
+    var put = PutStateRequest.newBuilder().setKey(key).setToken(token).setRequestId(key);
+    return List.of(
+        Request.newBuilder().setRelease(release),
+        Request.newBuilder().setPutState(put.setSequence(1).setRelease(true)));
   }
 
   @ParameterizedTest
