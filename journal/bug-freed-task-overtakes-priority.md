@@ -18,3 +18,6 @@ A `low` task whose key had become free went between two ready `high` tasks of ot
 **Cost.** A backlog of mixed priorities loses [the prefetch](key-prefetch.md), which saved about 100 ms between two tasks. A prefetched lease that waits for over 2 s is acquired again.
 
 **Tests.** `BlockedPriorityTest` and the three `PrefetchTest.prefetchedTask...` cases.
+
+**Failed attempt for a full server.** Its one batch at a time followed the priorities. That kept the order, but 300 deliveries then freed 9 woken keys instead of 84, so the server would stay full, and refuse other work, for far longer.
+`BlockedPriorityTest.wokenTasksFollowAHigherPriorityOnAFullServer` is expected to fail.

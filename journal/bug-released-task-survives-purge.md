@@ -1,6 +1,6 @@
 # A task whose lease had been released survived a later purge
 
-A model suspected this as a tester, and another reproduced it in the simulation with a slow hand-over.
+A model suspected this as a tester, and another reproduced it on real servers with a stalling link, in 7 of 12 trials.
 
 **Cause.** As with [a nack](bug-nacked-task-survives-purge.md), `Release` and `PutState` with `release` were answered once the key had committed. A purge that overtook the hand-over saw a task in flight, and left it.
 

@@ -13,3 +13,6 @@ A model found this as a tester, with [bulk enqueues](bug-ordered-bulk-enqueue.md
 **Cost.** Enqueues can wait for a `GetQueue`. The gauges of `/metrics` and the cluster status cannot wait, and still count unsequenced tasks as ready. So does `GetQueue` if a damaged row has stopped the sequencer.
 
 **Tests.** `KeySequencerTest.unsequencedDelayedTasksDoNotCountAsReady` and `delayedTasksOfConcurrentEnqueuesDoNotCountAsReady` fail without the fix.
+
+**Failed attempt for the gauges.** Leaving the unsequenced tasks out made the status show 16,016 of 30,000 messages. Their state needs a read of each key's row, for which a scrape cannot wait.
+`clusterStatusDoesNotCountUnsequencedDelayedTasksAsReady` is expected to fail.

@@ -234,6 +234,41 @@ final class BlockedPriorityTest {
     KnownIssue.expectFailure(() -> assertThat(keys).containsExactly(KEY, ""));
   }
 
+  @Test
+  void wokenTasksFollowAHigherPriorityOnAFullServer() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    // The limit keeps the backlog in one partition.
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> KEY.repeat(300) + index).toList();
+    script.acquireKeys(keys);
+    enqueueMessages(script, "low", keys);
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(3_000))).isEmpty();
+    // A full server admits about 500 deliveries from a reserve.
+    int highCount = 800;
+    enqueueMessages(script, "high", Collections.nCopies(highCount, ""));
+    keys.forEach(key -> script.createRelease(key, 1).start(_ -> {}));
+    script.measureMillisUntil(script.clients::isIdle);
+    script.cluster.setScenario(script.cluster.getScenario().withStateBytes(100_000));
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+    // This loads the partition, which then wakes the keys.
+    script.getStatistics();
+    script.scheduler.runForMillis(5_000);
+
+    List<String> deliveredKeys = new ArrayList<>();
+    script.startConsumer(
+        newDequeue(QUEUE),
+        deliveries -> {
+          deliveredKeys.add(deliveries.getFirst().getKey());
+          return script.createAck(QUEUE, deliveries);
+        });
+    script.measureMillisUntil(() -> deliveredKeys.size() >= highCount);
+
+    int lowCount = deliveredKeys.size() - Collections.frequency(deliveredKeys, "");
+    KnownIssue.expectFailure(() -> assertThat(lowCount).isLessThanOrEqualTo(highCount / 32));
+  }
+
   private static List<String> dequeueKeys(ScriptedCluster script, int count) {
     return IntStream.range(0, count)
         .mapToObj(_ -> script.dequeueMessages(newDequeue(QUEUE)).getFirst().getKey())

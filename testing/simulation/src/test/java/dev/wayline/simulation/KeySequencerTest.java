@@ -263,6 +263,29 @@ final class KeySequencerTest {
 
   @Test
   void unsequencedDelayedTasksDoNotCountAsReady() {
+    long readyCount = enqueueUnsequencedDelayedTasks().getStatistics().getReadyCount();
+
+    assertThat(readyCount).isZero();
+  }
+
+  @Test
+  void clusterStatusDoesNotCountUnsequencedDelayedTasksAsReady() {
+    ScriptedCluster smallScript = enqueueUnsequencedDelayedTasks();
+    var request =
+        Request.newBuilder().setGetClusterStatus(GetClusterStatusRequest.getDefaultInstance());
+
+    GetQueueResponse counts =
+        smallScript.sendUnrecorded(request).getGetClusterStatus().getServersList().stream()
+            .flatMap(server -> server.getQueuesList().stream())
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(counts.getReadyCount() + counts.getDelayedCount())
+        .isEqualTo(smallScript.getStatistics().getDelayedCount());
+    KnownIssue.expectFailure(() -> assertThat(counts.getReadyCount()).isZero());
+  }
+
+  private ScriptedCluster enqueueUnsequencedDelayedTasks() {
     // This budget limits the sequencer to 128 tasks for each store read.
     var smallScript =
         new ScriptedCluster(
@@ -280,10 +303,7 @@ final class KeySequencerTest {
         break;
       }
     }
-
-    long readyCount = smallScript.getStatistics().getReadyCount();
-
-    assertThat(readyCount).isZero();
+    return smallScript;
   }
 
   @Test
