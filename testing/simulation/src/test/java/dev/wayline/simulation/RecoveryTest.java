@@ -13,6 +13,8 @@ import dev.wayline.core.queue.Receipts;
 import dev.wayline.simulator.model.Faults;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.port.Layout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,17 +40,34 @@ final class RecoveryTest {
 
   @Test
   void secondRecoveryOfOneSnapshotIssuesHigherTokens() {
+    assertThat(recoverSnapshotTwice(simulation, run)).isPositive();
+  }
+
+  @Test
+  void secondRecoveryOfASnapshotOfRelease03IssuesHigherTokens() {
+    Simulation old = Simulations.createSimulation(Layout.OBJECTS, 1, Cluster::useRelease03);
+    old.scheduler.runForMillis(15_000);
+    old.cluster.getProcesses().forEach(process -> old.cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.LATEST));
+    old.cluster.killAllServers();
+
+    long tokenDifference = recoverSnapshotTwice(old, new RecoveryRun(old));
+
+    KnownIssue.expectFailure(() -> assertThat(tokenDifference).isPositive());
+  }
+
+  /** Returns by how much a key's token after the second recovery exceeds that after the first. */
+  private static long recoverSnapshotTwice(Simulation simulation, RecoveryRun run) {
     long snapshotMicros = simulation.scheduler.getMicros();
-    long firstToken = acquireAfterRecovery();
+    long firstToken = acquireAfterRecovery(run);
     simulation.cluster.killAllServers();
     simulation.scheduler.runForMillis(5_000);
     RollbackRun.restoreBucket(simulation.scheduler, simulation.cluster, snapshotMicros);
     simulation.scheduler.runForMillis(20_000);
 
-    assertThat(acquireAfterRecovery()).isGreaterThan(firstToken);
+    return acquireAfterRecovery(run) - firstToken;
   }
 
-  private long acquireAfterRecovery() {
+  private static long acquireAfterRecovery(RecoveryRun run) {
     run.recoverBucket(RollbackRun.HEALTHY);
     run.restartServers();
     Request.Builder request = Request.newBuilder();
