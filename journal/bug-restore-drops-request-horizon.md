@@ -8,7 +8,6 @@ queue's span or initial count, or had a row. That costs one small object for eac
 
 That left the roots that do not exist: an expired key has none after a conversion to `objects`, so the retry of its acquisition was granted again. From feature level 3 the horizon is therefore also in `format`,
 and applies to every root. Release 0.3.0 refuses that field, and a restored bucket kept its feature level, so the case remained for a backup of that release.
-A conversion to `objects` now raises level 2 to 3, as the servers of an upgrade do. Keys of level 1 do not expire. The cost is that servers of 0.3.0 cannot open the result.
-The way back from an upgrade remains: every other restore keeps the level, and the `restore` of 0.3.0 can convert its own backups.
+[Every restore now raises the level to 3](bug-restores-of-old-backups-repeat-tokens.md), as the servers of an upgrade do.
 
 A model testing real servers then showed the closed partition's case too. In `LayoutConversionTest`, `retryAtAClosedPartitionIsNotAppliedAgain`, `retryOnAnExpiredKeyIsNotAppliedAgain` and `retryOnAnExpiredKeyOfRelease03IsNotAppliedAgain` show the fixes.

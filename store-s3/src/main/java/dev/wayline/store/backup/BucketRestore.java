@@ -99,16 +99,13 @@ public final class BucketRestore {
     if (recordsRestore) {
       generation = Generations.allocateGeneration(transfer.source, generation);
     }
-    Format.Builder restored = claim.getFormat().toBuilder().setGeneration(generation);
-    // Keys expire from feature level 2. Such a key gets no root in `objects`, so only the format
-    // can hold its request horizon.
-    if (rebuildsIndex && shardCount == 0) {
-      restored.setFeatureLevel(Math.max(format.getFeatureLevel(), FeatureLevel.RELEASE_0_4));
-    }
-    if (restored.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
-      restored.setRequestHorizonMs(horizonMillis);
-      restored.setNumberOffset(BucketRecovery.computeNumberOffset(wallClock.millis()));
-    }
+    // Older levels lack the last two fields, without which retries and tokens could repeat.
+    Format.Builder restored =
+        claim.getFormat().toBuilder()
+            .setGeneration(generation)
+            .setFeatureLevel(Math.max(format.getFeatureLevel(), FeatureLevel.RELEASE_0_4))
+            .setRequestHorizonMs(horizonMillis)
+            .setNumberOffset(BucketRecovery.computeNumberOffset(wallClock.millis()));
     return publishFormat(claim, restored.build());
   }
 

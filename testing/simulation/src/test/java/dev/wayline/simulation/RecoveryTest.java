@@ -8,13 +8,13 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.queue.Receipts;
 import dev.wayline.simulator.model.Faults;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import dev.wayline.core.objectstore.FeatureLevel;
-import dev.wayline.core.port.Layout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,7 +47,10 @@ final class RecoveryTest {
   void secondRecoveryOfASnapshotOfRelease03IssuesHigherTokens() {
     Simulation old = Simulations.createSimulation(Layout.OBJECTS, 1, Cluster::useRelease03);
     old.scheduler.runForMillis(15_000);
-    old.cluster.getProcesses().forEach(process -> old.cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.LATEST));
+    old.cluster
+        .getProcesses()
+        .forEach(
+            process -> old.cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.LATEST));
     old.cluster.killAllServers();
 
     long tokenDifference = recoverSnapshotTwice(old, new RecoveryRun(old));

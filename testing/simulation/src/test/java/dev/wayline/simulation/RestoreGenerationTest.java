@@ -102,7 +102,7 @@ final class RestoreGenerationTest {
 
     long second = acquireAfterRestore(createOtherBackup());
 
-    KnownIssue.expectFailure(() -> assertThat(second).isGreaterThan(first));
+    assertThat(second).isGreaterThan(first);
   }
 
   /** Returns a second backup of the bucket, whose restore runs a minute later. */

@@ -11,6 +11,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,13 @@ final class RestoredQueueTest {
     var configure = ConfigureQueueRequest.newBuilder().setQueue(QUEUE);
     configure.getSettingsBuilder().setMaxAttempts(1);
     assertThat(sendUnrecorded(script, configure).hasFailure()).isTrue();
+    // Only this release serves a bucket that it has restored.
+    script
+        .cluster
+        .getProcesses()
+        .forEach(
+            process ->
+                script.cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.LATEST));
     StoppedBucket stopped = StoppedBucket.stopServers(script);
     script.cluster.setStoreRequestFilter((_, _) -> true);
 
