@@ -5,8 +5,12 @@ With one address, that was the first failure, although the next connection could
 
 **Fix.** Once a client has had any response (the first version needed status 200, which a tester's standby never got), it retries that failure until the call's `timeout`. **Cost.** If every certificate becomes invalid, `AccessDeniedError` comes that much later.
 
-**Open** for a client's first call, which cannot tell one misconfigured server from a wrong CA, and for a call whose last attempt reaches that server.
+**Second fix.** A client's first call, and a call whose last attempt reached that server during an outage, still raised `AccessDeniedError`. A new client now gives up after 32 refusals.
+One that has had a response raises that error only if the call's attempts and the client's last 32 were all refused, and `UnavailableError` otherwise.
+The first 32 refusals do not raise the backoff. **Cost.** A wrong CA is reported after about 1 s and 32 handshakes, not after one.
 
-Two options were rejected. A balancer that picks at random exceeds any small count of refusals. Retrying without end would hide an expired certificate.
+A random balancer with two wrong servers of three gives 32 refusals in a row twice in a million calls. A client that reaches only the wrong server still gets the error,
+because it sees the same as with a wrong CA. Retrying without end was rejected: it would hide an expired certificate.
 
-**Test.** `test_certificate_of_one_server_behind_a_load_balancer_is_not_final`, whose case of a first call is expected to fail.
+**Tests.** `test_certificate_of_one_server_behind_a_load_balancer_is_not_final`, `test_certificate_of_the_last_attempts_does_not_turn_an_outage_into_a_refusal` and
+`test_call_with_one_attempt_does_not_take_one_certificate_for_all`.

@@ -254,16 +254,51 @@ def test_error_survives_pickling():
     )
 
 
-FIRST_CALL_FAILS = pytest.mark.xfail(
-    strict=True,
-    raises=wayline.AccessDeniedError,
-    reason="a new client cannot tell one misconfigured server from a wrong CA",
-)
+def refuse_certificates(monkeypatch, client, is_refused):
+    """Fails the certificate check of each attempt for which `is_refused()` is true."""
+    (endpoint,) = client._caller._endpoints
+    send_request = endpoint.send_request
+
+    def send_or_refuse(*arguments):
+        if is_refused():
+            error = wayline.AccessDeniedError("verify failed", "CERTIFICATE_REFUSED")
+            raise wayline._transport.AttemptError(error)
+        return send_request(*arguments)
+
+    monkeypatch.setattr(endpoint, "send_request", send_or_refuse)
 
 
-@pytest.mark.parametrize(
-    "first_call", ["get_lease", "read_state", pytest.param(None, marks=FIRST_CALL_FAILS)]
-)
+def test_certificate_of_the_last_attempts_does_not_turn_an_outage_into_a_refusal(
+    clock, fake, monkeypatch
+):
+    fake.set_replies("leases", create_failure("UNAVAILABLE"))
+    with wayline.Client(fake.endpoints[:1], timeout=30) as client:
+        refuse_certificates(monkeypatch, client, lambda: clock.now > 27)
+        monkeypatch.setattr(_caller.jitter, "uniform", lambda low, high: high)
+        with pytest.raises(wayline.UnavailableError, match="verify failed"):
+            client.get_lease("key")
+        with pytest.raises(wayline.AccessDeniedError):
+            client.get_lease("key")
+
+
+def test_call_with_one_attempt_does_not_take_one_certificate_for_all(clock, fake, monkeypatch):
+    with wayline.Client(fake.endpoints[:1], timeout=30) as client:
+        client.get_lease("key")
+        refuse_certificates(monkeypatch, client, lambda: True)
+        monkeypatch.setattr(client._caller._budget, "take_token", lambda: False)
+        with pytest.raises(wayline.UnavailableError):
+            client.get_lease("key")
+
+
+def test_new_client_reports_a_wrong_authority_before_its_timeout(clock, fake, monkeypatch):
+    with wayline.Client(fake.endpoints[:1], timeout=30) as client:
+        refuse_certificates(monkeypatch, client, lambda: True)
+        with pytest.raises(wayline.AccessDeniedError):
+            client.get_lease("key")
+    assert clock.now < 2
+
+
+@pytest.mark.parametrize("first_call", ["get_lease", "read_state", None])
 def test_certificate_of_one_server_behind_a_load_balancer_is_not_final(
     fake, monkeypatch, first_call
 ):

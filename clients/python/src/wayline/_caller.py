@@ -35,6 +35,9 @@ _MAX_BACKOFF = 2.0
 # After an outage, servers give holders only 3 s more to renew.
 _MAX_RENEWAL_BACKOFF = 0.5
 
+# Fewer consecutive refusals can come from a load balancer with some misconfigured servers.
+_MIN_CERTIFICATE_REFUSAL_COUNT = 32
+
 _RETRYABLE_CODES = {"OVERLOADED", "UNAVAILABLE", "OUTCOME_UNKNOWN"}
 # These refusals prove that no attempt of the request was applied. Others, such as
 # UNAUTHENTICATED, are given before a server has looked for the request's record.
@@ -137,6 +140,8 @@ class Caller:
         self._endpoints = endpoints
         self._timeout = timeout
         self.is_closed = False
+        # Consecutive, and across calls, because the retry budget may allow a call few attempts.
+        self._certificate_refusal_count = 0
         self._cluster_clock = ClusterClock()
         self.partition_counts = PartitionCounts()
         self.reset_process_state()
@@ -216,6 +221,7 @@ class Caller:
         attempt_timeout = request.attempt_timeout
         unknown_since = math.inf
         refusing_endpoints: set[Endpoint] = set()
+        refusal_count = 0
         deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
         self._budget.record_call()
 
@@ -256,6 +262,7 @@ class Caller:
                     request.method, target, headers, chunks, timeout
                 ) as reply:
                     result = read_response(reply)
+                self._certificate_refusal_count = 0
                 if attempt_count > 1:
                     self._budget.record_successful_retry()
                 return result, sent_at
@@ -264,9 +271,17 @@ class Caller:
                 may_have_applied = failure.may_have_applied
                 if error.code == "CERTIFICATE_REFUSED":
                     refusing_endpoints.add(endpoint)
-                    if len(refusing_endpoints) < len(self._endpoints):
+                    refusal_count += 1
+                    self._certificate_refusal_count += 1
+                    is_intermittent = self._has_received_response() and (
+                        refusal_count < attempt_count
+                        or self._certificate_refusal_count < _MIN_CERTIFICATE_REFUSAL_COUNT
+                    )
+                    if is_intermittent or len(refusing_endpoints) < len(self._endpoints):
                         # One server may be misconfigured.
                         error = UnavailableError(error.message, "UNAVAILABLE")
+                else:
+                    self._certificate_refusal_count = 0
                 if cluster_time_ms := failure.cluster_time_ms:
                     self._cluster_clock.record_sample(cluster_time_ms, sent_at)
                 if failure.partition_count:
@@ -292,16 +307,23 @@ class Caller:
             deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
             if _UNKNOWN_DIGEST_MESSAGE in error.message and fields.pop("sha256", None):
                 continue  # The server runs 0.3.0. A request's fingerprint omits this field.
-            # The TLS settings have worked, so a load balancer may have one misconfigured server.
+            # A load balancer may have one misconfigured server. A new client gives up early,
+            # because its own TLS settings are the likelier cause.
             is_certificate_retryable = (
                 error.code == "CERTIFICATE_REFUSED"
-                and any(other.has_responded for other in self._endpoints)
+                and (
+                    self._has_received_response() or refusal_count < _MIN_CERTIFICATE_REFUSAL_COUNT
+                )
                 and read_clock() < timeout_at
             )
             if error.code not in _RETRYABLE_CODES and not is_certificate_retryable:
                 break
             endpoint.failed_at = read_clock()
-            if not self._back_off(request, attempt_count, retry_after, deadline):
+            # The first refusals do not raise the backoff, so that a wrong CA is reported soon.
+            backoff_step = max(
+                attempt_count - min(refusal_count, _MIN_CERTIFICATE_REFUSAL_COUNT), 1
+            )
+            if not self._back_off(request, backoff_step, retry_after, deadline):
                 break
 
         # A refusal that comes too late may be from a server that has expired the record.
@@ -312,6 +334,9 @@ class Caller:
         if error.code == "OUTCOME_UNKNOWN":
             raise UnavailableError(error.message, "UNAVAILABLE")  # A read has no outcome.
         raise error
+
+    def _has_received_response(self) -> bool:
+        return any(endpoint.has_responded for endpoint in self._endpoints)
 
     def _compute_deadlines(
         self, request: Request, timeout_at: float, unknown_since: float
