@@ -6,13 +6,20 @@ Python raised `UnavailableError`, and the message was delivered later. The clien
 **Fix, in Python.** A transient refusal has a `Connection` header with the option `wayline-direct`. An HTTP proxy must remove that header, while a TCP load balancer or NAT passes it on.
 Without its exact value, the client treats the attempt as unknown.
 
-**Cost.** Through an HTTP proxy, or from a server of 0.3.0, a mutation that is refused until its timeout ends as unknown.
+**Fix, in Java and the CLI.** HTTP/2 has no such header, but its SETTINGS frame also ends at a proxy. The client announces an unusual maximum header list size, and a server that receives it answers with the header `wayline-direct`.
 
-**Open** for Java and the CLI, because HTTP/2 has no such header. In Python, it remains for a proxy that forwards the header, and if every attempt is refused for the time in its ID.
-A call with the caller's own request ID ends as unknown. The balancer files in `deploy/` repeat no request.
+Both clients apply the rule to `UNAVAILABLE`, a refusal of the ID's time included, to `OVERLOADED`, and to `UNAUTHENTICATED`, because servers load a changed token file at different times.
+
+**Cost.** Through an HTTP or gRPC proxy, or from a server of 0.3.0, a mutation that is refused until its timeout ends as unknown. So does one with a token that was removed in the last minute;
+after that, the client's read of the cluster time is refused before a mutation is sent.
+
+**Open** for a proxy that repeats requests and also forwards the `Connection` header or the client's SETTINGS. Such a proxy can send both ends the same bytes as a TCP load balancer, and the refusing server
+cannot read the record, so neither end can tell the two apart. A call with the caller's own request ID ends as unknown. The balancer files in `deploy/` repeat no request.
+
+It is also open for a repeat that gets `PERMISSION_DENIED`, because its server has a narrower scope for the token. That code was left out: as an unknown outcome, it would make every worker with a wrong scope retry without end.
 
 **Failed attempt.** Ending every refused mutation as unknown also removed the documented `UnavailableError`, which is status 85 in the CLI. Three tests failed.
 Comparing socket addresses was not built: it would have that cost behind every TCP load balancer and NAT.
 
-**Tests.** `test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused` and `LateRequestTest`. The former's case of a forwarded header is expected to fail, as is Java's
-`RequestIdTest.enqueueIsUnknownIfOnlyTheRetriesOfAProxyAreRefused`.
+**Tests.** `ProxyDetectionTest` uses nginx in both modes. The others are `RequestIdTest.enqueueIsUnknownIfOnlyTheRetriesOfAProxyAreRefused`, `LateRequestTest`,
+`test_refused_token_or_id_time_does_not_settle_the_copy_of_a_proxy` and `test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused`. In the last two, the open cases are expected to fail.

@@ -105,6 +105,37 @@ def test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused(fake, que
         queue.enqueue(b"")
 
 
+@pytest.mark.parametrize(
+    ("code", "fields"),
+    [
+        ("UNAUTHENTICATED", {}),
+        ("UNAVAILABLE", {"cluster_time_ms": "1000"}),
+        pytest.param(
+            "PERMISSION_DENIED",
+            {},
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=wayline.AccessDeniedError,
+                reason="a worker with a wrong scope would retry an unknown outcome without end",
+            ),
+        ),
+    ],
+)
+def test_refused_token_or_id_time_does_not_settle_the_copy_of_a_proxy(fake, queue, code, fields):
+    refusal = create_failure(code, retry_after_ms=3_600_000, **fields)
+    refusal.headers["Connection"] = "keep-alive"
+    fake.set_replies("enqueue", refusal)
+    with pytest.raises(wayline.OutcomeUnknownError):
+        queue.enqueue(b"")
+
+
+def test_id_from_the_future_is_retried_through_a_proxy(fake, queue):
+    refusal = create_failure("UNAVAILABLE", cluster_time_ms="1000")
+    refusal.headers["Connection"] = "keep-alive"
+    fake.set_replies("enqueue", refusal, ENQUEUED)
+    assert queue.enqueue(b"") == "m1"
+
+
 def test_partition_count_of_a_final_refusal_is_used_by_the_next_enqueue(fake, queue):
     refusal = create_failure("OVERLOADED", retry_after_ms=3_600_000, partition_count=48)
     fake.set_replies("enqueue", refusal, ENQUEUED)

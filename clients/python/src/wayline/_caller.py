@@ -298,9 +298,9 @@ class Caller:
                 fields["first_attempt"] = False
                 if may_have_applied:
                     unknown_since = min(unknown_since, sent_at)
-                    if cluster_time_ms:
-                        break  # The ID is older than the servers' records, which is permanent.
-                elif cluster_time_ms and request.is_renewal:
+                if cluster_time_ms and error.code == "OUTCOME_UNKNOWN":
+                    break  # The ID is older than the servers' records, which is permanent.
+                if cluster_time_ms and request.is_renewal:
                     # Only a renewal can be applied twice without harm. Any other call keeps its
                     # ID, because the refusal may be for a proxy's copy of an applied attempt.
                     fields["request_id"] = None

@@ -38,7 +38,7 @@ _PROXY_FAILURE_CODES = {
     414: "TOO_LARGE",
     431: "TOO_LARGE",
 }
-# A server sends one of these with a transient refusal. An HTTP proxy rewrites that header.
+# A server sends one of these with status 401, 429 or 503. An HTTP proxy rewrites that header.
 _DIRECT_CONNECTION_HEADERS = ("keep-alive, wayline-direct", "close, wayline-direct")
 
 _all_connections: weakref.WeakSet[http.client.HTTPConnection] = weakref.WeakSet()
@@ -116,10 +116,8 @@ class Response:
         if "code" in body and "outcome" in body:
             code = "OUTCOME_UNKNOWN" if body["outcome"] == "unknown" else body["code"]
             # A proxy may have repeated an applied request on a server that cannot read its record.
-            # A refusal of the ID's time is exempt: as an unknown outcome, it would end the retries.
             may_answer_copy = (
-                code in ("UNAVAILABLE", "OVERLOADED")
-                and "cluster_time_ms" not in body
+                code in ("UNAVAILABLE", "OVERLOADED", "UNAUTHENTICATED")
                 and self.headers.get("Connection") not in _DIRECT_CONNECTION_HEADERS
             )
             error = create_error(body.get("message", ""), code)

@@ -1,12 +1,17 @@
 package dev.wayline.cli;
 
 import dev.wayline.api.Failures;
+import dev.wayline.api.ProxyDetection;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.PutStateResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -46,6 +51,7 @@ abstract class CommandTestBase {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
             .addService(new ScriptedService())
+            .intercept(CommandTestBase::addDirectHeader)
             .build()
             .start();
     List<String> arguments = new ArrayList<>(List.of(command.strip().split(" +", -1)));
@@ -67,6 +73,19 @@ abstract class CommandTestBase {
 
   final List<Request> getRequests(Request.OperationCase operation) {
     return requests.stream().filter(request -> request.getOperationCase() == operation).toList();
+  }
+
+  private static <Q, R> ServerCall.Listener<Q> addDirectHeader(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    return next.startCall(
+        new SimpleForwardingServerCall<>(call) {
+          @Override
+          public void sendHeaders(Metadata responseHeaders) {
+            responseHeaders.put(ProxyDetection.DIRECT_HEADER, "1");
+            super.sendHeaders(responseHeaders);
+          }
+        },
+        headers);
   }
 
   private final class ScriptedService extends StartupTraining {

@@ -218,7 +218,7 @@ public final class ClientOptions {
 
     /**
      * Replaces the transport to each {@code host:port}. The TLS and token settings then do not
-     * apply.
+     * apply, and outcomes are reported as through a proxy.
      */
     public Builder setChannelFactory(BiFunction<String, EventLoop, ManagedChannel> factory) {
       channelFactory = factory;

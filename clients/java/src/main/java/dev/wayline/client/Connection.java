@@ -1,6 +1,7 @@
 package dev.wayline.client;
 
 import dev.wayline.api.Limits;
+import dev.wayline.api.ProxyDetection;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
@@ -58,6 +59,9 @@ final class Connection {
   /** Per connection, because an endpoint may be a load balancer. 0 until the server reports it. */
   long serverId;
 
+  /** Whether the server has confirmed that no proxy precedes it. See {@link ProxyDetection}. */
+  volatile boolean isDirect;
+
   boolean hasRequestedTable;
   final long openedNanos = System.nanoTime();
   final LinkMonitor link = new LinkMonitor();
@@ -92,6 +96,7 @@ final class Connection {
             .disableRetry()
             .disableServiceConfigLookUp()
             .flowControlWindow(4 << 20)
+            .maxInboundMetadataSize(ProxyDetection.MAX_HEADER_LIST_BYTES)
             .maxInboundMessageSize(Limits.MAX_FRAME_BYTES);
     if (dispatcher.options.bearerToken != null) {
       builder.intercept(new BearerTokenInterceptor(dispatcher.options.bearerToken));
@@ -334,6 +339,11 @@ final class Connection {
 
   /** While the channel connects, gRPC may call this on its name resolver's thread. */
   private final class StreamListener extends ClientCall.Listener<ResponseBatch> {
+    @Override
+    public void onHeaders(Metadata headers) {
+      isDirect = headers.containsKey(ProxyDetection.DIRECT_HEADER);
+    }
+
     @Override
     public void onMessage(ResponseBatch responses) {
       if (loop.inEventLoop()) {

@@ -65,6 +65,12 @@ final class Responses {
         || failure.getOutcome().equals(UNKNOWN_OUTCOME);
   }
 
+  /** Returns whether a server may answer so when a proxy repeats a request that was applied. */
+  static boolean mayHideAppliedCopy(Failure failure) {
+    return Failures.isRetryable(failure.getCode())
+        || failure.getCode() == FailureCode.UNAUTHENTICATED;
+  }
+
   static String describeStatus(Status status) {
     Throwable cause = status.getCause();
     // OpenSSL reports every refused certificate as a "General OpenSslEngine problem".

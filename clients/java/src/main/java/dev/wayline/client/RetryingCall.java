@@ -237,6 +237,9 @@ final class RetryingCall implements Call {
    *     budget, because reconnection has its own backoff
    */
   void endAttempt(Response response, boolean isFailover) {
+    // The failure of a cancelled transfer is local.
+    boolean isProxied =
+        !Objects.requireNonNull(connection).isDirect && !(cancelled && transfer != null);
     connection = null;
     Attempt ended = Objects.requireNonNull(attempt);
     runCallback(() -> observer.onReceived(ended, response));
@@ -248,7 +251,8 @@ final class RetryingCall implements Call {
     boolean isUnknown =
         request.getPutState().getStage()
             ? failure.getCode() == FailureCode.OUTCOME_UNKNOWN
-            : Responses.hasUnknownOutcome(failure);
+            : Responses.hasUnknownOutcome(failure)
+                || (isProxied && Responses.mayHideAppliedCopy(failure));
     if (!response.hasFailure()
         || (!isUnknown && settlesEarlierAttempts(failure.getCode()) && !isPastSettlementLimit())) {
       deliverReply(response);

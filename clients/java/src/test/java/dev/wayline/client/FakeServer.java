@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.Failures;
+import dev.wayline.api.ProxyDetection;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetStateRequest;
@@ -16,6 +17,7 @@ import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.api.v1.State;
 import dev.wayline.api.v1.WaylineGrpc;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -72,6 +74,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   final AtomicInteger pingCount = new AtomicInteger();
   final AtomicInteger batchCount = new AtomicInteger();
   volatile boolean answersHandshakes = true;
+  volatile boolean isBehindProxy;
   volatile float shedFraction;
   volatile boolean answersPings = true;
   volatile boolean answersCancelledDequeues = true;
@@ -195,7 +198,17 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     String authorization =
         headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
     if (Objects.equals(authorization, expectedAuthorization)) {
-      return next.startCall(call, headers);
+      return next.startCall(
+          new SimpleForwardingServerCall<>(call) {
+            @Override
+            public void sendHeaders(Metadata responseHeaders) {
+              if (!isBehindProxy) {
+                responseHeaders.put(ProxyDetection.DIRECT_HEADER, "1");
+              }
+              super.sendHeaders(responseHeaders);
+            }
+          },
+          headers);
     }
     Metadata trailers = new Metadata();
     trailers.put(Failures.TRAILER, Failures.create(FailureCode.UNAUTHENTICATED, "unknown token"));

@@ -5,7 +5,6 @@ import static dev.wayline.api.v1.Request.OperationCase.GET_CLUSTER_TIME;
 import static dev.wayline.client.FakeServer.CLUSTER_TIME_MILLIS;
 import static dev.wayline.client.FakeServer.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -20,6 +19,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class RequestIdTest extends ClientTestBase {
   private final Queue<Response.Builder> failures = new ConcurrentLinkedQueue<>();
@@ -89,17 +90,17 @@ final class RequestIdTest extends ClientTestBase {
         .containsExactly(1, 1, 48);
   }
 
-  /** A known issue, expected to fail: gRPC does not show whether a proxy repeated the request. */
-  @Test
-  void enqueueIsUnknownIfOnlyTheRetriesOfAProxyAreRefused() throws Exception {
-    Response.Builder refusal = createFailure(FailureCode.UNAVAILABLE);
+  @ParameterizedTest
+  @EnumSource(names = {"UNAVAILABLE", "OVERLOADED", "UNAUTHENTICATED"})
+  void enqueueIsUnknownIfOnlyTheRetriesOfAProxyAreRefused(FailureCode code) throws Exception {
+    server.isBehindProxy = true;
+    Response.Builder refusal = createFailure(code);
     refusal.getFailureBuilder().setRetryAfterMs(3_600_000);
     failures.add(refusal);
 
     Outcome<?> outcome = queue.enqueue(List.of());
 
-    assertThatThrownBy(() -> assertThat(outcome).isInstanceOf(Outcome.Unknown.class))
-        .isInstanceOf(AssertionError.class);
+    assertThat(outcome).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test

@@ -141,6 +141,7 @@ final class StateTransferTest extends ClientTestBase {
           }
         };
     PutStateRequest header = PutStateRequest.newBuilder().setSha256("precomputed").build();
+    server.isBehindProxy = true;
 
     assertThatThrownBy(() -> createClient().getExchangeClient().putState(header, () -> failing))
         .hasMessage("disk failure");

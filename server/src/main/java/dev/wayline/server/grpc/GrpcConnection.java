@@ -1,5 +1,6 @@
 package dev.wayline.server.grpc;
 
+import dev.wayline.api.ProxyDetection;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.server.connection.ClientConnection;
@@ -74,6 +75,7 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
   private boolean isDraining;
   private boolean isDrained;
   private boolean hasExchange;
+  private Http2Headers responseHeaders = GrpcHeaders.RESPONSE;
 
   GrpcConnection(GrpcApi api, ClientConnection client, Gateway gateway) {
     this.api = api;
@@ -161,18 +163,26 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
     }
   }
 
+  @Override
+  public void onSettingsRead(ChannelHandlerContext ignored, Http2Settings settings) {
+    Long maxHeaderListBytes = settings.maxHeaderListSize();
+    if (maxHeaderListBytes != null && maxHeaderListBytes == ProxyDetection.MAX_HEADER_LIST_BYTES) {
+      responseHeaders = GrpcHeaders.DIRECT_RESPONSE;
+    }
+  }
+
   /** Returns a response's headers. A shedding server may also send GOAWAY. */
   Http2Headers startResponse() {
     float shedFraction = gateway.getShedFraction();
     if (shedFraction == 0) {
-      return GrpcHeaders.RESPONSE;
+      return responseHeaders;
     }
     // The client of an Exchange leaves by itself, once it has found a better server.
     if (!hasExchange) {
       context.executor().execute(() -> client.retireIfShed(shedFraction));
     }
     return new DefaultHttp2Headers()
-        .add(GrpcHeaders.RESPONSE)
+        .add(responseHeaders)
         .addFloat(ClientConnection.SHED_FRACTION_HEADER, shedFraction);
   }
 

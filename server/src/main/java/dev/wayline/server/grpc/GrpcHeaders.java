@@ -5,6 +5,7 @@ import com.google.common.net.PercentEscaper;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
+import dev.wayline.api.ProxyDetection;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.server.security.RefusedException;
@@ -24,6 +25,8 @@ final class GrpcHeaders {
           .status("200")
           .add("content-type", CONTENT_TYPE)
           .add("grpc-accept-encoding", "gzip");
+  static final Http2Headers DIRECT_RESPONSE =
+      new DefaultHttp2Headers().add(RESPONSE).add(ProxyDetection.DIRECT_HEADER.name(), "1");
   static final Http2Headers SUCCESS = new DefaultHttp2Headers().add("grpc-status", "0");
   static final long NO_TIMEOUT = -1;
 

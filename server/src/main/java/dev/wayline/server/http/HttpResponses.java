@@ -54,12 +54,13 @@ final class HttpResponses {
   }
 
   /**
-   * A transient refusal says nothing about a copy of the request that a proxy sent earlier. An HTTP
-   * proxy rewrites the Connection header, so its exact value shows a client that there is none.
+   * These refusals say nothing about a copy of the request that a proxy sent earlier. An HTTP proxy
+   * rewrites the Connection header, so its exact value shows a client that there is none.
    */
   static void markDirectRefusal(HttpResponse response, boolean keepAlive) {
     if (response.status().equals(getStatus(FailureCode.UNAVAILABLE))
-        || response.status().equals(getStatus(FailureCode.OVERLOADED))) {
+        || response.status().equals(getStatus(FailureCode.OVERLOADED))
+        || response.status().equals(getStatus(FailureCode.UNAUTHENTICATED))) {
       String persistence = keepAlive ? "keep-alive" : "close";
       response.headers().set(HttpHeaderNames.CONNECTION, persistence + ", wayline-direct");
     }

@@ -27,7 +27,31 @@ record LoadBalancer(Process process, String endpoint) implements AutoCloseable {
           configuration.replace("wayline-" + index + ":7400", serverEndpoints.get(index));
     }
     assertThat(configuration).contains(endpoint).doesNotContainPattern("server wayline-");
+    return startNginx(configuration, endpoint, directory);
+  }
 
+  /** Starts nginx as a gRPC proxy of one server. */
+  static LoadBalancer startGrpcProxy(String serverEndpoint, Path directory) throws IOException {
+    String endpoint = "127.0.0.1:" + Ports.reserveConsecutivePorts(1);
+    String configuration =
+        """
+        events {}
+        http {
+          access_log off;
+          client_body_temp_path tmp;
+          proxy_temp_path tmp;
+          fastcgi_temp_path tmp;
+          scgi_temp_path tmp;
+          uwsgi_temp_path tmp;
+          server { listen %s; http2 on; location / { grpc_pass %s; } }
+        }
+        """
+            .formatted(endpoint, serverEndpoint);
+    return startNginx(configuration, endpoint, directory);
+  }
+
+  private static LoadBalancer startNginx(String configuration, String endpoint, Path directory)
+      throws IOException {
     // One process has no workers that could outlive it. Without `user`, nginx under root looks up a
     // group that Debian lacks.
     String directives = "daemon off; master_process off; pid nginx.pid; user root;";

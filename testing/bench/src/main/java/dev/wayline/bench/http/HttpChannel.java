@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
+import dev.wayline.api.ProxyDetection;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
@@ -135,6 +136,15 @@ public final class HttpChannel extends ManagedChannel {
     private final Map<Long, Future<?>> openRequests = new HashMap<>();
     private Future<?> timeRequest = loop.newSucceededFuture(null);
     private float shedFraction;
+
+    @Override
+    public void start(Listener<ResponseBatch> responseListener, Metadata headers) {
+      super.start(responseListener, headers);
+      // A benchmark has no proxy that repeats requests.
+      Metadata responseHeaders = new Metadata();
+      responseHeaders.put(ProxyDetection.DIRECT_HEADER, "1");
+      listener.onHeaders(responseHeaders);
+    }
 
     @Override
     public void sendMessage(RequestBatch batch) {
