@@ -225,6 +225,29 @@ def test_handler_that_blocks_on_a_thread_is_refunded_after_its_grace_period(fake
     assert results == [True]
 
 
+def test_interrupt_while_a_handler_returns_leaves_no_lock_held(fake, queue, monkeypatch):
+    stop, is_interrupting = threading.Event(), threading.Event()
+    set_async_exception = wayline._task_timer._set_async_exception
+
+    def set_exception_late(thread_id, error_type):
+        is_interrupting.set()
+        time.sleep(0.2)  # The handler's thread now waits for the timer's lock.
+        set_async_exception(thread_id, error_type)
+
+    def handle_task(task):
+        stop.set()
+        is_interrupting.wait(20)
+
+    monkeypatch.setattr(wayline._task_timer, "_set_async_exception", set_exception_late)
+    worker = threading.Thread(
+        target=lambda: queue.run_worker(handle_task, stop=stop, grace_period=0.1), daemon=True
+    )
+    worker.start()
+    worker.join(20)
+    assert not worker.is_alive()
+    wait_for_refund(fake, "r1")
+
+
 def test_refund_is_retried_after_the_client_is_closed(fake, fake_client, queue, suspend_machine):
     task = queue.receive_task()
     fake.set_replies("extend", create_failure("UNAVAILABLE"))

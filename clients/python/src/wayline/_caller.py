@@ -4,7 +4,6 @@ import itertools
 import json
 import math
 import os
-import threading
 import time
 import urllib.parse
 import weakref
@@ -16,6 +15,7 @@ from ._background import run_cleanup
 from ._cancellation import check_cancellation, is_call_cancelled
 from ._clock import jitter, read_clock
 from ._errors import InvalidRequestError, OutcomeUnknownError, UnavailableError, WaylineError
+from ._locks import create_reentrant_lock
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
 from ._request_ids import ClusterClock, PartitionCounts, generate_request_id
 from ._transport import CHUNK_BYTES, FAILURE_COOLDOWN, AttemptError, Endpoint, Response
@@ -108,7 +108,7 @@ class RetryBudget:
     TOKENS_PER_SUCCESSFUL_RETRY = 10.0
 
     def __init__(self) -> None:
-        self._lock = threading.RLock()  # A signal handler can make a call.
+        self._lock = create_reentrant_lock()  # A signal handler can make a call.
         self._token_count = self.CAPACITY
         self._refilled_at = read_clock()
 

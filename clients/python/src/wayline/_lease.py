@@ -20,6 +20,7 @@ from ._errors import (
     VersionMismatchError,
     WaylineError,
 )
+from ._locks import create_reentrant_lock
 from ._models import State, StateInfo
 from ._protocol import Json, compute_wait_deadline
 from ._renewer import Renewer, logger
@@ -45,7 +46,7 @@ class LeaseHandle:
         """The state at the time of the acquisition, or None if there was none."""
         self._caller = caller
         self._renewer = renewer
-        self._write_lock = threading.RLock()  # A signal handler can write during a write.
+        self._write_lock = create_reentrant_lock()  # A signal handler can write during a write.
         self._has_sent_write = False
         self._last_write = _LastWrite()
         self._sequences = itertools.count(_UNORDERED_SEQUENCE + 1)

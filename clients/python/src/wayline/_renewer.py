@@ -15,6 +15,7 @@ from ._backup import Slot
 from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeout
 from ._clock import jitter, read_clock
 from ._errors import LeaseLostError, OutcomeUnknownError, UnavailableError, WaylineError
+from ._locks import create_reentrant_lock
 from ._notifier import Notifier
 from ._protocol import compute_expiry, get_single_result
 
@@ -43,7 +44,7 @@ class _ThreadStarter:
             self._renewers.append(renewer)
 
     def _reset_state(self) -> None:
-        self._lock = threading.RLock()  # A signal handler can acquire a lease.
+        self._lock = create_reentrant_lock()  # A signal handler can acquire a lease.
         self._renewers: list[Renewer] = []
 
     def _start_threads(self) -> None:
@@ -82,8 +83,8 @@ class Renewer:
         self._process_id = os.getpid()
         # Reentrant, because a signal handler can use the lease on a thread that holds them. Only
         # `with` takes them, outside of generators, so that no exception leaves one held.
-        self._lock = threading.RLock()
-        self._ending_lock = threading.RLock()
+        self._lock = create_reentrant_lock()
+        self._ending_lock = create_reentrant_lock()
         self._notifier = Notifier()
         self._is_collected = False
         self._is_stopped = False

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from types import FrameType
 
 from ._clock import read_clock
+from ._locks import create_reentrant_lock
 from ._notifier import Notifier
 from ._renewer import logger
 from ._task import Task
@@ -47,7 +48,7 @@ class TaskTimer:
         self._thread_id = threading.get_ident()
         self._uses_interrupt = uses_interrupt
         self._uses_signal = uses_interrupt and threading.current_thread() is threading.main_thread()
-        self._lock = threading.Lock()
+        self._lock = create_reentrant_lock()
         self._notifier = Notifier()
         self._has_returned = False
         self._was_interrupted = False
