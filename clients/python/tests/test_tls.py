@@ -100,6 +100,14 @@ def test_missing_wrong_or_out_of_scope_token_is_refused(endpoint, tls, bearer_to
         client.lease("billing/a")
 
 
+def test_wrong_token_without_a_proxy_settles_a_mutation(endpoint, tls):
+    with (
+        pytest.raises(wayline.AccessDeniedError, match="UNAUTHENTICATED"),
+        wayline.Client(endpoint, tls=tls, bearer_token="wrong") as client,
+    ):
+        client.get_queue("etl-jobs").enqueue(b"", request_id="needs-no-cluster-time")
+
+
 def test_token_for_the_queue_alone_reads_and_replaces_a_task_state(endpoint, tls, tmp_path):
     with (
         wayline.Client(endpoint, tls=tls, bearer_token=BEARER_TOKEN) as producer,
