@@ -127,6 +127,15 @@ def test_token_for_the_queue_alone_reads_and_replaces_a_task_state(endpoint, tls
         assert producer.read_state("etl/task").data == b"2"
 
 
+def test_authority_without_key_usage_is_accepted_on_every_python_version(monkeypatch):
+    strict_context = ssl.create_default_context()
+    strict_context.verify_flags |= ssl.VERIFY_X509_STRICT  # The default from Python 3.13 on.
+    monkeypatch.setattr(ssl, "create_default_context", lambda cafile: strict_context)
+    context = wayline._settings.resolve_tls(True).get_value()
+    assert not context.verify_flags & ssl.VERIFY_X509_STRICT
+    assert (context.verify_mode, context.check_hostname) == (ssl.CERT_REQUIRED, True)
+
+
 def test_untrusted_server_certificate_is_refused(endpoint):
     with (
         pytest.raises(wayline.AccessDeniedError, match="verify failed"),

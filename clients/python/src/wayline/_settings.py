@@ -83,6 +83,8 @@ def resolve_tls(tls: ssl.SSLContext | bool | None) -> ReloadingValue[ssl.SSLCont
 
 def _load_tls(authority: str | None, certificate: str | None, key: str | None) -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=authority)
+    # Python 3.13 sets this flag, which refuses authorities that the servers and the CLI accept.
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT
     if certificate and key:
         context.load_cert_chain(certificate, key)
     elif certificate or key:
