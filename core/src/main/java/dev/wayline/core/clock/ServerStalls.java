@@ -1,5 +1,7 @@
 package dev.wayline.core.clock;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The stalls that delay the expiries of all of a server's roots: outages, pauses of a loop or a
  * peer, and times in which commits were pending and none succeeded. Times are monotonic.
@@ -8,6 +10,7 @@ package dev.wayline.core.clock;
 public final class ServerStalls {
   private static final long NONE = Long.MAX_VALUE;
   private static final long MAX_LEAD_MILLIS = 1000;
+  private static final long MIN_CHECK_INTERVAL_MILLIS = 100;
 
   private final GracePeriods gracePeriods = new GracePeriods();
   private final RootConflicts conflicts = new RootConflicts();
@@ -17,8 +20,12 @@ public final class ServerStalls {
 
   private long latestCommitStartMillis = Long.MIN_VALUE;
 
-  /** The last response of the longest silent peer that owes one, or {@link Long#MAX_VALUE}. */
+  /** Since when a peer may hold a renewal that has not arrived, or {@link Long#MAX_VALUE}. */
   private long peerSilenceStartMillis = NONE;
+
+  private @Nullable Runnable checkPeers;
+  private long peerCheckMillis = Long.MIN_VALUE;
+  private long membersHorizonMillis = NONE;
 
   public RootConflicts getConflicts() {
     return conflicts;
@@ -26,6 +33,30 @@ public final class ServerStalls {
 
   public synchronized void setPeerSilenceStart(long startMillis) {
     peerSilenceStartMillis = startMillis;
+  }
+
+  /** {@code checkPeers} starts a round of heartbeats and a read of members, from any thread. */
+  public synchronized void enablePeerChecks(Runnable checkPeers, long nowMillis) {
+    this.checkPeers = checkPeers;
+    membersHorizonMillis = nowMillis;
+  }
+
+  /** Starts a check, unless one has started since {@code deadlineMillis} or very recently. */
+  public synchronized void requestPeerCheck(long deadlineMillis, long nowMillis) {
+    if (checkPeers != null
+        && peerCheckMillis < Math.min(deadlineMillis, nowMillis - MIN_CHECK_INTERVAL_MILLIS)) {
+      peerCheckMillis = nowMillis;
+      checkPeers.run();
+    }
+  }
+
+  public synchronized void recordMembersRead(long startMillis) {
+    membersHorizonMillis = Math.max(membersHorizonMillis, startMillis);
+  }
+
+  /** Returns the time after which an unknown server may have started. */
+  public synchronized long getMembersHorizonMillis() {
+    return membersHorizonMillis;
   }
 
   public synchronized void recordCommitStart(long nowMillis) {

@@ -8,6 +8,7 @@ import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.proto.ConflictReport;
 import dev.wayline.core.proto.Heartbeat;
@@ -39,7 +40,7 @@ final class ConflictReports {
   private final RootConflicts conflicts;
   private final Consumer<Member> onMember;
   private long ticksSinceReport = INTERVAL_TICK_COUNT;
-  private boolean isMembersReadPending;
+  private int membersReadCount;
 
   /** Outlasts the reports of the other side, whose only server may be restarting. */
   private boolean isPartitioned;
@@ -63,7 +64,7 @@ final class ConflictReports {
     if (++ticksSinceReport >= (isViewSplit ? 1 : INTERVAL_TICK_COUNT) && hasIsolatedPeer) {
       ticksSinceReport = 0;
       admission.publishProcess();
-      if (isPartitioned && !isMembersReadPending) {
+      if (isPartitioned && membersReadCount == 0) {
         readMembers();
       }
     }
@@ -97,20 +98,31 @@ final class ConflictReports {
   }
 
   /** Only the member list names a process that has started on the other side of a partition. */
-  private void readMembers() {
-    isMembersReadPending = true;
+  void readMembers() {
+    long startMillis = storage.loop().getMonotonicMillis();
+    membersReadCount++;
+    Runnable finishRead =
+        () -> {
+          membersReadCount--;
+          storage.stalls().recordMembersRead(startMillis);
+        };
     storage
         .store()
         .getObject(
             ObjectNames.MEMBERS,
             Priority.RENEWAL,
             (result, _) -> {
-              isMembersReadPending = false;
+              if (result instanceof Failed) {
+                return false;
+              }
               if (result instanceof Found found) {
                 decodeMembers(found).getMembersList().forEach(onMember);
               }
+              finishRead.run();
               return true;
-            });
+            })
+        // Leases must expire although the endpoint of the member list is down.
+        .setTimeout(GracePeriods.MAX_GRACE_MILLIS, finishRead);
   }
 
   private void readReport(Peer peer) {
@@ -151,6 +163,7 @@ final class ConflictReports {
     conflicts.putPeerReport(
         peer.processId, report, creationMillis, creationMillis, peer.reportExpiryMillis);
     conflicts.recordSplitView(peer.reportExpiryMillis);
+    peer.discoveryEndMillis = Long.MIN_VALUE;
   }
 
   private static Members decodeMembers(Found found) {

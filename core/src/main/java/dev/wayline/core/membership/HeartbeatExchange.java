@@ -26,6 +26,12 @@ import org.slf4j.LoggerFactory;
 final class HeartbeatExchange {
   private static final Logger logger = LoggerFactory.getLogger(HeartbeatExchange.class);
 
+  /** By then, a peer whose calls do not arrive has rerouted them. */
+  private static final long MAX_REQUEST_GAP_MILLIS = GracePeriods.MAX_GRACE_MILLIS;
+
+  /** A new server waits 2.8 s for silent peers, and then reports once a second. */
+  private static final long DISCOVERY_TIMEOUT_MILLIS = 6000;
+
   private final Storage storage;
   private final Loop loop;
   private final Member self;
@@ -36,6 +42,7 @@ final class HeartbeatExchange {
   private final Listener listener;
   private final Map<String, Peer> peers = new TreeMap<>();
   private long heartbeatCount;
+  private boolean isServing;
 
   /** Supplies and consumes the content of heartbeats. */
   interface Listener {
@@ -64,6 +71,19 @@ final class HeartbeatExchange {
   void start() {
     storage.config().seedAddresses().forEach(this::addPeer);
     admission.publishProcess();
+    storage
+        .stalls()
+        .enablePeerChecks(() -> loop.execute(this::checkPeers), loop.getMonotonicMillis());
+  }
+
+  /** Obtains the proof for which an expiry waits: that no server holds an earlier renewal. */
+  private void checkPeers() {
+    conflictReports.readMembers();
+    for (Peer peer : peers.values()) {
+      if (peer.isReachable() && peer.pendingCall == null) {
+        sendHeartbeat(peer, /* requestsHeartbeat= */ true);
+      }
+    }
   }
 
   /** Returns whether peers can admit this server. */
@@ -86,18 +106,26 @@ final class HeartbeatExchange {
     addPeer(member.getAddress());
     Peer peer = peers.get(member.getAddress());
     if (peer != null && !peer.isReachable() && peer.processId != member.getProcessId()) {
-      peer.processId = member.getProcessId();
+      peer.setListedProcess(member.getProcessId());
+      long nowMillis = loop.getMonotonicMillis();
       // Only its second report counts, so its object is read at every tick for a while.
-      peer.reportExpiryMillis = loop.getMonotonicMillis() + GracePeriods.MAX_GRACE_MILLIS;
+      peer.reportExpiryMillis = nowMillis + GracePeriods.MAX_GRACE_MILLIS;
+      // A server that keeps restarting must not extend the wait.
+      if (isServing && peer.discoveryEndMillis <= nowMillis) {
+        peer.discoveryStartMillis = storage.stalls().getMembersHorizonMillis();
+        peer.discoveryEndMillis = nowMillis + DISCOVERY_TIMEOUT_MILLIS;
+        publishPeerSilence();
+      }
     }
   }
 
   boolean isAbandoned(Member member) {
     Peer peer = peers.get(member.getAddress());
-    return peer != null && peer.isAbandoned();
+    return peer != null && peer.processId == member.getProcessId() && peer.isAbandoned();
   }
 
   void countTick(boolean isOverloaded, boolean isServing) {
+    this.isServing = isServing;
     List<String> seedAddresses = storage.config().seedAddresses();
     peers.values().removeIf(peer -> peer.mayBeForgotten() && !seedAddresses.contains(peer.address));
     for (Peer peer : peers.values()) {
@@ -108,13 +136,14 @@ final class HeartbeatExchange {
       }
     }
     conflictReports.countTick(peers.values(), isServing);
+    publishPeerSilence();
   }
 
   /** With {@code hasChanged}, it does not wait for the response to a peer's previous heartbeat. */
   void sendHeartbeats(boolean hasChanged) {
     for (Peer peer : peers.values()) {
       if (peer.isHeartbeatDue() || (hasChanged && peer.isReachable())) {
-        sendHeartbeat(peer);
+        sendHeartbeat(peer, /* requestsHeartbeat= */ false);
       }
     }
   }
@@ -132,12 +161,14 @@ final class HeartbeatExchange {
     if (peer != null) {
       // Only a response proves that calls get through in this direction, and to which process.
       boolean isKnownProcess = heartbeat.getProcessId() == peer.heartbeat.getProcessId();
-      if (!(isKnownProcess && peer.isReachable()) && peer.pendingCall == null) {
-        sendHeartbeat(peer);
+      if ((heartbeat.getRequestsHeartbeat() || !(isKnownProcess && peer.isReachable()))
+          && peer.pendingCall == null) {
+        sendHeartbeat(peer, /* requestsHeartbeat= */ false);
       }
       if (isKnownProcess) {
         acceptHeartbeat(peer, heartbeat);
       }
+      recordRequest(peer, isKnownProcess);
     }
     Heartbeat.Builder response = createHeartbeat(heartbeat);
     response.setHasNoRoute(peer != null && ConflictReports.hasNoRoute(peer, peers.values()));
@@ -162,11 +193,15 @@ final class HeartbeatExchange {
     }
   }
 
-  private void sendHeartbeat(Peer peer) {
+  private void sendHeartbeat(Peer peer, boolean requestsHeartbeat) {
     if (peer.pendingCall != null) {
       peer.pendingCall.cancel();
     }
-    Heartbeat heartbeat = createHeartbeat(null).setIsHandshake(!peer.isReachable()).build();
+    Heartbeat heartbeat =
+        createHeartbeat(null)
+            .setIsHandshake(!peer.isReachable())
+            .setRequestsHeartbeat(requestsHeartbeat)
+            .build();
     PeerRequest request =
         PeerRequest.newBuilder().setBucketId(bucketId).setHeartbeat(heartbeat).build();
     peer.pendingCall =
@@ -229,12 +264,28 @@ final class HeartbeatExchange {
     publishPeerSilence();
   }
 
-  /** Delays deadlines while a heartbeat is unanswered, since a renewal may be held up with it. */
+  private void recordRequest(Peer peer, boolean isKnownProcess) {
+    long nowMillis = loop.getMonotonicMillis();
+    if (isKnownProcess && peer.lastRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
+      storage.stalls().recordTick(peer.lastRequestMillis, LatencyMonitor.TICK_MILLIS, nowMillis);
+    }
+    peer.lastRequestMillis = nowMillis;
+    publishPeerSilence();
+  }
+
+  /** Delays deadlines until each peer is heard after them, since it may hold a renewal. */
   private void publishPeerSilence() {
+    long nowMillis = loop.getMonotonicMillis();
     long startMillis = Long.MAX_VALUE;
     for (Peer peer : peers.values()) {
       if (peer.isReachable() && peer.pendingCall != null) {
         startMillis = Math.min(startMillis, peer.lastResponseMillis);
+      }
+      if (peer.lastRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
+        startMillis = Math.min(startMillis, peer.lastRequestMillis);
+      }
+      if (nowMillis < peer.discoveryEndMillis && peer.findRoute(peers.values()).isEmpty()) {
+        startMillis = Math.min(startMillis, peer.discoveryStartMillis);
       }
     }
     storage.stalls().setPeerSilenceStart(startMillis);

@@ -35,6 +35,16 @@ final class Peer {
   long reportExpiryMillis = Long.MIN_VALUE;
   long roundTripMillis;
   long lastResponseMillis;
+
+  /** When its last heartbeat arrived on the connection that also carries its forwards. */
+  long lastRequestMillis = Long.MIN_VALUE;
+
+  /** A process that only the member list has shown may have served holders since this time. */
+  long discoveryStartMillis;
+
+  /** Until when deadlines wait for that process's first heartbeat or report. */
+  long discoveryEndMillis = Long.MIN_VALUE;
+
   @Nullable Cancellable pendingCall;
   private boolean isReachable;
   private int silentTickCount;
@@ -54,6 +64,12 @@ final class Peer {
 
   int getUnreachableTickCount() {
     return unreachableTickCount;
+  }
+
+  /** The silence of an earlier process at this address does not count against a new one. */
+  void setListedProcess(long listedProcessId) {
+    processId = listedProcessId;
+    ticksSinceReport = 0;
   }
 
   /** Returns whether a report follows an earlier one, which proves that the peer is running. */
@@ -136,6 +152,7 @@ final class Peer {
     isReachable = true;
     silentTickCount = 0;
     unreachableTickCount = 0;
+    discoveryEndMillis = Long.MIN_VALUE;
     clearRefusals();
   }
 

@@ -52,6 +52,7 @@ final class ExpiryTimer implements Cancellable {
     while (expiries.getNextMillis() <= clock.getMillis()) {
       long deadlineMillis = clock.toMonotonicMillis(expiries.getNextMillis());
       if (deadlineMillis > horizonMillis) {
+        stalls.requestPeerCheck(deadlineMillis, loop.getMonotonicMillis());
         if (stalls.needsCommit(deadlineMillis, loop.getMonotonicMillis())) {
           requestCommit.run();
         }

@@ -14,6 +14,7 @@ final class RootStalls {
   private static final long NONE = Long.MAX_VALUE;
 
   private final long rootHash;
+  private final long creationMillis;
   private final ServerStalls serverStalls;
   private final GracePeriods gracePeriods = new GracePeriods();
 
@@ -33,6 +34,7 @@ final class RootStalls {
 
   RootStalls(long rootHash, ServerStalls serverStalls, long nowMillis) {
     this.rootHash = rootHash;
+    this.creationMillis = nowMillis;
     this.serverStalls = serverStalls;
     // A renewal would have loaded the root, so a lease that ended earlier needs no commit first.
     this.provenMillis = Math.min(nowMillis, serverStalls.getHorizonMillis(nowMillis));
@@ -98,6 +100,10 @@ final class RootStalls {
         && (deadlineMillis > provenMillis || serverStalls.isInLongStall(nowMillis));
   }
 
+  void requestPeerCheck(long deadlineMillis, long nowMillis) {
+    serverStalls.requestPeerCheck(deadlineMillis, nowMillis);
+  }
+
   /** Returns whether an eviction, which discards this object, could shorten a grace period. */
   boolean mayDelayDeadline(long deadlineMillis, long nowMillis) {
     return deadlineMillis <= Math.max(nowMillis, gracePeriods.getLatestEndMillis());
@@ -114,9 +120,16 @@ final class RootStalls {
     long rootMillis = Math.min(provenMillis, gracePeriods.getHorizonMillis(timeMillis));
     return Math.min(
         rootMillis == GracePeriods.UNKNOWN_START ? inheritedHorizonMillis : rootMillis,
-        Math.min(
-            serverStalls.getHorizonMillis(timeMillis),
-            serverStalls.getConflicts().getHorizonMillis(rootHash, nowMillis)));
+        getServerHorizonMillis(timeMillis, nowMillis));
+  }
+
+  /** The control loop passes a new server's stall from one horizon to the next, in this order. */
+  private long getServerHorizonMillis(long timeMillis, long nowMillis) {
+    // Before creationMillis, this server wrote nothing that could block another's renewals.
+    long horizonMillis = Math.max(creationMillis, serverStalls.getMembersHorizonMillis());
+    horizonMillis = Math.min(horizonMillis, serverStalls.getHorizonMillis(timeMillis));
+    return Math.min(
+        horizonMillis, serverStalls.getConflicts().getHorizonMillis(rootHash, nowMillis));
   }
 
   private void endStall(long nowMillis) {

@@ -80,10 +80,10 @@ final class GraceAfterFaultTest {
     verifyRenewalsOverBlockedLink(500);
   }
 
-  /** The deadline passes before a heartbeat can show the fault. */
+  /** The deadline passes before a periodic heartbeat can show the fault. */
   @Test
   void renewalThatIsLostJustBeforeTheDeadlineKeepsTheLease() {
-    expectFailure(() -> verifyRenewalsOverBlockedLink(650));
+    verifyRenewalsOverBlockedLink(650);
   }
 
   /** The link is blocked in each phase of the heartbeats. */

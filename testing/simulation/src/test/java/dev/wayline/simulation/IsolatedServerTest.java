@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,11 +147,12 @@ final class IsolatedServerTest {
     assertThat(hasExpired).isFalse();
   }
 
-  /** A server without unreachable peers reads the member list only every 15 s. */
-  @Test
-  void holderKeepsItsLeaseThroughANewServerThatNeverReachedAPeer() {
+  /** The other server's periodic read of members precedes the deadline only in the first case. */
+  @ParameterizedTest
+  @ValueSource(ints = {261_000, 266_000})
+  void holderKeepsItsLeaseThroughANewServerThatNeverReachedAPeer(int downtimeMillis) {
     addresses.stream().skip(1).forEach(address -> script.cluster.getProcess(address).kill());
-    script.scheduler.runForMillis(261_000);
+    script.scheduler.runForMillis(downtimeMillis);
     holderAddress = addresses.getFirst();
     script.cluster.restrictClientsTo(holderAddress);
     acquireKeyAndIsolateServer();
@@ -161,7 +163,7 @@ final class IsolatedServerTest {
     delayWritesOfConnectedServers(200);
     script.scheduler.runUntil(() -> hasExpired, 30_000);
 
-    KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
+    assertThat(hasExpired).isFalse();
   }
 
   @Test
@@ -172,17 +174,28 @@ final class IsolatedServerTest {
     assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(TTL_MILLIS + 1_000);
   }
 
-  /** The expiry waits for the other servers' reports. */
+  /** The expiry waits for the other servers' reports, so its delay depends on their phase. */
   @Test
   void deadHoldersLeaseExpiresOnTimeWhileOtherServersWritesAreSlow() {
-    acquireKeyAndIsolateServer();
-    delayWritesOfConnectedServers(900);
-    isHolderAlive = false;
-
-    long elapsedMillis = script.measureMillisUntil(() -> hasExpired);
+    long elapsedMillis =
+        LongStream.of(0, 300, 600)
+            .map(
+                phaseMillis ->
+                    new IsolatedServerTest(script.cluster.getScenario().layout())
+                        .measureExpiryWithSlowPeers(phaseMillis))
+            .max()
+            .orElseThrow();
 
     assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 3_000);
     KnownIssue.expectFailure(() -> assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 1_000));
+  }
+
+  private long measureExpiryWithSlowPeers(long phaseMillis) {
+    script.scheduler.runForMillis(phaseMillis);
+    acquireKeyAndIsolateServer();
+    delayWritesOfConnectedServers(900);
+    isHolderAlive = false;
+    return script.measureMillisUntil(() -> hasExpired);
   }
 
   /** An owner that commits after a backoff of up to 2 s grants the grace period of 3 s. */
