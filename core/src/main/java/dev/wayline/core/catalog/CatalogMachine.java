@@ -23,6 +23,7 @@ import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,10 @@ public final class CatalogMachine implements StateMachine {
   private final CommandSender sender;
   private final QueueAnnouncer announcer;
 
-  public CatalogMachine(Root root, CommandSender sender) {
+  public CatalogMachine(Root root, CommandSender sender, Set<QueueEntry> announcedQueues) {
     this.root = root;
     this.sender = sender;
-    announcer = new QueueAnnouncer(root, sender);
+    announcer = new QueueAnnouncer(root, sender, announcedQueues);
   }
 
   /** Stores {@code queue} in place of {@code previous}, whose version is 0 if there was none. */

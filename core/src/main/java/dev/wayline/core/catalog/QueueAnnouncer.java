@@ -12,6 +12,7 @@ import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -26,11 +27,17 @@ final class QueueAnnouncer {
 
   private final Root root;
   private final CommandSender sender;
+
+  /** The entries whose rows' removals are not committed yet. It outlives a reload of the root. */
+  private final Set<QueueEntry> announcedQueues;
+
   private boolean isRunning;
 
-  QueueAnnouncer(Root root, CommandSender sender) {
+  QueueAnnouncer(Root root, CommandSender sender, Set<QueueEntry> announcedQueues) {
     this.root = root;
     this.sender = sender;
+    this.announcedQueues = announcedQueues;
+    repeatRemovals();
     scheduleRoundIfNeeded();
   }
 
@@ -44,6 +51,24 @@ final class QueueAnnouncer {
       root.getTable().putResident(key, Entry.newBuilder().setQueue(queue).build());
       scheduleRoundIfNeeded();
     }
+  }
+
+  /** If a lost CAS led to another round, two owners would undo each other's removals for ever. */
+  private void repeatRemovals() {
+    Set<QueueEntry> queues = Set.copyOf(announcedQueues);
+    announcedQueues.clear();
+    for (Row row : root.getTable().listResident(RowKind.QUEUE.toKey())) {
+      if (queues.contains(row.getEntry().getQueue())) {
+        removeRow(row);
+      }
+    }
+  }
+
+  private void removeRow(Row row) {
+    QueueEntry queue = row.getEntry().getQueue();
+    announcedQueues.add(queue);
+    root.getTable().removeResident(row.getKey());
+    root.afterCommit(() -> announcedQueues.remove(queue));
   }
 
   private void scheduleRoundIfNeeded() {
@@ -83,8 +108,7 @@ final class QueueAnnouncer {
                 replies -> {
                   if (replies.stream().noneMatch(Reply::hasFailure)
                       && row.getEntry().equals(root.getTable().getResident(row.getKey()))) {
-                    root.getTable().removeResident(row.getKey());
-                    root.requestCommit();
+                    removeRow(row);
                   }
                   onDone.run();
                 }),

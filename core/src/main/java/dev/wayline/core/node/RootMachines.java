@@ -15,6 +15,7 @@ import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.policy.PolicyMachine;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.runtime.Call;
@@ -25,6 +26,8 @@ import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.TaskKeys;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ final class RootMachines implements MachineFactory {
 
   private final CommandSender sender;
   private final QueueDirectory directory;
+  private final Set<QueueEntry> announcedQueues = new HashSet<>();
   private final PolicyCache policies;
   private final KeyWriter keyWriter;
 
@@ -88,7 +92,7 @@ final class RootMachines implements MachineFactory {
       queues =
           switch (root.getId().kind()) {
             case CATALOG, SHARD, QUEUE ->
-                new SharedRootMachine(root, sender, directory, createKeyClient());
+                new SharedRootMachine(root, sender, directory, createKeyClient(), announcedQueues);
             default -> UNSUPPORTED;
           };
     }

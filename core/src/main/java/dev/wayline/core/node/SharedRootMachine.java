@@ -7,6 +7,7 @@ import dev.wayline.core.group.Groups;
 import dev.wayline.core.group.Tallies;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.queue.Partitions;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
@@ -15,6 +16,7 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.task.KeyClient;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Everything but the keys of a shard, a partition's root or the catalog. */
@@ -27,14 +29,22 @@ final class SharedRootMachine implements StateMachine {
   /** The catalog's root has no partitions. It uses their outbox for its groups' follow-ups. */
   private final StateMachine queues;
 
-  SharedRootMachine(Root root, CommandSender sender, QueueDirectory directory, KeyClient keys) {
+  SharedRootMachine(
+      Root root,
+      CommandSender sender,
+      QueueDirectory directory,
+      KeyClient keys,
+      Set<QueueEntry> announcedQueues) {
     retained = new RetainedRows(root);
     tallies = new Tallies(root, sender);
     partitions = new Partitions(root, sender, directory, keys, tallies, retained);
     groups =
         new Groups(
             root, sender, tallies, retained, partitions::addFollowUps, partitions::hasOutgoing);
-    queues = root.getId().equals(RootId.CATALOG) ? new CatalogMachine(root, sender) : partitions;
+    queues =
+        root.getId().equals(RootId.CATALOG)
+            ? new CatalogMachine(root, sender, announcedQueues)
+            : partitions;
   }
 
   @Override

@@ -13,6 +13,8 @@ import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,6 +115,21 @@ final class StaleOwnerWaitTest {
           .start(_ -> {});
       script.scheduler.runForMillis(500);
     }
+
+    assertThat(recordIdleWrites())
+        .filteredOn(script.cluster.getBucket().listRootNames()::contains)
+        .hasSizeLessThan(10);
+  }
+
+  @Test
+  void announcementOfQueueSettingsEndsWhileEveryServerOwnsTheCatalog() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(4));
+    startWaitAndRelease(GetLeaseRequest.newBuilder().setKey(KEY));
+
+    assertThat(recordIdleWrites()).doesNotContain(ObjectNames.getRootName(RootId.CATALOG));
+  }
+
+  private List<String> recordIdleWrites() {
     script.scheduler.runForMillis(5_000);
 
     List<String> writtenNames = new ArrayList<>();
@@ -124,10 +141,7 @@ final class StaleOwnerWaitTest {
           return true;
         });
     script.scheduler.runForMillis(10_000);
-
-    assertThat(writtenNames)
-        .filteredOn(script.cluster.getBucket().listRootNames()::contains)
-        .hasSizeLessThan(10);
+    return writtenNames;
   }
 
   @Test
