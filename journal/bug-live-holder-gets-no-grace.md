@@ -21,7 +21,6 @@ and sent a write. Making every overdue lease wait after its load would refuse an
 **Failed attempt.** In `objects`, a server wrote `ping` after 600 ms without a commit or, in a second version, without any write, and the write counted as a stall. The holder then got its grace period in the simulation.
 But each version narrowly exceeded a limit of `QueueFloodTest` on idle writes (1,732 against 1,718, and 1,503 against 1,493), so it was undone. By the code, it also cannot serve several endpoints: an idle server would take the loss of the ping's endpoint for that of all.
 
-A fault between servers that begins less than 200 ms before a deadline can precede the next heartbeat. Waiting for one that was sent after the deadline would delay every expiry by up to 200 ms, for a holder that has left its
-renewal to the last moment. No server sees a renewal that is lost between the client and its server.
+A fault between servers just before a deadline was [fixed later](bug-renewal-lost-before-deadline.md). No server sees a renewal that is lost between the client and its server.
 
 **Test.** `GraceAfterFaultTest`, and the brief network faults in `OutageTest`.

@@ -12,6 +12,19 @@ Once a report has proved a partition, a server now reads `members` with each rep
 
 **Discarded version.** It also read `members` after a plain crash. Three timing-sensitive simulation tests then changed their results: a task in `ResumptionTest` took 3,952 ms, a poll in `StaleOwnerWaitTest` took over 2.5 s, and an expected failure in `GraceAfterFaultTest` passed. Their causes were not examined.
 
-**Still open.** A server that knows of no partition needs up to 15 s to find a new server that is cut off from its start. `holderKeepsItsLeaseThroughANewServerThatNeverReachedAPeer` is the expected failure.
+## A server that is cut off from its start
 
-**Attempt.** Reading `members` once a second at all times fixes that case in the simulation. It was not kept: it costs every idle server a read a second, and it hides the open bug in `GraceAfterFaultTest`, whose test needs a replacement first.
+A server that knew of no partition still ended the leases of holders who renewed through such a server. There were two causes.
+
+| Cause | Fix |
+|---|---|
+| It read `members` only every 15 s | A deadline in a loaded root waits for a read of `members` that started after it. If that shows a new, unreachable process, deadlines wait for its heartbeat or report, for at most 6 s |
+| If the address had been silent for 120 s, it removed the new process from `members` without ever reading its reports | Silence counts only against the process that was known at the address |
+
+**Cost.** One read for each expiry, at most ten a second on a server, in parallel with the expiry's commit. While that read fails, an expiry is 3 s late. An idle server reads no more than before.
+
+**Limits.** The holder can be suspended until the reports start: its longest renewal took 2.3 s on real servers. A read of `members` that lags, or fails for 3 s, still hides the new server.
+
+**Tests.** `holderKeepsItsLeaseThroughANewServerThatNeverReachedAPeer` failed before, and passes with 30 seeds in each layout.
+
+**Discarded attempt.** Reading `members` once a second at all times costs idle servers too, and misses a server that started in the last second.
