@@ -16,6 +16,6 @@ A converted task passes through rows that sort after its final one. So a page of
 
 **Cost.** A row for each task of the backlog. Delivery runs at the conversion's rate, and a listing can have a converted message twice.
 
-**Still open.** Until the conversion reaches a task, it counts as ready and its priority has no effect. A damaged run stops the conversion, since its keys are unknown. `KnownOrderIssuesTest` has the first case.
+**Still open.** Until the conversion reaches a task, it counts as ready and its priority has no effect. A damaged run of ordered tasks [stops the conversion](bug-damaged-run-stops-conversion.md), since its keys are unknown. `KnownOrderIssuesTest` has the first case.
 
 **Tests.** `FreshLaneConverterTest`. Its first three tests fail without the conversion. The end of the page comes from reading the code: the listing test passes without it.

@@ -298,8 +298,11 @@ public final class Lanes {
     boolean isSequenced =
         partition.state.getUsesSequencer()
             || (partition.state.getConvertsFreshLane() && !cursor.equals(getFreshCursor()));
+    boolean isDamagedAndUnordered =
+        cursor.wasLastFailureCorruption()
+            && MessageRules.getLastSequence(first) <= partition.state.getLastUnorderedSequence();
     if (partition.state.getQueue().getSettings().getOrderedByKey()
-        && !(isSequenced && cursors.contains(cursor))) {
+        && !((isSequenced || isDamagedAndUnordered) && cursors.contains(cursor))) {
       return;
     }
     removeFirst(cursor, first);

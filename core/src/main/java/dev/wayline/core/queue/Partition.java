@@ -9,6 +9,7 @@ import dev.wayline.core.lane.LaneContext;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
@@ -120,6 +121,11 @@ final class Partition extends LaneContext implements HostPartition {
   boolean updateQueue(QueueEntry queue) {
     if (queue.getVersion() <= getQueue().getVersion()) {
       return false;
+    }
+    if (queue.getSettings().getOrderedByKey()
+        && !getQueue().getSettings().getOrderedByKey()
+        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+      state.setLastUnorderedSequence(state.getLastSequence());
     }
     routes = routes.withEntry(queue);
     reference = routes.getPartition(routes.getIndexIn(root.getId()));

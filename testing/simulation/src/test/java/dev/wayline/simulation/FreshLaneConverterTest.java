@@ -89,6 +89,61 @@ final class FreshLaneConverterTest {
   }
 
   @Test
+  void damagedTaskFromBeforeTheSettingDoesNotStopTheConversion() {
+    enqueueDamagedTask();
+    ByteString unordered = script.enqueueMessage("other");
+    enableOrder();
+    List<ByteString> ordered = script.enqueueMessages(List.of(KEY, KEY, KEY));
+    restartServers();
+
+    assertThat(consumeIntactTasks()).hasSize(4).contains(unordered).containsSubsequence(ordered);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(2);
+  }
+
+  @Test
+  void damagedTaskThatWasOrderedBeforeTheUpgradeIsNotOvertaken() {
+    script = new ScriptedCluster(layout, Cluster::useRelease03);
+    enableOrder();
+    enqueueDamagedTask();
+    ByteString successor = script.enqueueMessage(KEY);
+    ByteString unrelated = script.enqueueMessage("other");
+    upgradeServers();
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true).setMaxAttempts(7));
+
+    List<ByteString> bodies = consumeIntactTasks();
+
+    assertThat(bodies).doesNotContain(successor);
+    KnownIssue.expectFailure(() -> assertThat(bodies).contains(unrelated));
+  }
+
+  /** Enqueues a task of {@code KEY} in a run with two keys, and damages it beyond repair. */
+  private void enqueueDamagedTask() {
+    NewMessage task =
+        NewMessage.newBuilder().setKey(KEY).setBody(script.clients.createPayload(400_000)).build();
+    script.createEnqueue(QUEUE, List.of(task, script.createMessage("second"))).awaitSuccess();
+    script.scheduler.runForMillis(5_000);
+    FaultInjector.expectCorruptionReports(script.scheduler);
+    String name = findLargestObject().name();
+    script.cluster.getStore().corruptObject(name, 50_000);
+    script.cluster.getStore().corruptObject(name, 60_000);
+    restartServers();
+  }
+
+  private List<ByteString> consumeIntactTasks() {
+    List<ByteString> bodies = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      var dequeue = newDequeue(QUEUE).setWaitMs(1_000);
+      Response response = script.clients.createCall(dequeue).withRetries(false).awaitResponse();
+      for (Delivery task : response.getDequeue().getMessagesList()) {
+        bodies.add(task.getBody());
+        script.createAck(QUEUE, List.of(task)).awaitSuccess();
+      }
+      script.scheduler.runForMillis(500);
+    }
+    return bodies;
+  }
+
+  @Test
   void queueAtItsLimitOfKeyLocksDeliversAfterTheUpgrade() {
     // This budget allows 125 locks, which only the order of feature level 2 needs.
     script =
