@@ -106,6 +106,10 @@ final class MessageListing {
     readEntry.accept(
         entry -> {
           queue = directory.updateQueue(entry);
+          if (queue.entry().getSpan() < token.getFilter().getLastSequencesCount()) {
+            // A closed partition is not asked, but the messages that it has moved remain.
+            token.setHasMoves(true);
+          }
           if (token.hasStart() && token.getPartition() < queue.entry().getSpan()) {
             readPartitions(
                 List.of(new Read(token.getPartition(), pageSize)), token.getPartition() + 1);

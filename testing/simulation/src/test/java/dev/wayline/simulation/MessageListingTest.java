@@ -68,6 +68,35 @@ final class MessageListingTest {
   }
 
   @Test
+  void listingHasTheMessagesThatLeftAPartitionWhichClosedBetweenTwoPages() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(2));
+    List<String> expectedIds = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(index);
+      Stream.generate(() -> script.createMessage(""))
+          .limit(index == 0 ? 110 : 200)
+          .forEach(enqueue::addMessages);
+      expectedIds.addAll(
+          script.clients.createCall(enqueue).awaitSuccess().getEnqueue().getMessageIdsList());
+    }
+    var list = ListMessagesRequest.newBuilder().setQueue(QUEUE);
+    ListMessagesResponse page = script.clients.createCall(list).awaitSuccess().getListMessages();
+    for (int partitionCount : List.of(4, 1)) {
+      script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
+      script.scheduler.runForMillis(3_000);
+    }
+
+    List<ListedMessage> messages = new ArrayList<>(page.getMessagesList());
+    while (!page.getNextPageToken().isEmpty()) {
+      list.setPageToken(page.getNextPageToken());
+      page = script.clients.createCall(list).awaitSuccess().getListMessages();
+      messages.addAll(page.getMessagesList());
+    }
+
+    assertThat(messages).map(ListedMessage::getMessageId).containsAll(expectedIds);
+  }
+
+  @Test
   void tasksOfReleasedKeysAreReadyInTheFirstListingAfterARestart() {
     List<String> keys = IntStream.range(0, 20).mapToObj(index -> "key" + index).toList();
     script.acquireKeys(keys);
