@@ -135,7 +135,12 @@ final class ConsumerQueue implements Claimer.Listener {
             .setReadyCount(availableCount + overQuotaCount)
             .setBlockedCount(overQuotaCount)
             .setInFlightCount(partition.getInFlightCount());
-    Reply reply = Reply.newBuilder().setCounts(counts).build();
+    Reply reply =
+        Reply.newBuilder()
+            .setCounts(counts)
+            .setReadyMoves(partition.state.getReadyMoves())
+            .setDelayedMoves(partition.state.getDelayedMoves())
+            .build();
     if (availableCount > 0) {
       call.sendReply(reply);
     } else if (hasWithheldMessages() || hasMessagesInTransit()) {

@@ -1,5 +1,6 @@
 package dev.wayline.core.queue;
 
+import com.google.common.collect.Lists;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -64,7 +65,7 @@ final class MessageSearch {
     long startMillis = partition.root.getLoop().getMonotonicMillis();
     Consumer<Reply> finish =
         reply -> {
-          isLastRoundEmpty = !reply.hasFailure() && !hasMessages(reply);
+          isLastRoundEmpty = isEmptyResult(reply);
           lastRoundStartMillis = startMillis;
           partition.scope.scheduleTask(
               (long) ROUND_MILLIS_PER_PARTITION * partition.getQueue().getSpan(), this::startRound);
@@ -72,14 +73,38 @@ final class MessageSearch {
         };
     if (partition.getIndex() == 0
         || !partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
-      Join.<Integer, Reply>runAll(
-          IntStream.range(0, partition.getQueue().getSpan()).boxed().toList(),
-          (index, onReply, _) -> sendQuery(index, Command.GetCounts.newBuilder(), onReply),
-          replies -> finish.accept(combineReplies(replies)),
-          _ -> {});
+      queryAllPartitions(/* mayRepeat= */ true, finish);
     } else {
       sendQuery(0, Command.GetCounts.newBuilder().setCoversQueue(true), finish);
     }
+  }
+
+  private void queryAllPartitions(boolean mayRepeat, Consumer<Reply> callback) {
+    Join.<Integer, Reply>runAll(
+        IntStream.range(0, partition.getQueue().getSpan()).boxed().toList(),
+        (index, onReply, _) -> sendQuery(index, Command.GetCounts.newBuilder(), onReply),
+        replies -> {
+          Reply result = combineReplies(replies);
+          // A move can end between the replies of its target and its source. No message moves
+          // twice.
+          if (mayRepeat && isEmptyResult(result) && hasUnreceivedMoves(replies)) {
+            queryAllPartitions(/* mayRepeat= */ false, callback);
+          } else {
+            callback.accept(result);
+          }
+        },
+        _ -> {});
+  }
+
+  private boolean hasUnreceivedMoves(List<Reply> replies) {
+    long numberFloor = partition.root.getNumberFloor();
+    return MoveRules.hasUnreceivedMoves(Lists.transform(replies, Reply::getReadyMoves), numberFloor)
+        || MoveRules.hasUnreceivedMoves(
+            Lists.transform(replies, Reply::getDelayedMoves), numberFloor);
+  }
+
+  private static boolean isEmptyResult(Reply result) {
+    return !result.hasFailure() && !hasMessages(result);
   }
 
   private void sendQuery(int index, Command.GetCounts.Builder query, Consumer<Reply> callback) {

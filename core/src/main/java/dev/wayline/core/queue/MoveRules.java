@@ -129,6 +129,23 @@ final class MoveRules {
     return Longs.asList(sums);
   }
 
+  /** Returns whether a partition has sent more to another than that one had received. */
+  static boolean hasUnreceivedMoves(List<MoveTotals> totalsByPartition, long numberFloor) {
+    for (int source = 0; source < totalsByPartition.size(); source++) {
+      MoveTotals sender = totalsByPartition.get(source);
+      int targetCount = Math.min(sender.getSentCount(), totalsByPartition.size());
+      for (int target = 0; target < targetCount; target++) {
+        MoveTotals receiver = totalsByPartition.get(target);
+        long receivedCount =
+            source < receiver.getReceivedCount() ? receiver.getReceived(source) : 0;
+        if (sender.getSent(target) > Math.max(numberFloor, receivedCount)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /**
    * Returns what moves have taken from the sum of the partitions' counts. Each partition was read
    * at another time, so it is negative if a message was counted both before and after its move.

@@ -1,0 +1,107 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import dev.wayline.api.v1.ConfigureQueueRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A dequeue without a wait searches the partitions while links between servers are slow. */
+final class PartitionSearchTest {
+  @Test
+  void dequeueFindsATaskThatMovesDuringTheSearch() {
+    ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+    script.clients.flagAllFirstAttempts();
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(1));
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(256));
+    int taskCount = 0;
+
+    for (List<String> addresses :
+        Collections2.permutations(script.cluster.getScenario().getAddresses())) {
+      for (int index = 0; index < 64; index++) {
+        // The move arrives after its destination has answered, and before its source is asked.
+        script
+            .cluster
+            .getNetwork()
+            .pauseLink(new Network.Link(addresses.get(0), addresses.get(2)), 300);
+        script
+            .cluster
+            .getNetwork()
+            .pauseLink(new Network.Link(addresses.get(1), addresses.get(0)), 550);
+        // Otherwise the destination's load report would redirect the dequeue.
+        var reportLink = new Network.Link(addresses.get(2), addresses.get(1));
+        script.scheduler.scheduleMillis(
+            300, () -> script.cluster.getNetwork().pauseLink(reportLink, 550));
+
+        List<Delivery> tasks =
+            enqueueAndDequeue(script, addresses, QUEUE, index, "key" + ++taskCount);
+
+        assertThat(tasks).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void dequeueFindsAMessageInAPartitionThatWasJustAdded() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.clients.flagAllFirstAttempts();
+    List<Integer> deliveryCounts = new ArrayList<>();
+
+    for (List<String> addresses :
+        Collections2.permutations(script.cluster.getScenario().getAddresses())) {
+      for (int index = 0; index < 8; index++) {
+        String queue = QUEUE + deliveryCounts.size();
+        createConfiguration(script, queue, 1).awaitSuccess();
+        script
+            .cluster
+            .getNetwork()
+            .pauseLink(new Network.Link(addresses.get(0), addresses.get(1)), 800);
+        createConfiguration(script, queue, 4).start(_ -> {});
+        script.scheduler.runForMillis(200);
+
+        deliveryCounts.add(enqueueAndDequeue(script, addresses, queue, 1 + index % 3, "").size());
+      }
+    }
+
+    KnownIssue.expectFailure(() -> assertThat(deliveryCounts).containsOnly(1));
+  }
+
+  private static ClientCall createConfiguration(
+      ScriptedCluster script, String queue, int partitionCount) {
+    var settings = QueueSettings.newBuilder().setPartitions(partitionCount);
+    return script.clients.createCall(
+        ConfigureQueueRequest.newBuilder().setQueue(queue).setSettings(settings));
+  }
+
+  /** Enqueues through the first of {@code addresses}, and dequeues through the second. */
+  private static List<Delivery> enqueueAndDequeue(
+      ScriptedCluster script,
+      List<String> addresses,
+      String queue,
+      int partitionIndex,
+      String key) {
+    script.cluster.restrictClientsTo(addresses.get(0));
+    var enqueue = EnqueueRequest.newBuilder().setQueue(queue).setPartition(partitionIndex);
+    enqueue.addMessages(script.createMessage(key));
+    // Partition 0 would have to record a request ID first.
+    Response enqueued = script.sendUnrecorded(Request.newBuilder().setEnqueue(enqueue));
+    assertThat(enqueued.hasEnqueue()).as("%s", enqueued).isTrue();
+    script.cluster.restrictClientsTo(addresses.get(1));
+    Response response =
+        script.sendUnrecorded(Request.newBuilder().setDequeue(newDequeue(queue).setWaitMs(0)));
+    assertThat(response.hasDequeue()).as("%s", response).isTrue();
+    script.cluster.restrictClientsTo(addresses.get(0));
+    script.scheduler.runForMillis(2_000);
+    return response.getDequeue().getMessagesList();
+  }
+}
