@@ -68,7 +68,7 @@ public final class RecoverCommand extends BucketCommand {
 
   /** A root that alone went back can reference deleted objects. */
   private void checkReferences(Loop loop, ObjectStore store) throws UnusableBucketException {
-    var _ =
+    Format closedFormat =
         FormatOptions.awaitFormat(
             loop,
             (onFormat, onRefused) ->
@@ -77,7 +77,8 @@ public final class RecoverCommand extends BucketCommand {
                         generation.getMinGeneration(), (format, _) -> onFormat.accept(format)));
     PrintWriter errorOutput = requireNonNull(command).commandLine().getErr();
     try {
-      ReferenceCheck check = new ReferenceCheck(new FutureStore(store, loop::execute));
+      ReferenceCheck check =
+          new ReferenceCheck(new FutureStore(store, loop::execute), closedFormat);
       if (store.getEndpointCount() > 1) {
         // Endpoints lose their writes independently, and a root's objects are on all of them.
         check.checkRoots();

@@ -98,11 +98,8 @@ public final class PolicyMachine implements StateMachine {
   private Outcome runRules(Command command) {
     PolicyRules.Change change = PolicyRules.applyCommand(getPolicies(), command, advanceClock());
     if (!Outcomes.isRefusal(change.outcome())) {
-      // Keys may have a version that the catalog lost before the last recovery.
-      long version = Math.max(change.policies().getVersion(), root.getNumberFloor() + 1);
-      KeyPolicies.Builder policies = change.policies().toBuilder().setVersion(version);
       root.getTable()
-          .putResident(POLICIES_KEY, Entry.newBuilder().setKeyPolicies(policies).build());
+          .putResident(POLICIES_KEY, Entry.newBuilder().setKeyPolicies(change.policies()).build());
       polls.forEach(this::confirmPolicies);
       polls.clear();
     }
@@ -148,7 +145,11 @@ public final class PolicyMachine implements StateMachine {
   }
 
   private KeyPolicies getPolicies() {
-    return getEntry(POLICIES_KEY).getKeyPolicies();
+    KeyPolicies stored = getEntry(POLICIES_KEY).getKeyPolicies();
+    // Keys may have a version that the catalog lost before the last recovery.
+    return stored.toBuilder()
+        .setVersion(Math.max(stored.getVersion(), root.getNumberFloor()))
+        .build();
   }
 
   private Entry getEntry(RowKey key) {

@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads rows from whole objects, outside a server. */
+/** Reads and replaces the rows of whole objects, outside a server. */
 public final class StoredRows {
   private StoredRows() {}
 
@@ -58,6 +58,18 @@ public final class StoredRows {
   /** Returns the rows and tombstones that the root object itself holds. */
   public static List<Row> listInlineRows(StoredTree tree) {
     return tree.getRowsList().stream().map(Row::new).toList();
+  }
+
+  /** Changes a tree through its inline rows. None of the rows may have a payload. */
+  public static StoredTree replaceRows(
+      StoredTree tree, List<Row> removedRows, List<Row> addedRows) {
+    Map<RowKey, Row> rows = new TreeMap<>();
+    listInlineRows(tree).forEach(row -> rows.put(row.getKey(), row));
+    removedRows.forEach(row -> rows.put(row.getKey(), Row.createTombstone(row.getKey())));
+    addedRows.forEach(row -> rows.put(row.getKey(), row));
+    StoredTree.Builder replaced = tree.toBuilder().clearRows();
+    rows.values().forEach(row -> replaced.addRows(row.getEncoded()));
+    return replaced.build();
   }
 
   private static List<Row> decodeSegment(SegmentRef segment, ByteString body)

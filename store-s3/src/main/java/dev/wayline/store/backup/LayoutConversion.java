@@ -27,6 +27,7 @@ import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.Outgoing;
 import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.QueuedMessage;
@@ -327,6 +328,13 @@ final class LayoutConversion {
       return;
     }
     if (index >= queue.getSpan()) {
+      PartitionState state = row.getEntry().getPartition();
+      if (CatalogRepair.isOpen(state, index)
+          && state.getQueue().getVersion() > queue.getVersion()) {
+        throw new BackupException(
+            "The backup's catalog lacks partition %d of the queue \"%s\"; restore in the original layout, run `wayline recover`, and back up again"
+                .formatted(index, state.getQueue().getName()));
+      }
       checkState(
           RowKind.fromKey(row.getKey()) != RowKind.DELIVERY,
           "%s has a delivery outside its queue's span",

@@ -7,6 +7,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.proto.BackupPart;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.V1Segment;
 import dev.wayline.core.table.RootCodec;
@@ -37,15 +38,17 @@ public final class ReferenceCheck {
           .toList();
 
   private final BlockingStore store;
+  private final CatalogRepair catalogRepair;
   private final Set<String> unusableRootNames = new ConcurrentSkipListSet<>();
   private final Set<String> skippedNames = new ConcurrentSkipListSet<>();
 
-  public ReferenceCheck(FutureStore store) {
+  public ReferenceCheck(FutureStore store, Format format) {
     this.store = new BlockingStore(store);
+    this.catalogRepair = new CatalogRepair(this.store, format);
   }
 
   /**
-   * Changes no root.
+   * Changes no root but the catalog: see {@link CatalogRepair}.
    *
    * @throws BackupException with the names of the roots that have lost segments or request records
    */
@@ -90,6 +93,13 @@ public final class ReferenceCheck {
         CONCURRENCY,
         prefix ->
             store.listObjects(prefix, page -> Parallel.runAll(page, CONCURRENCY, this::checkRoot)));
+    if (unusableRootNames.isEmpty()) {
+      try {
+        catalogRepair.repairCatalog();
+      } catch (BackupException e) {
+        handleFailure(CatalogRepair.CATALOG_NAME, e);
+      }
+    }
   }
 
   private void throwIfRootsAreUnusable() {
@@ -128,7 +138,15 @@ public final class ReferenceCheck {
       if (Parallel.mapAll(structureNames, CONCURRENCY, this::markIfLost).contains(true)) {
         unusableRootNames.add(name);
       } else {
-        List<String> valueNames = new ArrayList<>(root.listReferences().keySet());
+        List<String> valueNames =
+            new ArrayList<>(
+                root.listReferences(
+                        entry -> {
+                          if (!root.isFormat1()) {
+                            catalogRepair.recordEntry(root.id(), entry);
+                          }
+                        })
+                    .keySet());
         valueNames.removeAll(Set.copyOf(structureNames));
         var _ = Parallel.mapAll(valueNames, CONCURRENCY, this::markIfLost);
       }

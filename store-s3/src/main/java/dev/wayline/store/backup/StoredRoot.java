@@ -125,6 +125,11 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
 
   /** Returns the approximate size of each object that the root references, by its name. */
   Map<String, Long> listReferences() {
+    return listReferences(_ -> {});
+  }
+
+  /** Also passes each entry to {@code visitor}. */
+  Map<String, Long> listReferences(Consumer<Entry> visitor) {
     Map<String, Long> sizesByName = new HashMap<>();
     Set<DataObject> objects = new HashSet<>();
     Consumer<Payload> addPayload =
@@ -136,6 +141,7 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
     ObjectInspector.listStructure(version).forEach(addPayload);
     visitEntries(
         entry -> {
+          visitor.accept(entry);
           addPayload.accept(entry.getPayload());
           KeyState key = entry.getKey();
           int chunkCount = key.getValue().getBlob().getChunkCrc32CCount();

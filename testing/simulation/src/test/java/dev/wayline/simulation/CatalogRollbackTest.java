@@ -4,15 +4,24 @@ import static dev.wayline.simulation.ScriptedCluster.LONG_TTL_MILLIS;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.table.RootCodec;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.store.backup.ReferenceCheck;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -20,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Changes take effect after the recovery of a bucket in which only the catalog went back. */
+/** Changes take effect after the recovery of a bucket in which only some roots went back. */
 @ParameterizedClass
 @EnumSource(Layout.class)
 final class CatalogRollbackTest {
@@ -91,6 +100,103 @@ final class CatalogRollbackTest {
     }
 
     assertThat(countVersions()).isGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void keyFollowsTheHistoryCountThatTheCatalogHasKept() {
+    putHistoryCount(10);
+    loseCatalogChanges(
+        () -> {
+          putHistoryCount(1);
+          writeState();
+          writeState();
+        });
+
+    for (int index = 0; index < 10; index++) {
+      writeState();
+    }
+
+    assertThat(countVersions()).isGreaterThanOrEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void intactPartitionIsDeliveredAfterTheCatalogAndPartition0WentBack(boolean changesLayout) {
+    configureQueue(QueueSettings.newBuilder());
+    Map<String, ByteString> snapshot = takeSnapshot();
+    configureQueue(QueueSettings.newBuilder().setPartitions(3));
+    enqueueMessage(2);
+
+    recoverRoots(snapshot, List.of(CATALOG_NAME, getPartitionName(0)));
+    if (changesLayout) {
+      StoppedBucket.convertBucket(script, 4);
+    }
+
+    assertThat(countDeliveries()).isOne();
+  }
+
+  @Test
+  void changeOfLayoutKeepsAQueueWhoseCreationWasLost() {
+    sendRequest(request -> request.getConfigureQueueBuilder().setQueue("other"));
+    Map<String, ByteString> snapshot = takeSnapshot();
+    enqueueMessage(0);
+
+    recoverRoots(snapshot, List.of(CATALOG_NAME));
+    StoppedBucket.convertBucket(script, 4);
+
+    assertThat(countDeliveries()).isOne();
+  }
+
+  @Test
+  void changeOfLayoutRefusesACatalogThatWasNotRepaired() {
+    sendRequest(request -> request.getConfigureQueueBuilder().setQueue("other"));
+    ByteString catalog = takeSnapshot().get(CATALOG_NAME);
+    enqueueMessage(0);
+    StoppedBucket stopped = StoppedBucket.stopServers(script);
+    stopped.bucket.objects.put(CATALOG_NAME, catalog);
+    stopped.backUp();
+
+    assertThatThrownBy(() -> stopped.restore(4)).hasMessageContaining("run `wayline recover`");
+  }
+
+  @Test
+  void retiredPartitionIsDeliveredAfterItWentBack() {
+    configureQueue(QueueSettings.newBuilder().setPartitions(3));
+    enqueueMessage(2);
+    Map<String, ByteString> snapshot = takeSnapshot();
+    sendRequest(request -> request.getPurgeQueueBuilder().setQueue(QUEUE));
+    configureQueue(QueueSettings.newBuilder().setPartitions(1));
+    script.scheduler.runForMillis(20_000);
+
+    recoverRoots(snapshot, List.of(getPartitionName(0), getPartitionName(2)));
+
+    assertThat(countDeliveries()).isOne();
+  }
+
+  private Map<String, ByteString> takeSnapshot() {
+    Map<String, ByteString> objects = new HashMap<>();
+    StoppedBucket.copyObjects(script.cluster, objects);
+    return objects;
+  }
+
+  private String getPartitionName(int index) {
+    QueueEntry queue = QueueEntry.newBuilder().setName(QUEUE).build();
+    return ObjectNames.getRootName(
+        QueueRoutes.of(script.cluster.getFormat(), queue).getRoot(index));
+  }
+
+  /** Takes {@code rootNames} back to {@code snapshot}, and runs both steps of a recovery. */
+  private void recoverRoots(Map<String, ByteString> snapshot, List<String> rootNames) {
+    StoppedBucket stopped = StoppedBucket.stopServers(script);
+    snapshot.forEach(stopped.bucket.objects::putIfAbsent);
+    rootNames.forEach(
+        name ->
+            stopped.bucket.objects.put(name, snapshot.getOrDefault(name, RootCodec.EMPTY_ROOT)));
+    new ReferenceCheck(stopped.bucket.toFutureStore(), stopped.getFormat()).checkRoots();
+    script.cluster.replaceBucket(stopped.getFormat(), stopped.bucket.objects);
+    RecoveryRun recovery = new RecoveryRun(script.simulation);
+    recovery.recoverBucket(RollbackRun.HEALTHY);
+    recovery.restartServers();
   }
 
   private void loseCatalogChanges(Runnable change) {

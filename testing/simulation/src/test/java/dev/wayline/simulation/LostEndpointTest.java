@@ -102,7 +102,7 @@ final class LostEndpointTest {
   }
 
   private static void checkRoots(StoppedBucket stopped) {
-    new ReferenceCheck(stopped.bucket.toFutureStore()).checkRoots();
+    new ReferenceCheck(stopped.bucket.toFutureStore(), stopped.getFormat()).checkRoots();
   }
 
   private static List<String> listUnusableRoots(StoppedBucket stopped) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Format;
 import dev.wayline.store.backup.ReferenceCheck;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,8 +20,11 @@ final class ReferenceCheckTest {
     MemoryStore bucket = StoppedBucket.stopServers(script).bucket;
     bucket.writeFilter = name -> name.contains("marker-");
 
-    assertThat(new ReferenceCheck(bucket.toFutureStore()).tryCheckRoots()).isFalse();
-    assertThatThrownBy(new ReferenceCheck(bucket.toFutureStore())::checkRoots)
+    assertThat(
+            new ReferenceCheck(bucket.toFutureStore(), Format.getDefaultInstance()).tryCheckRoots())
+        .isFalse();
+    assertThatThrownBy(
+            new ReferenceCheck(bucket.toFutureStore(), Format.getDefaultInstance())::checkRoots)
         .hasMessageContaining("fail: interrupted");
   }
 
@@ -29,12 +33,14 @@ final class ReferenceCheckTest {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     script.acquireKeys(List.of("key"));
     StoppedBucket stopped = StoppedBucket.stopServers(script);
-    assertThat(new ReferenceCheck(stopped.bucket.toFutureStore()).tryCheckRoots()).isTrue();
+    assertThat(
+            new ReferenceCheck(stopped.bucket.toFutureStore(), stopped.getFormat()).tryCheckRoots())
+        .isTrue();
 
     String rootName = ObjectNames.getRootName(RootId.forKey(stopped.getFormat(), "key"));
     stopped.bucket.writeFilter = name -> !name.equals(rootName);
 
-    ReferenceCheck check = new ReferenceCheck(stopped.bucket.toFutureStore());
+    ReferenceCheck check = new ReferenceCheck(stopped.bucket.toFutureStore(), stopped.getFormat());
     check.checkRoots();
 
     assertThat(check.listSkippedNames()).containsExactly(rootName);

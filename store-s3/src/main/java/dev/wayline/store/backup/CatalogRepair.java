@@ -1,0 +1,150 @@
+package dev.wayline.store.backup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import dev.wayline.core.catalog.CatalogMachine;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.BackupPart;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.RootCodec;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.StoredRows;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Makes the catalog cover every partition that can have messages, after only some roots went back.
+ * Servers and restores visit no partition outside its queue's span.
+ */
+final class CatalogRepair {
+  static final String CATALOG_NAME = ObjectNames.getRootName(RootId.CATALOG);
+
+  private final BlockingStore store;
+  private final Format format;
+  private final Map<String, QueueEntry> newestEntriesByQueue = new ConcurrentHashMap<>();
+  private final Map<String, Integer> openSpansByQueue = new ConcurrentHashMap<>();
+
+  CatalogRepair(BlockingStore store, Format format) {
+    this.store = store;
+    this.format = format;
+  }
+
+  /** Returns whether the partition at {@code index} takes messages, as far as it knows. */
+  static boolean isOpen(PartitionState state, int index) {
+    QueueEntry queue = state.getQueue();
+    return !queue.getDeleted()
+        && index < queue.getSpan()
+        && queue.getVersion() > state.getClosedVersion();
+  }
+
+  /** Records {@code entry} if it is the state of a partition. Thread-safe. */
+  void recordEntry(RootId root, Entry entry) {
+    QueueEntry queue = entry.getPartition().getQueue();
+    if (queue.getVersion() == 0) {
+      return;
+    }
+    QueueRoutes routes = QueueRoutes.of(format, queue);
+    int index = routes.getIndexIn(root);
+    if (!routes.getRoot(index).equals(root)) {
+      return;
+    }
+    newestEntriesByQueue.merge(queue.getName(), queue, CatalogRepair::selectNewer);
+    if (isOpen(entry.getPartition(), index)) {
+      openSpansByQueue.merge(queue.getName(), index + 1, Math::max);
+    }
+  }
+
+  /** Runs after every root was recorded. It changes nothing in a bucket that went back as one. */
+  void repairCatalog() {
+    if (newestEntriesByQueue.isEmpty()) {
+      return;
+    }
+    // A stale version can reference deleted segments, so only a confirmed one is scanned.
+    ByteString confirmed = store.confirmObject(CATALOG_NAME, RootCodec.EMPTY_ROOT);
+    ByteString repaired = buildCatalog(confirmed);
+    if (!repaired.equals(confirmed)) {
+      ByteString written =
+          store.updateObject(
+              CATALOG_NAME,
+              stored -> stored == null || stored.equals(confirmed) ? repaired : stored);
+      if (!written.equals(repaired)) {
+        repairCatalog();
+      }
+    }
+  }
+
+  private ByteString buildCatalog(ByteString body) {
+    StoredRoot catalog =
+        StoredRoot.decodeRoot(
+            BackupPart.Root.newBuilder().setName(CATALOG_NAME).setBody(body).build(), store);
+    if (catalog.isFormat1()) {
+      return body;
+    }
+    RootVersion version = catalog.version();
+    Map<String, QueueEntry> storedEntries = new HashMap<>();
+    catalog
+        .scanRows(version.getPaged())
+        .forEachRemaining(
+            row -> {
+              QueueEntry queue = row.getEntry().getQueue();
+              if (newestEntriesByQueue.containsKey(queue.getName())) {
+                storedEntries.put(queue.getName(), queue);
+              }
+            });
+    Map<String, RowKey> pendingKeysByQueue = new HashMap<>();
+    catalog
+        .scanRows(version.getResident())
+        .forEachRemaining(
+            row -> pendingKeysByQueue.put(row.getEntry().getQueue().getName(), row.getKey()));
+    List<Row> pendingRows = new ArrayList<>();
+    List<Row> removedRows = new ArrayList<>();
+    List<Row> addedRows = new ArrayList<>();
+    newestEntriesByQueue.forEach(
+        (name, newest) -> {
+          QueueEntry stored =
+              requireNonNullElse(storedEntries.get(name), QueueEntry.getDefaultInstance());
+          QueueEntry repaired = coverOpenPartitions(selectNewer(stored, newest));
+          if (!repaired.equals(stored)) {
+            removedRows.addAll(CatalogMachine.listRows(format, stored));
+            addedRows.addAll(CatalogMachine.listRows(format, repaired));
+            // An entry that is not yet announced to its partitions also has a resident row.
+            RowKey pendingKey = pendingKeysByQueue.get(name);
+            if (pendingKey != null) {
+              pendingRows.add(new Row(pendingKey, Entry.newBuilder().setQueue(repaired).build()));
+            }
+          }
+        });
+    return addedRows.isEmpty()
+        ? body
+        : RootCodec.encodeRoot(
+            version.toBuilder()
+                .setSequence(version.getSequence() + 1)
+                .setResident(StoredRows.replaceRows(version.getResident(), List.of(), pendingRows))
+                .setPaged(StoredRows.replaceRows(version.getPaged(), removedRows, addedRows)));
+  }
+
+  /** A partition that went back can have the only copy of messages that it had moved away. */
+  private QueueEntry coverOpenPartitions(QueueEntry queue) {
+    int span = openSpansByQueue.getOrDefault(queue.getName(), 0);
+    return queue.getDeleted() || span <= queue.getSpan()
+        ? queue
+        : queue.toBuilder().setSpan(span).setVersion(queue.getVersion() + 1).build();
+  }
+
+  private static QueueEntry selectNewer(QueueEntry first, QueueEntry second) {
+    return Comparators.max(first, second, Comparator.comparingLong(QueueEntry::getVersion));
+  }
+}
