@@ -49,6 +49,7 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
   private final int requestedTimeoutMillis;
   private long arrivalMillis;
   private int waitMillis;
+  private int requestHash;
   private @Nullable RequestKey requestKey;
   private MemoryPool.@Nullable Reservation responseMemory;
   private Cancellable openWait = Cancellable.NONE;
@@ -93,7 +94,12 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
                     : RequestIds.parseTimeMillis(requestId))
             .setFirstAttempt(isFirstAttempt || requestId.isEmpty())
             .build();
-    return (int) (digest.low() >>> Integer.SIZE);
+    requestHash = (int) (digest.low() >>> Integer.SIZE);
+    return requestHash;
+  }
+
+  int getRequestHash() {
+    return requestHash;
   }
 
   /** Validates {@code queue}, scopes the request ID to it, and returns the ID's hash. */
@@ -251,10 +257,14 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
       // Without this, a reservation would pass for the record of an applied request.
       int reservationFingerprint =
           command.hasReserveIdForPartition() ? ~command.getReserveIdForPartition() : 0;
+      // The catalog compares two configurations, because its conflict has the recorded settings.
+      int requestFingerprint =
+          command.hasReserveIdForPartition() && request.hasConfigureQueue()
+              ? 0
+              : requestKey.getFingerprint();
       command.setRequest(
           createRecordKey(salt)
-              .setFingerprint(
-                  requestKey.getFingerprint() ^ valueFingerprint ^ reservationFingerprint));
+              .setFingerprint(requestFingerprint ^ valueFingerprint ^ reservationFingerprint));
     }
     if (!isFinished) {
       timer.cancel();

@@ -65,15 +65,17 @@ final class DequeueOperation {
     return new PartitionWindows.PendingCall() {
       @Override
       public void sendCommand(Runnable onEnd) {
-        caller.followRedirects(
-            attempt,
-            queue,
-            index,
-            command,
-            (_, _, reply) -> {
-              respond.accept(reply);
-              onEnd.run();
-            });
+        Consumer<Reply> finish = respond.andThen(_ -> onEnd.run());
+        Runnable send =
+            () ->
+                caller.followRedirects(
+                    attempt, queue, index, command, (_, _, reply) -> finish.accept(reply));
+        // A generated ID is exempt, or one partition would limit the whole queue's rate.
+        if (attempt.hasChosenId()) {
+          RequestIdCheck.reserveId(attempt, queue, index, send, finish);
+        } else {
+          send.run();
+        }
       }
 
       @Override

@@ -159,27 +159,13 @@ final class EnqueueOperation {
           () ->
               caller.followRedirects(
                   attempt, queue, index, Command.newBuilder().setEnqueue(enqueue), callback);
-      int homeIndex = queue.selectHomeIndex(requestHash);
-      boolean needsReservation =
-          attempt.hasChosenId() || (!request.getRequestId().isEmpty() && !enqueue.getIsUnpinned());
-      if (!needsReservation || index == homeIndex) {
+      if (attempt.hasChosenId()
+          || (!request.getRequestId().isEmpty() && !enqueue.getIsUnpinned())) {
+        RequestIdCheck.reserveId(
+            attempt, queue, index, send, reply -> callback.onReply(queue, index, reply));
+      } else {
         send.run();
-        return;
       }
-      PartitionCaller.sendCommand(
-          attempt,
-          queue,
-          queue.getPartition(homeIndex),
-          Command.newBuilder()
-              .setUpdateQueue(Command.Empty.getDefaultInstance())
-              .setReserveIdForPartition(index),
-          reply -> {
-            if (reply.hasFailure()) {
-              callback.onReply(queue, homeIndex, reply);
-            } else {
-              send.run();
-            }
-          });
     }
 
     private void sendResponse(QueueRoutes queue, int index, Reply reply) {

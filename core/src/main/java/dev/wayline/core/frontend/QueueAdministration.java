@@ -61,17 +61,32 @@ final class QueueAdministration {
     Validation.checkRange("max_attempts", settings.getMaxAttempts(), 0, Integer.MAX_VALUE);
     Validation.checkRange(
         "max_messages_per_item", settings.getMaxMessagesPerItem(), 0, Integer.MAX_VALUE);
-    attempt.sendCommand(
-        RootId.CATALOG,
-        QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(settings),
-        attempt.onSuccess(
-            reply ->
-                runPartitionSteps(
-                    attempt,
-                    reply,
-                    /* maxSpan= */ Integer.MAX_VALUE,
-                    Command.newBuilder().setUpdateQueue(EMPTY),
-                    (_, _) -> attempt.sendResponse(describeConfiguration(settings, reply)))));
+    RequestIdCheck.reserveChosenId(
+        attempt,
+        directory,
+        request.getQueue(),
+        () ->
+            attempt.sendCommand(
+                RootId.CATALOG,
+                QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(settings),
+                attempt.onSuccess(reply -> announceSettings(attempt, settings, reply))),
+        attempt::sendFailure);
+  }
+
+  private void announceSettings(Attempt attempt, QueueSettings settings, Reply catalogReply) {
+    // A queue that this request has created had no partition for the first reservation.
+    RequestIdCheck.reserveChosenId(
+        attempt,
+        directory,
+        directory.updateQueue(catalogReply.getQueues(0)).entry().getName(),
+        () ->
+            runPartitionSteps(
+                attempt,
+                catalogReply,
+                /* maxSpan= */ Integer.MAX_VALUE,
+                Command.newBuilder().setUpdateQueue(EMPTY),
+                (_, _) -> attempt.sendResponse(describeConfiguration(settings, catalogReply))),
+        failure -> attempt.sendFailure(Outcomes.toUnknown(failure)));
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -99,36 +101,110 @@ final class RequestIdTest {
     KnownIssue.expectFailure(() -> assertThat(readyCount).isEqualTo(1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+  void enqueueWithTheIdOfAConfigurationConflicts(Layout layout, boolean isNewQueue) {
+    ScriptedCluster script = isNewQueue ? new ScriptedCluster(layout) : createCluster(layout);
+    Response configured = script.sendUnrecorded(newConfiguration("reused"));
+    assertThat(configured.hasFailure()).isFalse();
+
+    Response response = sendEnqueue(script, newEnqueue("").setRequestId("reused"));
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+    assertThat(script.sendUnrecorded(newConfiguration("reused"))).isEqualTo(configured);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void configurationWithTheIdOfAnEnqueueChangesNothing(Layout layout) {
+    ScriptedCluster script = createCluster(layout);
+    sendEnqueue(script, newEnqueue("").setRequestId("reused"));
+
+    Response response = script.sendUnrecorded(newConfiguration("reused"));
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+    assertThat(script.getStatistics().getSettings().getMaxAttempts()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void completionAndEnqueueWithOneIdConflict(Layout layout) {
+    ScriptedCluster script = createCluster(layout);
+    sendEnqueue(script, newEnqueue("key").setPartition(0));
+    Response dequeued =
+        sendRequest(script, Request.newBuilder().setDequeue(newDequeue(QUEUE).setPartition(0)));
+    Request.Builder complete = Request.newBuilder();
+    complete
+        .getCompleteBuilder()
+        .setQueue(QUEUE)
+        .setReceipt(dequeued.getDequeue().getMessages(0).getReceipt())
+        .setRequestId("enqueue");
+    assertThat(sendRequest(script, complete).getFailure().getCode())
+        .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+    complete.getCompleteBuilder().setRequestId("complete");
+    assertThat(sendRequest(script, complete).hasComplete()).isTrue();
+
+    Response response = sendEnqueue(script, newEnqueue("").setRequestId("complete"));
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+    assertThat(sendRequest(script, complete).hasComplete()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void dequeueWithAReusedIdTakesNothingFromAnotherPartition(Layout layout) {
+    assertThat(countDeliveriesWithOneId(createCluster(layout), "dequeue")).isEqualTo(1);
+  }
+
   @Test
-  void enqueueWithTheIdOfAConfigurationConflicts() {
+  void dequeueWithAReusedGeneratedIdTakesNothingFromAnotherPartition() {
     ScriptedCluster script = createCluster(Layout.OBJECTS);
+    long deliveryCount =
+        countDeliveriesWithOneId(
+            script,
+            RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom()));
+
+    KnownIssue.expectFailure(() -> assertThat(deliveryCount).isEqualTo(1));
+  }
+
+  @Test
+  void extensionOfATaskWithTheIdOfAnEnqueueConflicts() {
+    ScriptedCluster script = createCluster(Layout.OBJECTS);
+    sendEnqueue(script, newEnqueue("key").setPartition(0));
+    Response dequeued =
+        sendRequest(script, Request.newBuilder().setDequeue(newDequeue(QUEUE).setPartition(0)));
+    Request.Builder extend = Request.newBuilder();
+    extend
+        .getExtendBuilder()
+        .setQueue(QUEUE)
+        .addReceipts(dequeued.getDequeue().getMessages(0).getReceipt())
+        .setVisibilityMs(10_000)
+        .setRequestId("enqueue");
+
+    Response response = sendRequest(script, extend);
+
+    KnownIssue.expectFailure(
+        () -> assertThat(response.getExtend().getResultsList()).noneMatch(ReceiptResult::getOk));
+  }
+
+  private static long countDeliveriesWithOneId(ScriptedCluster script, String requestId) {
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      sendEnqueue(script, newEnqueue("").setRequestId("enqueue" + index).setPartition(index));
+      listDequeuedIds(script, newDequeue(QUEUE).setRequestId(requestId).setPartition(index));
+    }
+    return script.getStatistics().getInFlightCount();
+  }
+
+  private static Request.Builder newConfiguration(String requestId) {
     Request.Builder configure = Request.newBuilder();
     configure
         .getConfigureQueueBuilder()
         .setQueue(QUEUE)
-        .setRequestId("reused")
+        .setRequestId(requestId)
         .getSettingsBuilder()
         .setPartitions(PARTITION_COUNT)
         .setMaxAttempts(3);
-    assertThat(script.sendUnrecorded(configure).hasFailure()).isFalse();
-
-    Response response = sendEnqueue(script, newEnqueue("").setRequestId("reused"));
-
-    KnownIssue.expectFailure(
-        () ->
-            assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
-  }
-
-  @Test
-  void dequeueWithAReusedIdTakesNothingFromAnotherPartition() {
-    ScriptedCluster script = createCluster(Layout.OBJECTS);
-    for (int index = 0; index < 2; index++) {
-      sendEnqueue(script, newEnqueue("").setRequestId("enqueue" + index).setPartition(index));
-      listDequeuedIds(script, newDequeue(QUEUE).setRequestId("dequeue").setPartition(index));
-    }
-    long inFlightCount = script.getStatistics().getInFlightCount();
-
-    KnownIssue.expectFailure(() -> assertThat(inFlightCount).isEqualTo(1));
+    return configure;
   }
 
   // Format 1 took `partition` modulo the count, so it stored the records of 6 in partition 2.
