@@ -151,8 +151,11 @@ def is_release(call: Call) -> bool:
 
 
 def is_unordered_write(call: Call) -> bool:
-    return call.operation in ("put_state", "delete_state") and call.request.keys().isdisjoint(
-        ("sequence", "expected_version", "stage")
+    """An `expected_version` of 0 orders nothing, because it matches again after a delete."""
+    return (
+        call.operation in ("put_state", "delete_state")
+        and call.request.keys().isdisjoint(("sequence", "max_version", "stage"))
+        and not call.request.get("expected_version")
     )
 
 

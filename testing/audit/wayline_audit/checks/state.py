@@ -121,7 +121,7 @@ def check_preconditions(model: Model) -> Iterator[Violation]:
 
 
 def check_unordered_writes(model: Model) -> Iterator[Violation]:
-    """Exactly the first write of a lease may omit both `sequence` and `expected_version`."""
+    """Exactly the first write of a lease may lack a `sequence` and a nonzero `expected_version`."""
     for writes in group_by(model.writes, lambda write: (write.key, write.token)).values():
         for write in (each for each in writes if is_unordered_write(each.call)):
             evidence = [each.call for each in writes]

@@ -268,6 +268,7 @@ public final class KeyMachine {
 
   private void runRules(KeyRow key, Call call) {
     Command command = call.getCommand();
+    call.setBeforeFirstWrite(!KeyRules.hasLeaseWritten(key.getState()));
     Outcome outcome =
         root.getDeduplicator()
             .applyOnce(

@@ -212,7 +212,7 @@ public final class KeyRules {
     KeyState key = entry.getKey();
     boolean isUnordered = write.getSequence() == 0 && !write.hasExpectedVersion();
     // Nothing could tell such a write from a late one.
-    if (isUnordered && (key.getLease().getHasWritten() || key.getLease().getWriteSequence() > 0)) {
+    if (isUnordered && hasLeaseWritten(key)) {
       return refuseCommand(entry, FailureCode.INVALID_ARGUMENT);
     }
     if (isSuperseded(key, write.getSequence())) {
@@ -220,6 +220,14 @@ public final class KeyRules {
     }
     if (hasVersionMismatch(key, write)) {
       return refuseCommand(entry, FailureCode.VERSION_MISMATCH);
+    }
+    // This lease has deleted the state, so expected_version 0 would also match a late write.
+    if (hasLeaseWritten(key)
+        && write.getSequence() == 0
+        && write.hasExpectedVersion()
+        && write.getExpectedVersion() == 0
+        && !write.hasMaxVersion()) {
+      return refuseCommand(entry, FailureCode.INVALID_ARGUMENT);
     }
     Entry written =
         withNextVersion(entry, command.hasNewState() ? command.getNewState() : null, floor);
@@ -231,6 +239,10 @@ public final class KeyRules {
             : withLease(
                 written,
                 key.getLease().toBuilder().setWriteSequence(writeSequence).setHasWritten(true)));
+  }
+
+  static boolean hasLeaseWritten(KeyState key) {
+    return key.getLease().getHasWritten() || key.getLease().getWriteSequence() > 0;
   }
 
   static boolean hasVersionMismatch(KeyState key, Command.WriteState write) {

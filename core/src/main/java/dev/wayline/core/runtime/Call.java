@@ -41,6 +41,7 @@ public final class Call {
   private boolean isWaitEnded;
   private boolean isWaitCancelled;
   private boolean isAbandoned;
+  private boolean isBeforeFirstWrite;
   private boolean isFinished;
   private int holdCount;
   private @Nullable Reply heldReply;
@@ -138,15 +139,22 @@ public final class Call {
     return command.getRequest().getFirstAttempt() && !isAmbiguous;
   }
 
+  /** Notes whether the key's lease has not written, so that it has applied no earlier attempt. */
+  public void setBeforeFirstWrite(boolean isBeforeFirstWrite) {
+    this.isBeforeFirstWrite = isBeforeFirstWrite;
+  }
+
   /** Returns whether a second application is refused, or harmless, even without a record. */
   boolean isSelfOrdering() {
     Command.WriteState write = command.getWriteState();
-    // Version 0 recurs after a delete, but every write exceeds a max_version of 0 for ever.
+    // Version 0 recurs after a delete. The lease's later writes can match it only with a
+    // max_version, and every write exceeds one of 0 for ever.
     boolean canRecur =
         write.getSequence() == 0
             && write.hasExpectedVersion()
             && write.getExpectedVersion() == 0
-            && !(write.hasMaxVersion() && write.getMaxVersion() == 0);
+            && write.getMaxVersion() != 0
+            && !isBeforeFirstWrite;
     return command.hasStageState() || (command.hasWriteState() && !canRecur);
   }
 

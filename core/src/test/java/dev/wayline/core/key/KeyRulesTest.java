@@ -79,8 +79,24 @@ class KeyRulesTest {
             .setWriteState(Command.WriteState.newBuilder().setHolder(FIRST_HOLDER).setSequence(1)),
         0);
     assertThat(entry.getKey().hasValue()).isFalse();
-    assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0)))
+    assertThat(writeState(Command.WriteState.newBuilder().setExpectedVersion(0).setSequence(2)))
         .isEqualTo(Outcome.newBuilder().setVersion(3).build());
+  }
+
+  @Test
+  void lateCreationDoesNotUndoADeletionOfItsLease() {
+    acquireLease();
+    Command.WriteState.Builder create = Command.WriteState.newBuilder().setExpectedVersion(0);
+    assertThat(writeState(create).getVersion()).isEqualTo(1);
+    applyCommand(Command.newBuilder().setWriteState(create.clone().setExpectedVersion(1)), 0);
+
+    assertThat(writeState(create).getRefusal()).isEqualTo(FailureCode.INVALID_ARGUMENT);
+
+    entry = KeyRules.endLease(entry);
+    create.getHolderBuilder().setToken(acquireLease().getToken());
+    Command.Builder nextWrite =
+        Command.newBuilder().setWriteState(create).setNewState(NewState.getDefaultInstance());
+    assertThat(applyCommand(nextWrite, 0).getVersion()).isEqualTo(3);
   }
 
   @Test

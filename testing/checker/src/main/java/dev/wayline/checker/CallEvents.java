@@ -157,7 +157,8 @@ final class CallEvents {
               .setSequence(put.getSequence())
               .setIsUnordered(put.getSequence() == 0 && !put.hasExpectedVersion())
               .setEndsLease(put.getRelease()),
-          put.getExpectedVersion());
+          put.getExpectedVersion(),
+          put.hasMaxVersion());
     }
   }
 
@@ -167,10 +168,11 @@ final class CallEvents {
             .setVersion(response.getDeleteState().getVersion())
             .setSequence(delete.getSequence())
             .setIsUnordered(delete.getSequence() == 0 && !delete.hasExpectedVersion()),
-        delete.getExpectedVersion());
+        delete.getExpectedVersion(),
+        delete.hasMaxVersion());
   }
 
-  private void addWrite(Event.Builder write, long expectedVersion) {
+  private void addWrite(Event.Builder write, long expectedVersion, boolean hasMaxVersion) {
     if (!response.hasFailure()
         && expectedVersion > 0
         && write.getVersion() != expectedVersion + 1) {
@@ -179,7 +181,13 @@ final class CallEvents {
           "key %s: a write with expected_version %d created version %d"
               .formatted(write.getKey(), expectedVersion, write.getVersion()));
     }
-    addEffect(write.getIsUnordered() ? write.setSequence(1) : write);
+    if (write.getIsUnordered()) {
+      write.setSequence(1);
+    } else {
+      // Only a lease's first write may have just an expected_version of 0.
+      write.setIsUnordered(write.getSequence() == 0 && expectedVersion == 0 && !hasMaxVersion);
+    }
+    addEffect(write);
   }
 
   private void addEnqueue(EnqueueRequest enqueue) {

@@ -243,7 +243,10 @@ final class ClientCall {
   private boolean isUnorderedWrite() {
     PutStateRequest put = retryRequest.getPutState();
     return retryRequest.hasPutState()
-        ? put.getSequence() == 0 && !put.hasExpectedVersion() && !put.getStage()
+        ? put.getSequence() == 0
+            && put.getExpectedVersion() == 0
+            && !put.hasMaxVersion()
+            && !put.getStage()
         : retryRequest.hasDeleteState() && retryRequest.getDeleteState().getSequence() == 0;
   }
 

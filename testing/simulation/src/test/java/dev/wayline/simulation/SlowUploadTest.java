@@ -40,16 +40,9 @@ final class SlowUploadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 5", "true, 0"})
+  @CsvSource({"false, 5", "true, 0", "true, 5"})
   void onlyAttemptCreatesTheState(boolean hasId, long maxVersion) {
     assertThat(createStateSlowly(hasId, maxVersion).getPutState().getVersion()).isEqualTo(1);
-  }
-
-  @Test
-  void onlyAttemptWithAGeneratedIdCreatesTheStateBelowAHigherMaxVersion() {
-    Response response = createStateSlowly(/* hasId= */ true, /* maxVersion= */ 5);
-
-    KnownIssue.expectFailure(() -> assertThat(response.getPutState().getVersion()).isEqualTo(1));
   }
 
   private static Response createStateSlowly(boolean hasId, long maxVersion) {
