@@ -84,23 +84,19 @@ final class CompleteOperation {
         request.hasNext() ? new NextDequeue(attempt, queue, receipt, request.getNext()) : null;
     Command.Builder command = Command.newBuilder().setKey(receipt.getKey());
     RootId root = RootId.forKey(queue.format(), receipt.getKey());
-    Runnable sendReserved =
-        () ->
-            holdGroups(
-                attempt,
-                queue,
-                receipt,
-                followUps.getGroups(),
-                command.hasNewState(),
-                onFailure -> sendCompletion(attempt, root, command, next, onFailure));
     Runnable send =
         () ->
             followUps.encodeFollowUps(
                 directory,
                 encoded -> {
                   command.setComplete(complete.setFollowUps(encoded));
-                  RequestIdCheck.reserveChosenId(
-                      attempt, directory, request.getQueue(), sendReserved, attempt::sendFailure);
+                  holdGroups(
+                      attempt,
+                      queue,
+                      receipt,
+                      followUps.getGroups(),
+                      command.hasNewState(),
+                      onFailure -> sendCompletion(attempt, root, command, next, onFailure));
                 });
     Consumer<NewState> sendWithState =
         state -> {
