@@ -1,10 +1,15 @@
 # A late create matches again after a delete
 
-This bug is open. A model reproduced it on a real server: under one lease, it delayed the last byte of a write with only `expected_version=0`, created and deleted the state, and then sent that byte.
+A model reproduced it on a real server: under one lease, it delayed the last byte of a write with only `expected_version=0`, created and deleted the state, and then sent that byte.
 The deleted key had a state again. With a `sequence` in each write, the late one is refused.
 
-No server can fix it without refusing correct requests. The late write has the same bytes, and meets the same stored key, as the third call of "create, delete, create", which is documented to
+No server can fix it without refusing correct requests. The late write has the same bytes, and meets the same stored key, as the third call of "create, delete, create", which was documented to
 succeed. The arrival of its first byte does not help, because the whole request can be delayed, and a hand-written request has no time in its ID.
 
-The remaining option is to refuse `expected_version=0` without `sequence` or `max_version` once the lease has written. That would break every such program that follows the documentation, to protect
-one that has also given up a write with an unknown outcome. The libraries and the CLI already send one of the two fields, so it was not done.
+**Fix.** Once a lease has written, `expected_version=0` without `sequence` or `max_version` never succeeds. If the key has no state, it gets `INVALID_ARGUMENT`, like a second write without any condition,
+and the message names the `sequence` or the version to send. `VERSION_MISMATCH` would suggest that a state exists. The lease's `has_written` is from 0.3.0, so nothing new is stored; a key whose owner still runs 0.3.0 keeps the bug.
+
+**Cost.** A hand-written "create, delete, create" under one lease needs another field in its last call. A new lease needs none. The libraries and the CLI, also of 0.3.0, send one.
+
+**Tests.** `KeyRulesTest.lateCreationDoesNotUndoADeletionOfItsLease`. The simulation and the audit now treat such a write as unordered: they accept this refusal, and report an acceptance after another write of the lease.
+On three real servers, the delayed write was refused.

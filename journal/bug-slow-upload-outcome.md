@@ -10,6 +10,11 @@ And the only attempt of a write with `expected_version=0` and `max_version=0` go
 | `expected_version=0` counted as a condition that can recur, even with `max_version=0` | Every write exceeds that limit for ever, so such a write needs no record |
 
 None of this costs anything. I rejected treating any `max_version` that equals the present version as safe: a write that was applied below it, and then deleted, would be applied again.
-So a write with a generated ID, `expected_version=0`, no `sequence` and no `max_version` of 0 still ends as unknown after an upload of over 370 s. A `sequence` avoids that.
 
-`SlowUploadTest` shows all three.
+A write with a generated ID, `expected_version=0` and a higher `max_version` therefore still ended as unknown. It is now judged without a record if its lease has not written, because then no earlier attempt was applied.
+So is one without `max_version`, which [only a lease's first write](bug-late-create-after-delete.md) may be.
+
+**Open.** The outcome stays unknown, and nothing is written, if that same lease has deleted the state and the write has a `max_version`. The stored key is then the same as after an applied attempt and a delete.
+A fix needs the time of the lease's newest write request in `Lease`, at feature level 3; it was not built. A `sequence` avoids it.
+
+`SlowUploadTest` shows the fixes, and expects the failure of `onlyAttemptCreatesTheStateAfterADeletionOfItsLease`.

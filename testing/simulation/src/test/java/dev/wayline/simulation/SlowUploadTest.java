@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.api.Limits;
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetStateRequest;
@@ -42,12 +43,30 @@ final class SlowUploadTest {
   @ParameterizedTest
   @CsvSource({"false, 5", "true, 0", "true, 5"})
   void onlyAttemptCreatesTheState(boolean hasId, long maxVersion) {
-    assertThat(createStateSlowly(hasId, maxVersion).getPutState().getVersion()).isEqualTo(1);
+    assertThat(
+            createStateSlowly(hasId, maxVersion, /* deletesFirst= */ false)
+                .getPutState()
+                .getVersion())
+        .isEqualTo(1);
   }
 
-  private static Response createStateSlowly(boolean hasId, long maxVersion) {
+  @Test
+  void onlyAttemptCreatesTheStateAfterADeletionOfItsLease() {
+    Response response =
+        createStateSlowly(/* hasId= */ true, /* maxVersion= */ 1, /* deletesFirst= */ true);
+
+    KnownIssue.expectFailure(() -> assertThat(response.getPutState().getVersion()).isEqualTo(2));
+  }
+
+  private static Response createStateSlowly(boolean hasId, long maxVersion, boolean deletesFirst) {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     script.acquireKeys(List.of("k"));
+    if (deletesFirst) {
+      script
+          .clients
+          .createCall(DeleteStateRequest.newBuilder().setKey("k").setToken(1))
+          .awaitSuccess();
+    }
     String requestId =
         RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
     PutStateRequest put =
