@@ -299,6 +299,10 @@ final class Dispatcher {
    * lost server's clients need one.
    */
   private void maintainConnections(long nowNanos) {
+    // Handshakes are limited then, and one with a frozen server would delay an untried endpoint.
+    if (connections.stream().noneMatch(Connection::isReady) && hasUnsuspectedEndpoint()) {
+      return;
+    }
     int neededCount =
         peakOpenCallCount >= MIN_OPEN_CALLS_FOR_STANDBY ? 2 : Math.min(1, peakOpenCallCount);
     for (int index = 0; index < endpoints.size() && neededCount > 0; index++) {

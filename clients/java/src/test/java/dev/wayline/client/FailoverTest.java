@@ -13,6 +13,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.client.FakeServer.OpenCall;
 import io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
@@ -202,6 +203,44 @@ final class FailoverTest extends ClientTestBase {
 
     assertThat(Duration.ofNanos(connectedNanos.get(2) - connectedNanos.get(1)))
         .isGreaterThan(Duration.ofSeconds(3));
+  }
+
+  /** It uses many clients, because each maintains its connections at a random time. */
+  @Test
+  void reconnectionToAFrozenServerDoesNotPrecedeAnUntriedEndpoint() throws Exception {
+    server.answersPings = false;
+    FakeServer frozen = new FakeServer(0);
+    frozen.answersHandshakes = false;
+    frozen.answersPings = false;
+    List<Future<List<String>>> results = new ArrayList<>();
+    try {
+      for (int index = 0; index < 32; index++) {
+        List<String> addresses = new CopyOnWriteArrayList<>();
+        WaylineClient client =
+            createClient(
+                ClientOptions.newBuilder("a.invalid:1,b.invalid:1,c.invalid:1")
+                    .setChannelFactory(
+                        (address, loop) -> {
+                          FakeServer target =
+                              List.of(server, frozen, standby).get(Math.min(addresses.size(), 2));
+                          addresses.add(address);
+                          return NettyChannelBuilder.forTarget(target.getEndpoint())
+                              .usePlaintext()
+                              .build();
+                        }));
+        results.add(
+            startThread(
+                () -> {
+                  client.call(createAcquireRequest(0)).getOrThrow();
+                  return List.copyOf(addresses).subList(0, 3);
+                }));
+      }
+      for (Future<List<String>> result : results) {
+        assertThat(result.get()).doesNotHaveDuplicates();
+      }
+    } finally {
+      frozen.killServer();
+    }
   }
 
   @Test
