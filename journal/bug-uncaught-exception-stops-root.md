@@ -15,4 +15,12 @@ The first row is fixed: `Committer` now handles a write's result in the root's s
 The rest is open. With that guard, exceptions at every clock read below `StoreRequest.handleResult` during one enqueue still fail the next 20, because the results never reach the root. A guard around each callback cannot restore the shared counts of the request scheduler. The general fix is to exit on any uncaught exception of a loop,
 which turns a defect that one request triggers into a crash of every server, and was not built.
 
+**Failed attempt.** `StoreRequest` caught an exception from its handling of a result, and gave its handler a failure with an unknown outcome instead. That changed no count, in either layout:
+
+| Exceptions during one enqueue, below | Of 20 enqueues a minute later, with and without the guard |
+|---|---|
+| `StoreRequest.handleResult` | All succeed. Without that minute, none does |
+| `StoreRequest.deliverResult` | None succeeds. The handler has already begun, so it cannot get a second result |
+| `CommitBarrier.runCheck` | None succeeds. The check counts as running, and has no request that could fail |
+
 `UncaughtExceptionTest` has the first row, and the store client's case as an expected failure. `ServerProcess.continueAfterInjectedExceptions` gives it the real loop's behavior; elsewhere an uncaught exception still fails the run.
