@@ -9,6 +9,7 @@ import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
+import dev.wayline.store.FutureStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -62,14 +63,30 @@ final class FormatOptions {
 
   /** Like {@link #readFormat}, but creates the format if there is none. */
   Format createFormat(Loop loop, ObjectStore store) throws UnusableBucketException {
+    int newShardCount =
+        layout == Layout.PACKED
+            ? requireNonNullElse(shardCount, NodeConfig.DEFAULT_SHARD_COUNT)
+            : 0;
+    String rootName =
+        ForeignRoots.findRoot(new FutureStore(store, loop::execute), newShardCount).orElse(null);
+    if (rootName != null) {
+      // The 404 for the format may have been stale.
+      String reason =
+          "The prefix has the root %s, which this layout would hide, but no usable format object. Pass its original --layout and --shards, then run `wayline recover`"
+              .formatted(rootName);
+      var _ =
+          awaitFormat(
+              loop,
+              (onFormat, onRefused) ->
+                  new BucketFormat(loop, store, _ -> onRefused.accept(reason))
+                      .readFormat(onFormat));
+    }
     return awaitMatchingFormat(
         loop,
         store,
         (bucket, onFormat) ->
             bucket.createFormat(
-                requireNonNullElse(layout, Layout.OBJECTS),
-                requireNonNullElse(shardCount, NodeConfig.DEFAULT_SHARD_COUNT),
-                onFormat));
+                requireNonNullElse(layout, Layout.OBJECTS), newShardCount, onFormat));
   }
 
   /** Runs {@code operation} on {@code loop}, until it reports a format or the reason for none. */

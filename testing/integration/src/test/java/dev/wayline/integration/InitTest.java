@@ -3,6 +3,13 @@ package dev.wayline.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.cluster.LocalCluster;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +44,28 @@ final class InitTest {
     assertThat(result.errors().lines().toList().getLast())
         .contains("wayline init", store.getStoreAccess().url());
     assertThat(store.getStore().listObjects("")).isEmpty();
+  }
+
+  @Test
+  void formatThatWouldHideRootsIsNotCreated() throws Exception {
+    String rootName = ObjectNames.getRootName(RootId.forShard(4));
+    String prefixUrl =
+        store
+            .getStoreAccess()
+            .url()
+            .replace("s3:/", store.getStoreAccess().endpoints().getFirst().toString());
+    URI rootUri = URI.create(prefixUrl + "/" + rootName).normalize();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      var request = HttpRequest.newBuilder(rootUri).PUT(BodyPublishers.ofString("root")).build();
+      assertThat(client.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+    }
+
+    shell.assertFailure("wayline init", 1, rootName);
+    shell.assertFailure("wayline init --layout packed --shards 4", 1, rootName);
+
+    assertThat(store.getStore().readObject("format")).isNull();
+    String output = shell.runScript("wayline init --layout packed --shards 5");
+    assertThat(shell.runScript("wayline init")).isEqualTo(output);
   }
 
   @Test

@@ -1,0 +1,13 @@
+# `init` gave a prefix with roots another layout
+
+**Found by** a tester, a model, on real processes. A `packed` bucket lost its `format` object, and a plain `wayline init` created one for `objects`. The checkpoint read as absent, and a held key was granted again.
+
+**Cause.** `init` checked only that `format` was absent.
+
+**Fix.** It first lists the shards and the keys' roots, and refuses if the requested layout cannot have one of them. It cannot refuse every root, because the recovery of an emptied endpoint runs `init`.
+
+**Cost.** One read and 32 listings for a new bucket.
+
+**Limit of the guard.** The loss of an object is outside the store's assumptions. A root does not record its bucket's shard count, so a `--shards` that is too high passes, as does any layout if listings fail.
+
+**Test.** `InitTest.formatThatWouldHideRootsIsNotCreated` failed before.
