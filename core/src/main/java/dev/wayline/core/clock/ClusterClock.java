@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ClusterClock {
   private static final long UNSET = Long.MIN_VALUE;
 
-  /** Within this lead, a wall clock is more accurate than a heartbeat, which may have waited. */
   private static final long MAX_WALL_LEAD_MILLIS = 1000;
 
   private final AtomicLong offsetMillis = new AtomicLong(UNSET);
@@ -29,10 +28,15 @@ public final class ClusterClock {
   /**
    * Runs when the server joins. Without a peer, only a wall clock tells for how long no server ran.
    *
+   * @param roundTripMillis how long a peer's heartbeat may have waited; only within this lead can
+   *     the wall clock be more accurate
    * @param mayHaveOldPeers whether release 0.2.0 may still run, whose delays follow the wall clock
    */
-  public void adoptWallTime(Loop loop, long wallMillis, boolean mayHaveOldPeers) {
-    if (!isSet() || mayHaveOldPeers || wallMillis - getTimeMillis(loop) < MAX_WALL_LEAD_MILLIS) {
+  public void adoptWallTime(
+      Loop loop, long wallMillis, long roundTripMillis, boolean mayHaveOldPeers) {
+    if (!isSet()
+        || mayHaveOldPeers
+        || wallMillis - getTimeMillis(loop) <= Math.min(roundTripMillis, MAX_WALL_LEAD_MILLIS)) {
       advanceTo(loop, Math.max(1, wallMillis));
     }
   }

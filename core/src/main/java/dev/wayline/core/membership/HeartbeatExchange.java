@@ -91,6 +91,10 @@ final class HeartbeatExchange {
     return !admission.isPublishing();
   }
 
+  boolean hasEverPublished() {
+    return admission.hasEverPublished();
+  }
+
   /** Returns the peers in the order of their addresses. */
   Collection<Peer> getPeers() {
     return peers.values();

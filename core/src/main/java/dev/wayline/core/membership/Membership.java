@@ -63,6 +63,7 @@ public final class Membership {
   private long viewNumber;
   private long ownersDigest;
   private long tickCount;
+  private long startupTickCount;
   private int loggedShare = -1;
 
   private enum Phase {
@@ -211,9 +212,15 @@ public final class Membership {
   }
 
   private void advancePhase() {
+    // Neither a peer nor the store could check the wall clock yet, so no timeout may run.
+    if (!heartbeats.hasEverPublished() || !(registry.isRegistered() || clockRecorder.isLoaded())) {
+      return;
+    }
+    startupTickCount += storeMonitor.getStatus() == StoreStatus.SILENT ? 0 : 1;
     boolean isPrepared =
         registry.isRegistered() && clockRecorder.isLoaded() && heartbeats.isPublished();
-    if (phase == Phase.REGISTERING && (isPrepared || tickCount > MAX_REGISTRATION_TICK_COUNT)) {
+    if (phase == Phase.REGISTERING
+        && (isPrepared || startupTickCount > MAX_REGISTRATION_TICK_COUNT)) {
       phase = Phase.DISCOVERING;
       if (!storage.clusterClock().isSet() && clockRecorder.getSavedTimeMillis() > 0) {
         storeClock.startRead(
@@ -221,7 +228,7 @@ public final class Membership {
       }
     } else if (phase == Phase.DISCOVERING
         && !storeClock.isReading()
-        && (tickCount > MAX_STARTUP_TICK_COUNT
+        && (startupTickCount > MAX_STARTUP_TICK_COUNT
             || peers.stream().noneMatch(Peer::isHandshakePending))) {
       startServing();
     }
@@ -237,7 +244,15 @@ public final class Membership {
       long downtimeMillis = storeClock.estimateDowntimeMillis(clockRecorder.getSavedWallMillis());
       wallMillis = Math.min(wallMillis, savedMillis + downtimeMillis);
     }
-    storage.clusterClock().adoptWallTime(loop, Math.max(savedMillis, wallMillis), mayHaveOldPeers);
+    long roundTripMillis =
+        peers.stream()
+            .filter(Peer::isReachable)
+            .mapToLong(peer -> peer.roundTripMillis)
+            .min()
+            .orElse(0);
+    storage
+        .clusterClock()
+        .adoptWallTime(loop, Math.max(savedMillis, wallMillis), roundTripMillis, mayHaveOldPeers);
   }
 
   private void detectStall() {

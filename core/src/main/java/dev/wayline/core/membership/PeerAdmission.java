@@ -28,11 +28,16 @@ final class PeerAdmission {
   private final SequencedSet<Long> admittedProcessIds = new LinkedHashSet<>();
   private final Set<Long> pendingProcessIds = new HashSet<>();
   private boolean isPublishing;
+  private boolean hasEverPublished;
   private long previousWriteMillis;
 
   PeerAdmission(Storage storage, Member self) {
     this.storage = storage;
     this.self = self;
+  }
+
+  boolean hasEverPublished() {
+    return hasEverPublished;
   }
 
   boolean isPublishing() {
@@ -63,6 +68,7 @@ final class PeerAdmission {
             (result, _) -> {
               previousWriteMillis = storage.loop().getMonotonicMillis() - startMillis;
               isPublishing = result instanceof Failed;
+              hasEverPublished |= !isPublishing;
               return !isPublishing;
             });
   }
