@@ -23,7 +23,7 @@ A server that knew of no partition still ended the leases of holders who renewed
 
 **Cost.** One read for each expiry, at most ten a second on a server, in parallel with the expiry's commit. While that read fails, an expiry is 3 s late. An idle server reads no more than before.
 
-**Limits.** The holder can be suspended until the reports start: its longest renewal took 2.3 s on real servers. A read of `members` that lags, or fails for 3 s, still hides the new server.
+**Limits.** The holder can be suspended until the reports start: its longest renewal took 2.3 s on real servers. A read of `members` that lags, or fails for 3 s, still hides the new server; `holderKeepsItsLeaseThroughANewServerWhileReadsLag` is expected to fail.
 
 **Tests.** `holderKeepsItsLeaseThroughANewServerThatNeverReachedAPeer` failed before, and passes with 30 seeds in each layout.
 

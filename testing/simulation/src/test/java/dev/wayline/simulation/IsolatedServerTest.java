@@ -151,19 +151,33 @@ final class IsolatedServerTest {
   @ParameterizedTest
   @ValueSource(ints = {261_000, 266_000})
   void holderKeepsItsLeaseThroughANewServerThatNeverReachedAPeer(int downtimeMillis) {
+    renewThroughNewServer(downtimeMillis, () -> {});
+
+    assertThat(hasExpired).isFalse();
+  }
+
+  @Test
+  void holderKeepsItsLeaseThroughANewServerWhileReadsLag() {
+    renewThroughNewServer(
+        266_000,
+        () -> script.cluster.getStore().setFaults(RollbackRun.HEALTHY.withFixedReadLag(15_000)));
+
+    KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
+  }
+
+  private void renewThroughNewServer(int downtimeMillis, Runnable beforeStart) {
     addresses.stream().skip(1).forEach(address -> script.cluster.getProcess(address).kill());
     script.scheduler.runForMillis(downtimeMillis);
     holderAddress = addresses.getFirst();
     script.cluster.restrictClientsTo(holderAddress);
     acquireKeyAndIsolateServer();
+    beforeStart.run();
 
     script.cluster.startServer(addresses.getLast());
     script.scheduler.runForMillis(4_000);
     holderAddress = addresses.getLast();
     delayWritesOfConnectedServers(200);
     script.scheduler.runUntil(() -> hasExpired, 30_000);
-
-    assertThat(hasExpired).isFalse();
   }
 
   @Test
