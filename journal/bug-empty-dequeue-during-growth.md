@@ -1,10 +1,21 @@
-# A dequeue is empty while a new partition has a message
+# A dequeue was empty while a new partition had a message
 
-A model found this as a tester, in 13 of 150 trials with stalling links between servers. It is open. No message is lost.
+A model found this as a tester, in 13 of 150 trials with stalling links between servers. No message was lost.
 
-**Cause.** A new partition stores messages before partition 0 knows the larger span, so the search omits it.
+**Cause.** A new partition stored messages before partition 0 knew the larger span, so the search omitted it.
 
-**Unfinished attempt.** A partition delayed its enqueues until partition 0 had committed its catalog entry. That passed the test below, and was not kept.
-It would make the first enqueue after each load of a partition fail while partition 0 is unavailable, and it did not cover follow-ups or moves. A fix should store the confirmed version, and delay those too.
+**Fix.** At feature level 3, the catalog gives out an entry with a larger span only once partition 0 has committed that span
+(`QueueAnnouncer.confirmSpan`, `pending_span`). No partition opens without the entry, so this covers enqueues, follow-ups and moves.
+Every growth has the resident row of an announcement, from which the catalog's next owner resumes.
 
-**Test.** `PartitionSearchTest.dequeueFindsAMessageInAPartitionThatWasJustAdded` is expected to fail.
+**Cost.** A growth takes one more commit of partition 0, and is announced to every partition. If partition 0 is unavailable during an announcement,
+calls that need the queue's entry from the catalog can fail until it is back. A damaged partition 0 delays nothing.
+
+**Failed attempts.**
+
+- Each partition delayed its enqueues until partition 0 had committed its entry. The first enqueue after each load
+  then depended on partition 0, and follow-ups and moves were not covered.
+- The catalog sent partition 0 the whole entry first. Partition 0 passes an entry on before its commit, which a crash can prevent.
+  In 12 of 63 seeds, a new partition opened first.
+
+**Test.** `PartitionSearchTest.dequeueFindsAMessageInAPartitionThatWasJustAdded`.

@@ -126,7 +126,7 @@ public final class CatalogMachine implements StateMachine {
         reply -> {
           // A damaged partition 0 must not stop the others.
           if (Failures.isRetryable(reply.getFailure().getCode())) {
-            call.sendFailure(FailureCode.UNAVAILABLE, "needs partition 0, which is unavailable");
+            failAsUnavailable(call);
           } else {
             readQueue(call, stored -> runRules(storeReconciled(stored, reply), call));
           }
@@ -135,6 +135,10 @@ public final class CatalogMachine implements StateMachine {
         QueueRoutes.of(root.getFormat(), queue).getRoot(0),
         Command.newBuilder().setQueue(queue).setUpdateQueue(Command.Empty.getDefaultInstance()),
         root.getScope().guardCallback(onReply));
+  }
+
+  private static void failAsUnavailable(Call call) {
+    call.sendFailure(FailureCode.UNAVAILABLE, "needs partition 0, which is unavailable");
   }
 
   private QueueEntry storeReconciled(QueueEntry stored, Reply partitionReply) {
@@ -150,7 +154,8 @@ public final class CatalogMachine implements StateMachine {
 
   private void storeQueue(QueueEntry previous, QueueEntry next, boolean needsAnnouncement) {
     replaceQueue(root, previous, next);
-    announcer.recordChange(toRowKey(RowKind.QUEUE, next.getName()), next, needsAnnouncement);
+    announcer.recordChange(
+        toRowKey(RowKind.QUEUE, next.getName()), previous, next, needsAnnouncement);
   }
 
   private QueueEntry raiseAboveFloor(QueueEntry queue) {
@@ -198,7 +203,11 @@ public final class CatalogMachine implements StateMachine {
           Failures.create(
               FailureCode.NOT_FOUND, "The " + call.describeSubject() + " does not exist"));
     }
-    root.confirmReply(call, reply.build());
+    root.confirmReply(
+        call,
+        () ->
+            announcer.confirmSpan(
+                next, () -> call.sendReply(reply.build()), () -> failAsUnavailable(call)));
   }
 
   private static Outcome describeResult(Command command, QueueEntry queue) {

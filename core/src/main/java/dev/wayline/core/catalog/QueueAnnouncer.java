@@ -1,9 +1,12 @@
 package dev.wayline.core.catalog;
 
+import dev.wayline.api.Failures;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.PendingSpan;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.CommandSender;
@@ -11,13 +14,18 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * Sends the entry of a configured or deleted queue to its partitions, since the client's call can
  * end before it has. Until all of them have committed it, the entry also has a resident row.
+ *
+ * <p>A larger span is announced too, and leaves the catalog only once partition 0 has committed it.
+ * Otherwise a message could be stored outside the span that partition 0 searches.
  */
 final class QueueAnnouncer {
   /** Lets the client's call go first, so that a deletion and its purge usually share a commit. */
@@ -31,6 +39,9 @@ final class QueueAnnouncer {
   /** The entries whose rows' removals are not committed yet. It outlives a reload of the root. */
   private final Set<QueueEntry> announcedQueues;
 
+  /** The versions whose spans partition 0 may lack. Each of these queues has a resident row. */
+  private final Map<String, Long> unconfirmedVersionsByName = new HashMap<>();
+
   private boolean isRunning;
 
   QueueAnnouncer(Root root, CommandSender sender, Set<QueueEntry> announcedQueues) {
@@ -38,6 +49,9 @@ final class QueueAnnouncer {
     this.sender = sender;
     this.announcedQueues = announcedQueues;
     repeatRemovals();
+    for (Row row : root.getTable().listResident(RowKind.QUEUE.toKey())) {
+      markSpanUnconfirmed(row.getEntry().getQueue());
+    }
     scheduleRoundIfNeeded();
   }
 
@@ -45,11 +59,55 @@ final class QueueAnnouncer {
     return isRunning;
   }
 
-  /** Any change replaces a pending entry, but only one that {@code needsAnnouncement} adds one. */
-  void recordChange(RowKey key, QueueEntry queue, boolean needsAnnouncement) {
-    if (needsAnnouncement || root.getTable().getResident(key) != null) {
+  /** Any change replaces a pending entry. Only growth or {@code needsAnnouncement} adds one. */
+  void recordChange(RowKey key, QueueEntry previous, QueueEntry queue, boolean needsAnnouncement) {
+    if (queue.getSpan() > previous.getSpan()) {
+      markSpanUnconfirmed(queue);
+    }
+    if (needsAnnouncement
+        || unconfirmedVersionsByName.containsKey(queue.getName())
+        || root.getTable().getResident(key) != null) {
       root.getTable().putResident(key, Entry.newBuilder().setQueue(queue).build());
       scheduleRoundIfNeeded();
+    }
+  }
+
+  /**
+   * Runs {@code onConfirmed} once others may learn the committed entry {@code queue}. The callbacks
+   * run even if the root has been closed.
+   */
+  void confirmSpan(QueueEntry queue, Runnable onConfirmed, Runnable onUnavailable) {
+    if (!unconfirmedVersionsByName.containsKey(queue.getName())) {
+      onConfirmed.run();
+      return;
+    }
+    sender.sendCommand(
+        QueueRoutes.of(root.getFormat(), queue).getRoot(0),
+        // Partition 0 would pass the entry itself on before it has committed it.
+        QueueDirectory.newCommand(queue.getName())
+            .setUpdateQueue(Command.Empty.getDefaultInstance())
+            .setPendingSpan(
+                PendingSpan.newBuilder().setVersion(queue.getVersion()).setSpan(queue.getSpan())),
+        reply -> {
+          if (!reply.hasFailure()) {
+            unconfirmedVersionsByName.computeIfPresent(
+                queue.getName(), (_, version) -> version > queue.getVersion() ? version : null);
+          }
+          // A damaged partition 0 must not stop the others.
+          if (Failures.isRetryable(reply.getFailure().getCode())) {
+            onUnavailable.run();
+          } else {
+            onConfirmed.run();
+          }
+        });
+  }
+
+  private void markSpanUnconfirmed(QueueEntry queue) {
+    // Every dequeue carries at least version 1.
+    if (queue.getSpan() > 1
+        && queue.getVersion() > 1
+        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+      unconfirmedVersionsByName.put(queue.getName(), queue.getVersion());
     }
   }
 
@@ -92,6 +150,13 @@ final class QueueAnnouncer {
   }
 
   private void announceEntry(Row row, Runnable onDone) {
+    confirmSpan(
+        row.getEntry().getQueue(),
+        () -> root.getScope().executeTask(() -> updateAllPartitions(row, onDone)),
+        () -> root.getScope().executeTask(onDone));
+  }
+
+  private void updateAllPartitions(Row row, Runnable onDone) {
     QueueEntry queue = row.getEntry().getQueue();
     Command update =
         Command.newBuilder()

@@ -469,7 +469,7 @@ final class ConsumerQueue implements Claimer.Listener {
       return true;
     }
     boolean mayHaveMessages = mayDeliver || hasMessagesInTransit() || claimer.isAcquiringFor(call);
-    boolean isOnlyPartition = partition.getQueue().getSpan() <= 1;
+    boolean isOnlyPartition = partition.getSearchSpan() <= 1;
     if (!mayHaveMessages && partition.isRetired()) {
       // It may be outside the span, whose size then says nothing about the other partitions.
       waiters.remove(getRequestHash(call));

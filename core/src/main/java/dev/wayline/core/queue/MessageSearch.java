@@ -81,7 +81,7 @@ final class MessageSearch {
 
   private void queryAllPartitions(boolean mayRepeat, Consumer<Reply> callback) {
     Join.<Integer, Reply>runAll(
-        IntStream.range(0, partition.getQueue().getSpan()).boxed().toList(),
+        IntStream.range(0, partition.getSearchSpan()).boxed().toList(),
         (index, onReply, _) -> sendQuery(index, Command.GetCounts.newBuilder(), onReply),
         replies -> {
           Reply result = combineReplies(replies);

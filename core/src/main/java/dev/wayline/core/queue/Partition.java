@@ -18,6 +18,7 @@ import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.PendingSpan;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskId;
@@ -130,8 +131,25 @@ final class Partition extends LaneContext implements HostPartition {
     routes = routes.withEntry(queue);
     reference = routes.getPartition(routes.getIndexIn(root.getId()));
     state.setQueue(queue);
+    if (queue.getVersion() >= state.getPendingSpan().getVersion()) {
+      state.clearPendingSpan();
+    }
     markChanged();
     return true;
+  }
+
+  void updatePendingSpan(PendingSpan pending) {
+    if (pending.getVersion()
+            > Math.max(getQueue().getVersion(), state.getPendingSpan().getVersion())
+        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+      state.setPendingSpan(pending);
+      markChanged();
+    }
+  }
+
+  /** Returns the number of partitions that must have no message for a dequeue to be empty. */
+  int getSearchSpan() {
+    return Math.max(getQueue().getSpan(), state.getPendingSpan().getSpan());
   }
 
   /** Returns whether the partition may store a new message. */

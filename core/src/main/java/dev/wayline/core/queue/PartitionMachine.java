@@ -179,7 +179,10 @@ final class PartitionMachine {
         call.sendReply(Reply.getDefaultInstance());
       }
       case CLOSE_PARTITION -> closeIfEmpty(call);
-      case UPDATE_QUEUE -> root.getDeduplicator().checkRequestId(call, partition.newReply(call));
+      case UPDATE_QUEUE -> {
+        partition.updatePendingSpan(command.getPendingSpan());
+        root.getDeduplicator().checkRequestId(call, partition.newReply(call));
+      }
       default ->
           call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
     }
@@ -242,6 +245,8 @@ final class PartitionMachine {
   /** Returns whether the partition has no call, no timer and no resident row besides its own. */
   boolean isEvictable() {
     return !hasBackgroundWork()
+        // An eviction discards the state of a partition that has no catalog entry.
+        && (getQueue().getVersion() > 0 || !partition.state.hasPendingSpan())
         && partition.getDeliveryCount()
                 + backlog.order.getLockCount()
                 + backlog.blocked.getMessageCount()

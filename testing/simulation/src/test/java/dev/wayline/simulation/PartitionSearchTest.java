@@ -73,7 +73,7 @@ final class PartitionSearchTest {
       }
     }
 
-    KnownIssue.expectFailure(() -> assertThat(deliveryCounts).containsOnly(1));
+    assertThat(deliveryCounts).containsOnly(1);
   }
 
   private static ClientCall createConfiguration(
