@@ -6,6 +6,7 @@ import dev.wayline.api.v1.CloseGroupRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GetGroupRequest;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.Request;
@@ -13,7 +14,10 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.group.GroupRules;
+import dev.wayline.core.lane.MessageTraits;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.function.BiFunction;
@@ -33,12 +37,17 @@ final class GroupOperations {
     String group = request.getGroup();
     identifyRequest(attempt, group, request.getRequestId(), request.getFirstAttempt());
     FollowUpEncoder encoder = new FollowUpEncoder(attempt, request.getFollowUpsList());
+    int literalFingerprint = computeFingerprint(request);
+    int normalizedFingerprint = computeFingerprint(omitDefaultPriorities(request));
+    // A server of 0.3.0 computes only the literal one.
+    boolean storesNormalized =
+        attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4);
     Command.CreateGroup.Builder create =
         Command.CreateGroup.newBuilder()
             .addAllHeldGroups(encoder.getGroups())
-            .setFingerprint(
-                RequestFingerprints.computeFingerprint(
-                    Request.newBuilder().setCreateGroup(request).build()));
+            .setFingerprint(storesNormalized ? normalizedFingerprint : literalFingerprint)
+            .setAlternativeFingerprint(
+                storesNormalized ? literalFingerprint : normalizedFingerprint);
     encoder.encodeFollowUps(
         directory,
         followUps ->
@@ -51,6 +60,21 @@ final class GroupOperations {
                         ? describeRefusal(
                             refusal, group, "exists with other follow_ups; use a new name")
                         : GroupRules.describeRefusal(refusal, encoder.getGroups())));
+  }
+
+  private static int computeFingerprint(CreateGroupRequest request) {
+    return RequestFingerprints.computeFingerprint(
+        Request.newBuilder().setCreateGroup(request).build());
+  }
+
+  private static CreateGroupRequest omitDefaultPriorities(CreateGroupRequest request) {
+    CreateGroupRequest.Builder normalized = request.toBuilder();
+    for (FollowUp.Builder followUp : normalized.getFollowUpsBuilderList()) {
+      if (MessageTraits.PRIORITIES_BY_NAME.get(followUp.getPriority()) == MessagePriority.NORMAL) {
+        followUp.clearPriority();
+      }
+    }
+    return normalized.build();
   }
 
   void getGroup(Attempt attempt, GetGroupRequest request) {

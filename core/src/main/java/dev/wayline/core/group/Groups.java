@@ -171,8 +171,7 @@ public final class Groups implements StateMachine {
           ? createGroup(command, admission)
           : Outcomes.createRefusal(FailureCode.NOT_FOUND);
     }
-    if (command.hasCreateGroup()
-        && command.getCreateGroup().getFingerprint() != group.getFingerprint()) {
+    if (command.hasCreateGroup() && !hasSameFollowUps(command.getCreateGroup(), group)) {
       return Outcomes.createRefusal(FailureCode.INVALID_ARGUMENT);
     }
     if (command.hasCancelGroup() && GroupRules.isFinished(group)) {
@@ -182,6 +181,12 @@ public final class Groups implements StateMachine {
       machine.raisePhase(command.hasCloseGroup() ? GroupPhase.CLOSED : GroupPhase.CANCELLED);
     }
     return Outcomes.ACCEPTED;
+  }
+
+  private static boolean hasSameFollowUps(Command.CreateGroup create, Group group) {
+    return create.getFingerprint() == group.getFingerprint()
+        || (create.hasAlternativeFingerprint()
+            && create.getAlternativeFingerprint() == group.getFingerprint());
   }
 
   private Outcome createGroup(Command command, Outcome admission) {

@@ -95,6 +95,24 @@ final class GroupsTest {
   }
 
   @Test
+  void repeatedCreationMayStateOrOmitTheDefaultPriority() {
+    List<String> priorities = List.of("", "normal");
+    for (String firstPriority : priorities) {
+      var creation = CreateGroupRequest.newBuilder().setGroup(GROUP + "-" + firstPriority);
+      var followUp = creation.addFollowUpsBuilder().setQueue("reports").setPriority(firstPriority);
+      followUp.setBody(script.clients.createPayload(100));
+      assertThat(sendCall(creation).hasCreateGroup()).isTrue();
+
+      for (String priority : priorities) {
+        followUp.setPriority(priority);
+        assertThat(sendCall(creation).getFailure().getMessage()).isEmpty();
+      }
+      followUp.setPriority("high");
+      assertThat(sendCall(creation).getFailure().getMessage()).contains("other follow_ups");
+    }
+  }
+
+  @Test
   void repeatedCreationCountsEveryEarlierEnqueue() {
     // On this store, several enqueues fit between two reports of a member.
     script.cluster.getStore().setProfile(Profile.INSTANT);
