@@ -149,7 +149,9 @@ final class Partition extends LaneContext implements HostPartition {
 
   /** Returns the number of partitions that must have no message for a dequeue to be empty. */
   int getSearchSpan() {
-    return Math.max(getQueue().getSpan(), state.getPendingSpan().getSpan());
+    // A pending span can be from before a change of layout.
+    return Math.max(
+        getQueue().getSpan(), Math.min(state.getPendingSpan().getSpan(), routes.getMaxCount()));
   }
 
   /** Returns whether the partition may store a new message. */
