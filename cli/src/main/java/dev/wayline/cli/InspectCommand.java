@@ -1,5 +1,7 @@
 package dev.wayline.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
@@ -38,6 +40,7 @@ final class InspectCommand {
 
   @Command(name = "object", description = "Prints an object. NAME is relative to --store.")
   void printObject(@Mixin StoreOptions options, @Parameters(paramLabel = "NAME") String name) {
+    checkArgument(!name.isEmpty(), "NAME is empty");
     useStore(
         options,
         store -> {

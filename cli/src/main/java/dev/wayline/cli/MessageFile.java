@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Utf8;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
@@ -137,6 +138,8 @@ final class MessageFile {
       JsonElement value = object.get(field);
       checkArgument(!JsonNull.INSTANCE.equals(value), "%s is null; omit it instead", field);
       checkArgument(!new JsonPrimitive("").equals(value), "%s is empty; omit it instead", field);
+      // JsonFormat reads [""] as "".
+      checkArgument(!(value instanceof JsonArray), "%s is an array; expected a string", field);
     }
   }
 

@@ -56,6 +56,7 @@ class MessageFileTest {
           {"body_text": {"row_count": 1}}        | must be a JSON string
           {"key": "", "body_text": ""}           | key is empty
           {"key": null, "body_text": ""}         | key is null
+          {"key": [""], "body_text": ""}         | key is an array
           {"group": "", "body_text": ""}         | group is empty
           {"uniqueId": null, "body_text": ""}    | uniqueId is null
           {"body_base64": "not base64"}          | character
