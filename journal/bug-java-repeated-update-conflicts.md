@@ -5,15 +5,16 @@
 **Symptom and cause.** `updateSettings` and `wayline queue configure` read the settings and send all of them. If another setting changed
 between an unknown call and its repeat, the repeat was a different request under the same ID. It got `REQUEST_ID_CONFLICT`, although the update had been applied.
 
-**First fix.** After a conflict, an update that changes nothing in the settings just read was `Applied`. The conflict stayed if the update had been overwritten as well.
+**Fix.** After a conflict, an update that changes nothing in the settings just read is `Applied`. It costs nothing.
 
-**Fix.** The catalog's record has the settings that the first call stored, and the conflict now returns them as `Failure.recorded_settings`. If the update changes nothing in those, they are its result.
-The comparison ignores presence, because a server omits a disabled `ordered_by_key` or `max_in_flight`. The first fix remains for records of 0.3.0, which have no settings. Python's `configure` takes no request ID.
+**What remains.** The conflict stays if the update is not in effect: it was overwritten as well, or it is relative, such as adding 1. The
+client cannot tell that from an ID that was reused for another update. Reporting `Unknown` was rejected, because no repeat could ever settle it.
 
-**Cost.** One field in the API, and nothing in the store. `update` runs a second time after a conflict.
+A fix needs a request that has only the given settings. `max_attempts` and `max_messages_per_item` have no presence, and their omission resets them, so that needs a new field
+in the API and in the catalog's command, at feature level 3. It was not built. An ID derived from the settings that were read was rejected, because the repeat would be applied again.
+`testing/known-issues/cases/cli_repeated_configure_conflicts.py` is expected to fail.
 
-**Limit.** A relative update, such as adding 1, asks for another value at its repeat. That is a different request, and gets the conflict.
+**Failed attempt.** The conflict returned the settings that the first call had stored, and the client took an update that changed nothing in them for a repeat. That fixed this case.
+But those settings include the ones that the first call only kept. A tester, a model, showed that another update under the same ID then exited with 0 and was never applied. A false success is worse, so it was undone.
 
-**Rejected.** A request with only the given settings would have another fingerprint on a server of 0.3.0. An ID derived from the settings that were read would apply the repeat again.
-
-**Tests.** `CliCommandsTest.repeatedConfigurationReturnsItsFirstResultAfterOtherChanges`, which replaces the expected failure on real processes, and `WorkQueueTest.repeatedUpdateThatIsInEffectDoesNotConflict`.
+**Test.** `WorkQueueTest.repeatedUpdateThatIsInEffectDoesNotConflict`.

@@ -10,6 +10,7 @@ succeed. The arrival of its first byte does not help, because the whole request 
 and the message names the `sequence` or the version to send. `VERSION_MISMATCH` would suggest that a state exists. The lease's `has_written` is from 0.3.0, so nothing new is stored; a key whose owner still runs 0.3.0 keeps the bug.
 
 **Cost.** A hand-written "create, delete, create" under one lease needs another field in its last call. A new lease needs none. The libraries and the CLI, also of 0.3.0, send one.
+A tester, a model, reported this break of a documented sequence. It stays, with its upgrade step: the refusal is explicit and loses nothing, while the bug silently undid a confirmed delete.
 
 **Tests.** `KeyRulesTest.lateCreationDoesNotUndoADeletionOfItsLease`. The simulation and the audit now treat such a write as unordered: they accept this refusal, and report an acceptance after another write of the lease.
 On three real servers, the delayed write was refused.

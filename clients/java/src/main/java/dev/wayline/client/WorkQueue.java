@@ -196,10 +196,7 @@ public final class WorkQueue {
     return updateSettings(update, "");
   }
 
-  /**
-   * Updates the settings under the caller's {@code requestId}. To recognize a repeat, it may also
-   * call {@code update} on the result of the first call with that ID.
-   */
+  /** Updates the settings under the caller's {@code requestId}. */
   public Outcome<QueueDescription> updateSettings(
       Consumer<QueueSettings.Builder> update, String requestId) throws InterruptedException {
     Outcome<GetQueueResponse> status = getStatus();
@@ -212,25 +209,15 @@ public final class WorkQueue {
     }
     update.accept(settings);
     Outcome<QueueDescription> outcome = sendSettings(settings.build(), requestId);
-    if (!(outcome instanceof Outcome.Refused<QueueDescription> refused)
-        || !outcome.isRefusedWith(FailureCode.REQUEST_ID_CONFLICT)) {
-      return outcome;
-    }
     // A repeat differs from the first request if another setting has changed since.
-    QueueSettings applied;
-    if (refused.failure().hasRecordedSettings()) {
-      applied = refused.failure().getRecordedSettings();
-      settings = applied.toBuilder().clearPartitions();
-      update.accept(settings);
-    } else if (status instanceof Outcome.Applied) {
-      // Release 0.3.0 records no settings.
-      applied = status.getOrThrow().getSettings();
-    } else {
-      return outcome;
-    }
-    return isInEffect(settings.build(), applied)
-        ? new Outcome.Applied<>(
-            QueueDescription.newBuilder().setQueue(name).setSettings(applied).build())
+    return outcome.isRefusedWith(FailureCode.REQUEST_ID_CONFLICT)
+            && isInEffect(settings.build(), status)
+        ? status.map(
+            present ->
+                QueueDescription.newBuilder()
+                    .setQueue(name)
+                    .setSettings(present.getSettings())
+                    .build())
         : outcome;
   }
 
@@ -348,13 +335,13 @@ public final class WorkQueue {
         : new Outcome.Refused<>(failure);
   }
 
-  private static boolean isInEffect(QueueSettings requested, QueueSettings applied) {
-    // A server omits a disabled setting, so presence must not count.
-    return (requested.getPartitions() == 0 || requested.getPartitions() == applied.getPartitions())
-        && requested.getMaxAttempts() == applied.getMaxAttempts()
-        && requested.getMaxMessagesPerItem() == applied.getMaxMessagesPerItem()
-        && requested.getOrderedByKey() == applied.getOrderedByKey()
-        && requested.getMaxInFlight() == applied.getMaxInFlight();
+  private static boolean isInEffect(QueueSettings settings, Outcome<GetQueueResponse> status) {
+    if (!(status instanceof Outcome.Applied)) {
+      return false;
+    }
+    QueueSettings present = status.getOrThrow().getSettings();
+    return settings.equals(
+        settings.getPartitions() == 0 ? present.toBuilder().clearPartitions().build() : present);
   }
 
   private Outcome<QueueDescription> sendSettings(QueueSettings settings, String requestId)

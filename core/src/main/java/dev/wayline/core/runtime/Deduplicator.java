@@ -139,12 +139,8 @@ public final class Deduplicator {
           "The request_id was used for a different request on "
               + call.describeSubject()
               + "; use a new one";
-      Failure.Builder failure =
-          Failures.create(FailureCode.REQUEST_ID_CONFLICT, message).toBuilder();
-      if (recorded.hasSettings() && call.getCommand().hasConfigureQueue()) {
-        failure.setRecordedSettings(recorded.getSettings());
-      }
-      confirmReply.accept(call, Reply.newBuilder().setFailure(failure).build());
+      confirmReply.accept(
+          call, Outcomes.createFailureReply(FailureCode.REQUEST_ID_CONFLICT, message));
       return null;
     }
     return Outcomes.upgradeOutcome(recorded, call.getCommand());

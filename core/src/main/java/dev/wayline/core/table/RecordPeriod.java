@@ -104,20 +104,13 @@ final class RecordPeriod {
       ByteBuffer buffer = ByteBuffer.wrap(log);
       if (buffer.getLong(offset) == hash
           && buffer.getInt(offset + LOW_OFFSET) == request.getLow()) {
-        Outcome outcome = readOutcome(offset + OUTCOME_OFFSET);
         return !hasPublicFingerprints
                 || buffer.getInt(offset + FINGERPRINT_OFFSET) == request.getFingerprint()
-            ? outcome
-            : createConflict(outcome);
+            ? readOutcome(offset + OUTCOME_OFFSET)
+            : Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build();
       }
     }
     return null;
-  }
-
-  private static Outcome createConflict(Outcome recorded) {
-    Outcome.Builder conflict = Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT);
-    return (recorded.hasSettings() ? conflict.setSettings(recorded.getSettings()) : conflict)
-        .build();
   }
 
   void addRecord(RequestKey request, Outcome outcome, long clockMillis) {

@@ -26,19 +26,6 @@ class CliCommandsTest extends CliFixture {
   }
 
   @Test
-  void repeatedConfigurationReturnsItsFirstResultAfterOtherChanges() throws Exception {
-    String configure = "wayline queue configure repeated --json ";
-    String repeated = configure + "--max-attempts 5 --no-ordered-by-key --request-id once";
-    String firstResult = shell.runScript(repeated);
-    shell.runScript(configure + "--max-attempts 7 --max-messages-per-item 3");
-
-    assertThat(shell.runScript(repeated)).isEqualTo(firstResult);
-    shell.assertFailure(
-        configure + "--max-attempts 7 --request-id once", 82, "REQUEST_ID_CONFLICT");
-    shell.runScript("wayline queue get repeated --json | jq -e '.settings.max_attempts == 7'");
-  }
-
-  @Test
   void transfersLargeStateThroughPipesWithProgress() throws Exception {
     shell.setVariable("WAYLINE_JAVA_OPTS", "-Dwayline.progress=true");
     shell.runScript(
