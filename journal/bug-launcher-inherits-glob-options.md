@@ -6,5 +6,6 @@
 By reading, `noclobber` also kept a checkout's launcher from opening its build lock.
 
 **Fix.** Both launchers turn these options off, and restore the caller's before `exec`. It has no cost.
+A tester then found that it still failed with `keyword` (`set -k`), and with `failglob` and a `*` in `WAYLINE_JAVA_OPTS`. The JVM's command line is now expanded before the options are restored.
 
 **Test.** `CliJobsTest.commandGetsTheShellOptionsOfTheCaller`.

@@ -29,7 +29,7 @@ END
 # BASHOPTS, the command of `lease run` or `work` inherits them.
 wayline_restore_options() {
   local option
-  for option in errexit nounset pipefail noclobber noglob; do
+  for option in errexit nounset pipefail noclobber noglob keyword; do
     if [[ :$1: == *:$option:* ]]; then set -o "$option"; else set +o "$option"; fi
   done
   if [[ :$1: == *:failglob:* ]]; then shopt -s failglob; fi

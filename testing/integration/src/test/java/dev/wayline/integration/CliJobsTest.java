@@ -222,6 +222,8 @@ class CliJobsTest extends CliFixture {
         "set -o pipefail; export SHELLOPTS",
         "set -o noglob -o noclobber; export SHELLOPTS",
         "shopt -s failglob; export BASHOPTS",
+        "shopt -s failglob; export BASHOPTS WAYLINE_JAVA_OPTS='-Dpattern=*'",
+        "set -o keyword; export SHELLOPTS",
         "true"
       })
   void commandGetsTheShellOptionsOfTheCaller(String setup) throws Exception {
