@@ -11,7 +11,8 @@ Without its exact value, the client treats the attempt as unknown.
 Both clients apply the rule to `UNAVAILABLE`, a refusal of the ID's time included, to `OVERLOADED`, and to `UNAUTHENTICATED`, because servers load a changed token file at different times.
 
 **Cost.** Through an HTTP or gRPC proxy, or from a server of 0.3.0, a mutation that is refused until its timeout ends as unknown. So does one with a token that was removed in the last minute;
-after that, the client's read of the cluster time is refused before a mutation is sent.
+after that, the client's read of the cluster time is refused before a mutation is sent. Python makes that read [also for the caller's own ID](bug-python-invalid-token-is-unknown.md).
+A refused dequeue [is not resumed](bug-refused-dequeue-ignores-timeout.md).
 
 **Open** for a proxy that repeats requests and also forwards the `Connection` header or the client's SETTINGS. Such a proxy can send both ends the same bytes as a TCP load balancer, and the refusing server
 cannot read the record, so neither end can tell the two apart. A call with the caller's own request ID ends as unknown. The balancer files in `deploy/` repeat no request.

@@ -129,6 +129,16 @@ def test_refused_token_or_id_time_does_not_settle_the_copy_of_a_proxy(fake, queu
         queue.enqueue(b"")
 
 
+def test_invalid_token_is_denied_through_a_proxy_with_the_callers_id(fake, queue):
+    refusal = create_failure("UNAUTHENTICATED")
+    refusal.headers["Connection"] = "keep-alive"
+    fake.set_replies("time", refusal)
+    fake.set_replies("enqueue", refusal)
+    with pytest.raises(wayline.AccessDeniedError):
+        queue.enqueue(b"", request_id="job-1")
+    assert not fake.requests["enqueue"]
+
+
 def test_id_from_the_future_is_retried_through_a_proxy(fake, queue):
     refusal = create_failure("UNAVAILABLE", cluster_time_ms="1000")
     refusal.headers["Connection"] = "keep-alive"

@@ -298,6 +298,27 @@ def test_new_client_reports_a_wrong_authority_before_its_timeout(clock, fake, mo
     assert clock.now < 2
 
 
+def test_new_client_reports_a_wrong_authority_without_a_retry_budget(clock, fake, monkeypatch):
+    with wayline.Client(fake.endpoints[:1], timeout=30) as client:
+        refuse_certificates(monkeypatch, client, lambda: True)
+        monkeypatch.setattr(client._caller._budget, "take_token", lambda: False)
+        with pytest.raises(wayline.AccessDeniedError):
+            client.get_lease("key")
+    assert clock.now < 2
+
+
+def test_dequeue_that_is_refused_through_a_proxy_ends_at_its_timeout(clock, fake):
+    refusal = create_failure("UNAVAILABLE")
+    refusal.headers["Connection"] = "keep-alive"
+    fake.set_replies("dequeue", refusal)
+    with (
+        wayline.Client(fake.endpoints, timeout=3) as client,
+        pytest.raises(wayline.OutcomeUnknownError),
+    ):
+        client.get_queue("jobs").dequeue(wait=0)
+    assert clock.now <= 3
+
+
 @pytest.mark.parametrize("first_call", ["get_lease", "read_state", None])
 def test_certificate_of_one_server_behind_a_load_balancer_is_not_final(
     fake, monkeypatch, first_call

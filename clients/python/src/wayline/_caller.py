@@ -81,7 +81,7 @@ class Request:
     is_renewal: bool = False
     # Adds the resume timeout to the client's timeout, so that a job's call outlasts an outage.
     is_resumable: bool = False
-    # Makes a dequeue resumable once an attempt may have been applied. False ends its retries.
+    # Makes a dequeue resumable once an attempt's result is lost. False ends its retries.
     may_resume_if_unknown: Callable[[], bool] | None = None
     # A release or nack is also sent after a close or a cancellation.
     ends_grant: bool = False
@@ -222,7 +222,10 @@ class Caller:
         unknown_since = math.inf
         refusing_endpoints: set[Endpoint] = set()
         refusal_count = 0
-        deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
+        was_sent = is_result_lost = False
+        deadline, settle_by = self._compute_deadlines(
+            request, timeout_at, unknown_since, is_result_lost
+        )
         self._budget.record_call()
 
         for attempt_count in itertools.count(1):
@@ -236,8 +239,8 @@ class Caller:
                     check_cancellation()
                 if request.check_abort:
                     request.check_abort()
+                timeout = max(min(attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
                 if is_mutation and not fields["request_id"]:
-                    timeout = max(min(attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
                     if "partition_count" in fields:
                         fields["partition_count"] = self.partition_counts.get_count(request.path)
                     fields["request_id"] = generate_request_id(
@@ -248,6 +251,11 @@ class Caller:
                         # The ID's time orders the waiter after a failover; later calls reuse it.
                         fields["waiter_id"] = request.fields["waiter_id"] = fields["request_id"]
                     sent_at = read_clock()
+                elif is_mutation and not was_sent:
+                    # Checks the token: through a proxy, a mutation's 401 is an unknown outcome.
+                    self._read_cluster_time(endpoint, timeout)
+                    sent_at = read_clock()
+                was_sent = True
                 if wait and attempt_count > 1:
                     # A whole new wait could outlast the timeout on a server that works.
                     wait = max(wait_end - sent_at, 0)
@@ -268,7 +276,8 @@ class Caller:
                 return result, sent_at
             except AttemptError as failure:
                 error, retry_after = failure.error, failure.retry_after
-                may_have_applied = failure.may_have_applied
+                may_have_applied = was_sent and failure.may_have_applied
+                is_result_lost |= was_sent and failure.is_result_lost
                 if error.code == "CERTIFICATE_REFUSED":
                     refusing_endpoints.add(endpoint)
                     refusal_count += 1
@@ -304,7 +313,9 @@ class Caller:
                     # Only a renewal can be applied twice without harm. Any other call keeps its
                     # ID, because the refusal may be for a proxy's copy of an applied attempt.
                     fields["request_id"] = None
-            deadline, settle_by = self._compute_deadlines(request, timeout_at, unknown_since)
+            deadline, settle_by = self._compute_deadlines(
+                request, timeout_at, unknown_since, is_result_lost
+            )
             if _UNKNOWN_DIGEST_MESSAGE in error.message and fields.pop("sha256", None):
                 continue  # The server runs 0.3.0. A request's fingerprint omits this field.
             # A load balancer may have one misconfigured server. A new client gives up early,
@@ -323,7 +334,11 @@ class Caller:
             backoff_step = max(
                 attempt_count - min(refusal_count, _MIN_CERTIFICATE_REFUSAL_COUNT), 1
             )
-            if not self._back_off(request, backoff_step, retry_after, deadline):
+            # The budget would also delay that report for concurrent calls.
+            is_budget_exempt = request.is_renewal or (
+                is_certificate_retryable and not self._has_received_response()
+            )
+            if not self._back_off(request, backoff_step, retry_after, deadline, is_budget_exempt):
                 break
 
         # A refusal that comes too late may be from a server that has expired the record.
@@ -339,12 +354,10 @@ class Caller:
         return any(endpoint.has_responded for endpoint in self._endpoints)
 
     def _compute_deadlines(
-        self, request: Request, timeout_at: float, unknown_since: float
+        self, request: Request, timeout_at: float, unknown_since: float, is_result_lost: bool
     ) -> tuple[float, float]:
         """Returns the end of the retries, and the last time at which a refusal settles them."""
-        is_resumable = request.is_resumable or (
-            unknown_since < math.inf and request.may_resume_if_unknown
-        )
+        is_resumable = request.is_resumable or (is_result_lost and request.may_resume_if_unknown)
         if is_resumable and self.resume_timeout:
             # Its generated ID has a time, so a server that may have dropped its record says so.
             return min(request.deadline, timeout_at + self.resume_timeout), math.inf
@@ -369,7 +382,12 @@ class Caller:
         return min(self._endpoints, key=lambda endpoint: max(endpoint.failed_at, cutoff))
 
     def _back_off(
-        self, request: Request, attempt_count: int, retry_after: float, deadline: float
+        self,
+        request: Request,
+        attempt_count: int,
+        retry_after: float,
+        deadline: float,
+        is_budget_exempt: bool,
     ) -> bool:
         """Sleeps until the next attempt is due. Returns False if that is after `deadline`."""
         max_backoff = min(
@@ -381,7 +399,7 @@ class Caller:
             time.sleep(delay)
             if _is_stopped(request):
                 break
-            if request.is_renewal or self._budget.take_token():
+            if is_budget_exempt or self._budget.take_token():
                 return read_clock() < deadline  # The process may have been paused.
             delay = jitter.uniform(0, _MAX_BACKOFF)
         return False

@@ -60,13 +60,19 @@ class AttemptError(Exception):
     """The failure of one attempt, which says nothing about earlier attempts."""
 
     def __init__(
-        self, error: WaylineError, body: Json | None = None, *, is_foreign: bool = False
+        self,
+        error: WaylineError,
+        body: Json | None = None,
+        *,
+        is_foreign: bool = False,
+        may_answer_copy: bool = False,
     ) -> None:
         super().__init__(error)
         body = body or {}
         self.error = error
         # A proxy can answer with any status after it has forwarded the request.
-        self.may_have_applied = is_foreign or error.code == "OUTCOME_UNKNOWN"
+        self.is_result_lost = is_foreign or error.code == "OUTCOME_UNKNOWN"
+        self.may_have_applied = self.is_result_lost or may_answer_copy
         self.retry_after: float = body.get("retry_after_ms", 0) / 1000
         # Not 0 if the server refused the time in the request ID.
         self.cluster_time_ms = int(body.get("cluster_time_ms", 0))
@@ -121,7 +127,7 @@ class Response:
                 and self.headers.get("Connection") not in _DIRECT_CONNECTION_HEADERS
             )
             error = create_error(body.get("message", ""), code)
-            return AttemptError(error, body, is_foreign=may_answer_copy)
+            return AttemptError(error, body, may_answer_copy=may_answer_copy)
         code = _PROXY_FAILURE_CODES.get(self._response.status, "OUTCOME_UNKNOWN")
         return self._create_foreign_error(code)
 

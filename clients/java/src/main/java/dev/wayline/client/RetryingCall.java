@@ -68,6 +68,7 @@ final class RetryingCall implements Call {
   private @Nullable Future<?> retryTimer;
   private @Nullable Response lastFailure;
   private boolean maybeApplied;
+  private boolean isResultLost;
   private boolean cancelled;
   private boolean hasWaitEnded;
   private boolean followsFailover;
@@ -93,6 +94,7 @@ final class RetryingCall implements Call {
       waitMillis = Math.max(0, Math.min(fields.waitMillis(), Limits.MAX_WAIT_MILLIS));
       // Only the caller knows whether an ID of its own was transmitted before.
       maybeApplied = !fields.requestId().isEmpty() && !fields.firstAttempt();
+      isResultLost = maybeApplied;
     }
     if (request.hasEnqueue() && !requestId.isEmpty()) {
       setPartitionCount(PartitionCounts.parseCount(request.getEnqueue()));
@@ -261,6 +263,7 @@ final class RetryingCall implements Call {
     lastFailure = response;
     followsFailover = isFailover;
     maybeApplied |= fields != null && isUnknown;
+    isResultLost |= Responses.hasUnknownOutcome(failure);
     if (failure.hasClusterTimeMs()) {
       dispatcher.requestIds.recordSample(failure.getClusterTimeMs(), sentBootNanos);
     }
@@ -327,9 +330,9 @@ final class RetryingCall implements Call {
     return nowNanos - getDeadlineNanos() >= 0;
   }
 
-  /** A dequeue that was certainly not applied has no job to preserve. */
+  /** A dequeue that servers only refused has no job to preserve, unless a proxy repeated it. */
   private long getDeadlineNanos() {
-    return request.hasDequeue() && !maybeApplied
+    return request.hasDequeue() && !isResultLost
         ? deadlineNanos
         : deadlineNanos + resumeTimeoutNanos;
   }

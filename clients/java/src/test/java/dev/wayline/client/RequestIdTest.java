@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import static dev.wayline.api.v1.Request.OperationCase.DEQUEUE;
 import static dev.wayline.api.v1.Request.OperationCase.ENQUEUE;
 import static dev.wayline.api.v1.Request.OperationCase.GET_CLUSTER_TIME;
 import static dev.wayline.client.FakeServer.CLUSTER_TIME_MILLIS;
@@ -88,6 +89,20 @@ final class RequestIdTest extends ClientTestBase {
     assertThat(getAttempts())
         .extracting(EnqueueRequest::getPartitionCount)
         .containsExactly(1, 1, 48);
+  }
+
+  @Test
+  void dequeueThatIsRefusedThroughAProxyEndsAtItsTimeout() throws Exception {
+    server.isBehindProxy = true;
+    Response.Builder refusal = createFailure(FailureCode.UNAVAILABLE);
+    // The retry would be after the call timeout and within the resume timeout.
+    refusal.getFailureBuilder().setRetryAfterMs(200_000);
+    server.setHandler(DEQUEUE, request -> refusal);
+
+    var outcome = startThread(() -> queue.dequeue(1, MINUTE, Duration.ZERO));
+
+    waitUntil(outcome::isDone);
+    assertThat(outcome.get()).isInstanceOf(Outcome.Unknown.class);
   }
 
   @ParameterizedTest

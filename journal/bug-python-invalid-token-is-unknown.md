@@ -1,0 +1,11 @@
+# Python reported an invalid token as an unknown outcome
+
+**Found by** a model, as a tester. Through an HTTP proxy or on a server of 0.3.0, every `enqueue` with the caller's `request_id` and a token that was never valid raised `OutcomeUnknownError`.
+
+**Cause.** There, a mutation's 401 [counts as unknown](bug-retrying-proxy-hides-applied-call.md). That rule relied on the read of the cluster time to be refused first, but only a generated ID needed that read.
+
+**Fix.** Every mutation needs a sample of the cluster time from the last minute. **Cost.** A client that uses only its caller's IDs makes about one more request a minute.
+
+Java and the CLI are unchanged. As in 0.3.0, they report a refused token with the caller's ID as unknown even without a proxy, because an earlier call may have been applied.
+
+**Test.** `test_invalid_token_is_denied_through_a_proxy_with_the_callers_id`.
