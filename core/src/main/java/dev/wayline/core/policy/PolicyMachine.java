@@ -98,8 +98,10 @@ public final class PolicyMachine implements StateMachine {
   private Outcome runRules(Command command) {
     PolicyRules.Change change = PolicyRules.applyCommand(getPolicies(), command, advanceClock());
     if (!Outcomes.isRefusal(change.outcome())) {
+      long version = Math.max(change.policies().getVersion(), root.getNumberFloor() + 1);
+      KeyPolicies.Builder policies = change.policies().toBuilder().setVersion(version);
       root.getTable()
-          .putResident(POLICIES_KEY, Entry.newBuilder().setKeyPolicies(change.policies()).build());
+          .putResident(POLICIES_KEY, Entry.newBuilder().setKeyPolicies(policies).build());
       polls.forEach(this::confirmPolicies);
       polls.clear();
     }
@@ -146,6 +148,10 @@ public final class PolicyMachine implements StateMachine {
 
   private KeyPolicies getPolicies() {
     KeyPolicies stored = getEntry(POLICIES_KEY).getKeyPolicies();
+    // An owner of 0.3.0 would number the next change from the stored version.
+    if (!root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+      return stored;
+    }
     // Keys may have a version that the catalog lost before the last recovery.
     return stored.toBuilder()
         .setVersion(Math.max(stored.getVersion(), root.getNumberFloor()))

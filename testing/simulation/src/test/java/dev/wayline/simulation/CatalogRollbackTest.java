@@ -11,6 +11,7 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
@@ -36,7 +37,7 @@ final class CatalogRollbackTest {
   private static final String CATALOG_NAME = ObjectNames.getRootName(RootId.CATALOG);
   private static final int LOST_CHANGE_COUNT = 5;
 
-  private final ScriptedCluster script;
+  private ScriptedCluster script;
 
   CatalogRollbackTest(Layout layout) {
     script = new ScriptedCluster(layout);
@@ -171,6 +172,21 @@ final class CatalogRollbackTest {
     recoverRoots(snapshot, List.of(getPartitionName(0), getPartitionName(2)));
 
     assertThat(countDeliveries()).isOne();
+  }
+
+  /** A catalog on 0.3.0 numbers its next change from the stored version, which is 1 here. */
+  @Test
+  void keyGetsOnlyAStoredPolicyVersionDuringAnUpgrade() {
+    script = new ScriptedCluster(script.cluster.getScenario().layout(), Cluster::useRelease03);
+    putHistoryCount(1);
+    loseCatalogChanges(() -> {});
+
+    writeState();
+    writeState();
+
+    String rootName = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), "key"));
+    ByteString root = ByteString.copyFrom(script.cluster.getStore().readObject(rootName));
+    assertThat(ObjectInspector.describeObject(root)).contains("policy_version: 1\n");
   }
 
   private Map<String, ByteString> takeSnapshot() {
