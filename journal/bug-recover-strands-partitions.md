@@ -9,6 +9,8 @@
 **Fix.** `recover` reads every root anyway. `CatalogRepair` now gives the catalog the newest entry that any partition has, with a span that covers every open partition.
 A change of layout fails on a backup whose catalog was not repaired, such as that of a bucket that 0.3.0 recovered. The request to partition 0 stays, for a recovery without listings.
 
+**Missed case.** The first fix left a deleted queue's span alone. Another tester showed that the messages of its partitions that went back then survived a second deletion (`secondDeletionRemovesThePartitionsThatWentBack`).
+
 **Rejected.** Asking every possible partition at first use would create 256 roots for each queue in `objects`.
 
 **Cost.** `recover` keeps one entry for each queue in memory, and reads the catalog twice.

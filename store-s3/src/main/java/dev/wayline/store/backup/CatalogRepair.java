@@ -139,7 +139,7 @@ final class CatalogRepair {
   /** A partition that went back can have the only copy of messages that it had moved away. */
   private QueueEntry coverOpenPartitions(QueueEntry queue) {
     int span = openSpansByQueue.getOrDefault(queue.getName(), 0);
-    return queue.getDeleted() || span <= queue.getSpan()
+    return span <= queue.getSpan()
         ? queue
         : queue.toBuilder().setSpan(span).setVersion(queue.getVersion() + 1).build();
   }

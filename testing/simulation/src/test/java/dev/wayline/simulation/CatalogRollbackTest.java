@@ -161,6 +161,21 @@ final class CatalogRollbackTest {
   }
 
   @Test
+  void secondDeletionRemovesThePartitionsThatWentBack() {
+    configureQueue(QueueSettings.newBuilder().setPartitions(3));
+    enqueueMessage(2);
+    Map<String, ByteString> snapshot = takeSnapshot();
+    sendRequest(request -> request.getDeleteQueueBuilder().setQueue(QUEUE));
+    script.scheduler.runForMillis(20_000);
+    recoverRoots(snapshot, List.of(getPartitionName(2)));
+
+    sendRequest(request -> request.getDeleteQueueBuilder().setQueue(QUEUE));
+    configureQueue(QueueSettings.newBuilder().setPartitions(3));
+
+    assertThat(countDeliveries()).isZero();
+  }
+
+  @Test
   void retiredPartitionIsDeliveredAfterItWentBack() {
     configureQueue(QueueSettings.newBuilder().setPartitions(3));
     enqueueMessage(2);
@@ -181,8 +196,10 @@ final class CatalogRollbackTest {
     putHistoryCount(1);
     loseCatalogChanges(() -> {});
 
-    writeState();
-    writeState();
+    // A write takes the version only from policies that its server has confirmed.
+    for (int index = 0; index < 10; index++) {
+      writeState();
+    }
 
     String rootName = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), "key"));
     ByteString root = ByteString.copyFrom(script.cluster.getStore().readObject(rootName));
