@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import math
 import signal
-import sys
 import threading
 from collections.abc import Callable
 from types import FrameType
 
 from ._clock import read_clock
+from ._frames import get_thread_frame
 from ._locks import create_reentrant_lock
 from ._notifier import Notifier
 from ._renewer import logger
@@ -120,7 +120,7 @@ class TaskTimer:
                 return
             if self._uses_signal:
                 signal.pthread_kill(self._thread_id, _SIGNAL)
-            elif self._is_interruptible(sys._current_frames().get(self._thread_id)):
+            elif self._is_interruptible(get_thread_frame(self._thread_id)):
                 self._was_interrupted = True
                 _set_async_exception(self._thread_id, _TimeoutInterrupt)
 
