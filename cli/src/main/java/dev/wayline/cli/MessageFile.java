@@ -140,6 +140,11 @@ final class MessageFile {
       checkArgument(!new JsonPrimitive("").equals(value), "%s is empty; omit it instead", field);
       // JsonFormat reads [""] as "".
       checkArgument(!(value instanceof JsonArray), "%s is an array; expected a string", field);
+      // JsonFormat reads false as "false", which would give unrelated messages one name.
+      checkArgument(
+          !(value instanceof JsonPrimitive primitive && primitive.isBoolean()),
+          "%s is a boolean; expected a string",
+          field);
     }
   }
 

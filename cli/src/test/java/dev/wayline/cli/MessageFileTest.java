@@ -57,6 +57,8 @@ class MessageFileTest {
           {"key": "", "body_text": ""}           | key is empty
           {"key": null, "body_text": ""}         | key is null
           {"key": [""], "body_text": ""}         | key is an array
+          {"key": false, "body_text": ""}        | key is a boolean
+          {"unique_id": false, "body_text": ""}  | unique_id is a boolean
           {"group": "", "body_text": ""}         | group is empty
           {"uniqueId": null, "body_text": ""}    | uniqueId is null
           {"body_base64": "not base64"}          | character
