@@ -11,6 +11,8 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,6 +89,15 @@ public final class ClientOptions {
         || Integer.parseInt(matcher.group("port")) > 65_535
         || (matcher.group("ipv6") != null && !NetUtil.isValidIpV6Address(matcher.group("ipv6")))) {
       throw new IllegalArgumentException("endpoint \"" + endpoint + "\" is not a valid host:port");
+    }
+    try {
+      // gRPC applies this check at each connection, where its exception would end no call.
+      URI unused = new URI(null, endpoint, null, null, null).parseServerAuthority();
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(
+          "endpoint \"%s\" has an invalid host name; use an IP address, or a name without underscores whose last label starts with a letter"
+              .formatted(endpoint),
+          e);
     }
     return endpoint;
   }

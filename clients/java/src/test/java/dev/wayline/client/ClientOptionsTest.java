@@ -42,6 +42,14 @@ final class ClientOptionsTest extends ClientTestBase {
         .hasMessageEndingWith("is not a valid host:port");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"app_wayline_1:7400", "wayline.1a:7400", "a:1,-b:2", "a..b:1"})
+  void hostNameThatGrpcRefusesIsRejected(String endpoints) {
+    assertThatThrownBy(() -> ClientOptions.newBuilder(endpoints))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("has an invalid host name");
+  }
+
   @Test
   void endpointsMayHaveSpacesAndDuplicates() {
     assertThat(ClientOptions.newBuilder("a:1, [::1]:2 ,a:1\n").build().endpoints)
