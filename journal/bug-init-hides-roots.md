@@ -8,6 +8,8 @@
 
 **Cost.** One read and 32 listings for a new bucket.
 
-**Limit of the guard.** The loss of an object is outside the store's assumptions. A root does not record its bucket's shard count, so a `--shards` that is too high passes, as does any layout if listings fail.
+**Limit of the guard.** The loss of an object is outside the store's assumptions. A root does not record its bucket's shard count, so an explicit `--shards` that is too high passes, as does any layout if listings fail.
+
+**The default count.** A later tester, a model, lost the `format` of a bucket with 8 shards and ran `init --layout packed`. The default of 64 passed, and 6 of 40 checkpoints were readable. A listed shard now requires an explicit `--shards`.
 
 **Test.** `InitTest.formatThatWouldHideRootsIsNotCreated` failed before.

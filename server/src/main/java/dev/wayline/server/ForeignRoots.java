@@ -16,11 +16,10 @@ final class ForeignRoots {
   private ForeignRoots() {}
 
   /**
-   * Returns the name of a root that a bucket of {@code shardCount} shards, or 0 for {@code
-   * objects}, cannot have. A failed listing counts as empty, because a store need not support
-   * listings.
+   * Returns the name of a shard at or above {@code shardCount}, or of a key's root if {@code
+   * isPacked}. A failed listing counts as empty, because a store need not support listings.
    */
-  static Optional<String> findRoot(FutureStore store, int shardCount) {
+  static Optional<String> findRoot(FutureStore store, boolean isPacked, int shardCount) {
     if (store.get(ObjectNames.FORMAT, null).join() instanceof Found) {
       return Optional.empty();
     }
@@ -35,13 +34,13 @@ final class ForeignRoots {
             listing ->
                 listing.join() instanceof Page page ? page.objects().stream() : Stream.empty())
         .map(ListedObject::name)
-        .filter(name -> isForeign(name, shardCount))
+        .filter(name -> isForeign(name, isPacked, shardCount))
         .findFirst();
   }
 
-  private static boolean isForeign(String name, int shardCount) {
+  private static boolean isForeign(String name, boolean isPacked, int shardCount) {
     RootId root = ObjectNames.parseRootName(name);
     return root != null
-        && (root.kind() == RootRef.Kind.SHARD ? root.index() >= shardCount : shardCount > 0);
+        && (root.kind() == RootRef.Kind.SHARD ? root.index() >= shardCount : isPacked);
   }
 }

@@ -67,12 +67,16 @@ final class FormatOptions {
         layout == Layout.PACKED
             ? requireNonNullElse(shardCount, NodeConfig.DEFAULT_SHARD_COUNT)
             : 0;
+    // A root does not record its bucket's shard count, so the default count accepts no shard.
+    int statedShardCount = shardCount == null ? 0 : newShardCount;
     String rootName =
-        ForeignRoots.findRoot(new FutureStore(store, loop::execute), newShardCount).orElse(null);
+        ForeignRoots.findRoot(
+                new FutureStore(store, loop::execute), layout == Layout.PACKED, statedShardCount)
+            .orElse(null);
     if (rootName != null) {
       // The 404 for the format may have been stale.
       String reason =
-          "The prefix has the root %s, which this layout would hide, but no usable format object. Pass its original --layout and --shards, then run `wayline recover`"
+          "The prefix has the root %s, which this layout or shard count could hide, but no usable format object. Pass its original --layout and --shards, then run `wayline recover`"
               .formatted(rootName);
       var _ =
           awaitFormat(

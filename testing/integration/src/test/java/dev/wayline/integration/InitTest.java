@@ -62,6 +62,7 @@ final class InitTest {
 
     shell.assertFailure("wayline init", 1, rootName);
     shell.assertFailure("wayline init --layout packed --shards 4", 1, rootName);
+    shell.assertFailure("wayline init --layout packed", 1, rootName);
 
     assertThat(store.getStore().readObject("format")).isNull();
     String output = shell.runScript("wayline init --layout packed --shards 5");
