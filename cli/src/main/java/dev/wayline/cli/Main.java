@@ -16,6 +16,7 @@ import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
 import java.io.PrintWriter;
 import java.lang.reflect.Method;
+import java.security.Security;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -60,6 +61,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // By default a moved server stays unreachable for 30 s, which outlasts a lease.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     OptionalInt undecodable = Arguments.findUndecodable(arguments);
     if (undecodable.isPresent()) {
       System.err.println(

@@ -1,0 +1,66 @@
+"""A Java program must reach its server soon after the endpoint's name got another address.
+
+The JVM's hosts file stands in for DNS. The CLI, which shortens the JVM's cache, must succeed.
+--control shortens it for the program too.
+"""
+
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import BASE_PORT, Deployment, check_promise, require
+
+ENDPOINT, OLD_ADDRESS = f"wayline.test:{BASE_PORT}", "127.0.0.2"
+# Below the JVM's default cache of 30 s.
+TIMEOUT_SECONDS = 25
+PROGRAM = f"""
+import dev.wayline.client.ClientOptions;
+import dev.wayline.client.WaylineClient;
+
+void main() throws Exception {{
+  var options = ClientOptions.newBuilder("{ENDPOINT}")
+      .setCallTimeout(Duration.ofSeconds({TIMEOUT_SECONDS}));
+  try (var client = new WaylineClient(options.build())) {{
+    client.getLease("job").getOrThrow();
+  }}
+}}
+"""
+
+
+def run_across_address_change(deployment: Deployment, command: list[str], flags: str = "") -> int:
+    """Returns the exit status of `command`, whose first connection goes to the old address."""
+    hosts_file = deployment.directory / "hosts"
+    hosts_file.write_text(f"{OLD_ADDRESS} wayline.test\n")
+    with socket.create_server((OLD_ADDRESS, BASE_PORT)) as old_server:
+        old_server.settimeout(120)
+        options = f"-Djdk.net.hosts.file={hosts_file} {flags}"
+        process = deployment.start_process(command, "client.log", JAVA_TOOL_OPTIONS=options)
+        old_server.accept()[0].close()
+    hosts_file.write_text("127.0.0.1 wayline.test\n")
+    return process.wait(120)
+
+
+def find_java() -> str:
+    script = "source cli/src/main/sh/find-java.sh && find_java_home javac"
+    return subprocess.check_output(["bash", "-c", script], text=True).strip() + "/bin/java"
+
+
+with Deployment(servers=[0], heap_mib=384) as deployment:
+    arguments = ["--endpoints", ENDPOINT, "--timeout", f"{TIMEOUT_SECONDS}s"]
+    command = ["./wayline", "lease", "get", "job", *arguments]
+    status = run_across_address_change(deployment, command)
+    require(status == 0, f"the CLI exited with {status}: {deployment.read_last_line('client.log')}")
+
+    source_file = deployment.directory / "Program.java"
+    source_file.write_text(PROGRAM)
+    class_path = f"{Path('.tools/distribution/lib').resolve()}/*"
+    status = run_across_address_change(
+        deployment,
+        [find_java(), "-cp", class_path, str(source_file)],
+        "-Dsun.net.inetaddr.ttl=1" if "--control" in sys.argv else "",
+    )
+    output = "\n".join(deployment.read_lines("client.log"))
+    require(status == 0 or "UNAVAILABLE" in output, f"the program failed otherwise: {output}")
+check_promise(status == 0, f"expected the program to reach the new address, got status {status}")
+print("both reached the new address")
