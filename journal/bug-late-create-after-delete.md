@@ -12,5 +12,7 @@ and the message names the `sequence` or the version to send. `VERSION_MISMATCH` 
 **Cost.** A hand-written "create, delete, create" under one lease needs another field in its last call. A new lease needs none. The libraries and the CLI, also of 0.3.0, send one.
 A tester, a model, reported this break of a documented sequence. It stays, with its upgrade step: the refusal is explicit and loses nothing, while the bug silently undid a confirmed delete.
 
-**Tests.** `KeyRulesTest.lateCreationDoesNotUndoADeletionOfItsLease`. The simulation and the audit now treat such a write as unordered: they accept this refusal, and report an acceptance after another write of the lease.
+**Tests.** `KeyRulesTest.lateCreationDoesNotUndoADeletionOfItsLease`. The history checker and the audit report such a write's success after another write of its lease, or after a grant that had a state.
+They accept the refusal only if a delete of that lease can have been the key's newest write. At first the simulation accepted every such refusal, and the audit one after any write of the lease.
+`KeyChecksTest` and the audit's `core_scenarios.py` have forged histories. The simulation finds the planted bugs `late-create` (seed 5) and `first-create-refused` (seed 2).
 On three real servers, the delayed write was refused.

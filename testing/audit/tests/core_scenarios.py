@@ -200,6 +200,77 @@ def forge_refused_first_write(history: ForgedHistory, is_violated: bool) -> None
     history.put_state("b", 2, "INVALID_ARGUMENT")
 
 
+@register_scenario(state.check_unordered_writes)
+def forge_second_write_with_max_version(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    history.use_token("delete_state", 1, version=1)
+    fields = {} if is_violated else {"expected_version": 0}
+    history.put_state("a", 2, "OK", max_version=5, **fields)
+
+
+@register_scenario(state.check_unordered_writes)
+def forge_late_create(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    history.put_state("late", 0, "OUTCOME_UNKNOWN", expected_version=0)
+    history.put_state("a", 1, expected_version=0)
+    history.add_call("delete_state", {"key": KEY, "token": 1, "sequence": 1}, {"version": 2})
+    history.get_state("late", 3, "OK" if is_violated else "NOT_FOUND")
+
+
+@register_scenario(state.check_unordered_writes)
+def forge_create_after_unknown_delete(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1, state=forge_state("a", 1))
+    history.use_token("delete_state", 1, "OUTCOME_UNKNOWN")
+    history.put_state("b", 3, "OK" if is_violated else "INVALID_ARGUMENT", expected_version=0)
+
+
+@register_scenario(state.check_unordered_writes)
+def forge_refused_create_after_put(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    if is_violated:
+        history.put_state("a", 1)
+    else:
+        history.use_token("delete_state", 1, version=1)
+    history.put_state("b", 2, "INVALID_ARGUMENT", expected_version=0)
+
+
+@register_scenario(state.check_unordered_writes)
+def forge_refused_create_after_replaced_delete(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    history.use_token("delete_state", 1, version=1)
+    history.put_state("a", 2, "OK" if is_violated else "OUTCOME_UNKNOWN", sequence=2)
+    history.put_state("b", 3, "INVALID_ARGUMENT", expected_version=0)
+
+
+@register_scenario(state.check_unordered_writes)
+def forge_refused_create_of_new_lease(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    history.use_token("delete_state", 1, version=1)
+    history.acquire_key(2)
+    history.put_state("a", 2, "INVALID_ARGUMENT", expected_version=0, token=2 if is_violated else 1)
+
+
+@register_scenario(state.check_unordered_writes)
+def forge_refused_create_after_refused_delete(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    history.use_token("delete_state", 1, "UNAVAILABLE" if is_violated else "OUTCOME_UNKNOWN")
+    history.put_state("a", 2, "INVALID_ARGUMENT", expected_version=0)
+
+
+@register_scenario(state.check_unordered_writes)
+def forge_refusal_after_releasing_write(history: ForgedHistory, is_violated: bool) -> None:
+    history.acquire_key(1)
+    fields = {"release": True} if is_violated else {}
+    history.put_state("a", 1, "OUTCOME_UNKNOWN", **fields)
+    history.put_state("b", 2, "INVALID_ARGUMENT")
+
+
+@register_scenario(outcomes.check_error_replies)
+def forge_invalid_create_with_max_version(history: ForgedHistory, is_violated: bool) -> None:
+    fields = {"max_version": 1} if is_violated else {}
+    history.put_state("a", 1, "INVALID_ARGUMENT", expected_version=0, **fields)
+
+
 @register_scenario(outcomes.check_error_replies)
 def forge_invalid_ordered_write(history: ForgedHistory, is_violated: bool) -> None:
     fields = {"sequence": 2} if is_violated else {}

@@ -151,11 +151,13 @@ def is_release(call: Call) -> bool:
 
 
 def is_unordered_write(call: Call) -> bool:
-    """An `expected_version` of 0 orders nothing, because it matches again after a delete."""
+    """An `expected_version` of 0 matches again after a delete, unless it has a `max_version`."""
+    request = call.request
     return (
         call.operation in ("put_state", "delete_state")
-        and call.request.keys().isdisjoint(("sequence", "max_version", "stage"))
-        and not call.request.get("expected_version")
+        and request.keys().isdisjoint(("sequence", "stage"))
+        and not request.get("expected_version")
+        and not request.keys() >= {"expected_version", "max_version"}
     )
 
 

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 
 from ..history import group_by
-from .model import Model, RunningMaximum, Violation, is_unordered_write
+from .model import Model, RunningMaximum, Violation, Write, is_release, is_unordered_write
 
 MAX_INLINE_STATE_BYTES = 65_536
 
@@ -122,12 +122,42 @@ def check_preconditions(model: Model) -> Iterator[Violation]:
 
 def check_unordered_writes(model: Model) -> Iterator[Violation]:
     """Exactly the first write of a lease may lack a `sequence` and a nonzero `expected_version`."""
-    for writes in group_by(model.writes, lambda write: (write.key, write.token)).values():
+    for (key, token), writes in group_by(model.writes, lambda each: (each.key, each.token)).items():
+        evidence = [each.call for each in writes]
         for write in (each for each in writes if is_unordered_write(each.call)):
-            evidence = [each.call for each in writes]
-            if any(0 < (other.version or 0) < (write.version or 0) for other in writes):
+            earlier_versions = [other.version for other in writes if other.version]
+            if "expected_version" in write.call.request:
+                # A state that came with the grant proves a delete, even an unconfirmed one.
+                grants = (read for read in model.reads_by_key[key] if read.token == token)
+                earlier_versions += [read.state["version"] for read in grants if read.state]
+            if write.version and any(version < write.version for version in earlier_versions):
                 yield Violation("an unordered write followed a write of its lease", evidence)
-            if write.call.result.code == "INVALID_ARGUMENT" and not any(
-                other.may_be_applied and other.start < write.call.end for other in evidence
+            if write.call.result.code == "INVALID_ARGUMENT" and not has_refusal_cause(
+                model, write, writes
             ):
-                yield Violation("the first write of a lease was refused as unordered", evidence)
+                yield Violation("no write of its lease explains a refusal as unordered", evidence)
+
+
+def has_refusal_cause(model: Model, refused: Write, lease_writes: list[Write]) -> bool:
+    """Returns whether one of `lease_writes` can have been the key's newest write at the refusal.
+
+    With `expected_version=0` it must be a delete, because a state gets VERSION_MISMATCH.
+    """
+    start = refused.call.start
+    newest_version = max(
+        [0]
+        + [write.version or 0 for write in lease_writes if write.call.end < start]
+        + [
+            read.state["version"]
+            for read in model.reads_by_key[refused.key]
+            if read.state and read.end < start
+        ]
+    )
+    return any(
+        write.call.may_be_applied
+        and write.call.start < refused.call.end
+        and (write.version or newest_version) >= newest_version
+        and not is_release(write.call)
+        and ("expected_version" not in refused.call.request or not write.sha256)
+        for write in lease_writes
+    )

@@ -184,8 +184,8 @@ final class CallEvents {
     if (write.getIsUnordered()) {
       write.setSequence(1);
     } else {
-      // Only a lease's first write may have just an expected_version of 0.
-      write.setIsUnordered(write.getSequence() == 0 && expectedVersion == 0 && !hasMaxVersion);
+      write.setIsUnorderedCreate(
+          write.getSequence() == 0 && expectedVersion == 0 && !hasMaxVersion);
     }
     addEffect(write);
   }
@@ -362,6 +362,7 @@ final class CallEvents {
 
   private void setFailure(Event.Builder event, Failure failure) {
     event.setIsFenced(failure.getCode() == FailureCode.FENCED);
+    event.setIsInvalid(failure.getCode() == FailureCode.INVALID_ARGUMENT);
     event.setOutcome(
         switch (failure.getCode()) {
           case LEASE_HELD, FENCED, VERSION_MISMATCH, SUPERSEDED, INVALID_ARGUMENT ->

@@ -87,6 +87,11 @@ final class History {
     return Events.getReceiveMicros(event) >= watermarkMicros;
   }
 
+  /** Returns whether no earlier pass has dropped what was still relevant at {@code timeMicros}. */
+  boolean isCompleteAt(long timeMicros) {
+    return checkedUntilMicros <= timeMicros;
+  }
+
   /** Returns a time before which no pending or future attempt was sent. */
   long getCutoffMicros() {
     long cutoffMicros = watermarkMicros;

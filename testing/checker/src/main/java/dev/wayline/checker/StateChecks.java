@@ -44,6 +44,58 @@ final class StateChecks {
       }
     }
     checkWriteOrder();
+    for (Event event : history.getEvents()) {
+      if ((event.getIsUnordered() || event.getIsUnorderedCreate()) && history.isDue(event)) {
+        checkUnorderedRefusal(event);
+      }
+    }
+    originsByVersion.values().forEach(this::checkUnorderedCreate);
+  }
+
+  /**
+   * The key's newest write must be able to be one of the same lease. For a create, it must be a
+   * delete, because a key with a state gets VERSION_MISMATCH.
+   */
+  private void checkUnorderedRefusal(Event refusal) {
+    long startMicros = getFirstSendMicros(refusal);
+    if (!refusal.getIsInvalid()
+        || refusal.getOutcome() != Event.Outcome.REFUSED
+        // A retry can replay a refusal whose cause has been dropped.
+        || (refusal.getRetryDelayMicros() > 0 && !history.isCompleteAt(startMicros))) {
+      return;
+    }
+    Event confirmed = confirmedVersions.getEventBefore(startMicros);
+    boolean hasCause =
+        listWritesFrom(confirmed.getVersion()).stream()
+            .anyMatch(
+                write ->
+                    write.getToken() == refusal.getToken()
+                        && !write.getEndsLease()
+                        && mayPrecede(write, refusal)
+                        && (refusal.getIsUnordered() || write.getKind() == Kind.DELETE));
+    if (!hasCause) {
+      history.reportViolation(
+          Check.UNEXPLAINED_REFUSAL, "no write of its lease explains a refusal", refusal);
+    }
+  }
+
+  /** If a lease began with a state, its create follows a delete, even one that is unconfirmed. */
+  private void checkUnorderedCreate(Origin origin) {
+    if (!origin.write().getIsUnorderedCreate()) {
+      return;
+    }
+    for (Event read : history.getEvents()) {
+      if (read.getKind() == Kind.READ
+          && read.getToken() == origin.write().getToken()
+          && read.getVersion() > 0
+          && read.getVersion() < origin.proof().getVersion()
+          && history.isDue(
+              getReceiveMicros(read) > getReceiveMicros(origin.proof()) ? read : origin.proof())) {
+        history.reportViolation(
+            Check.VERSION_ORDER, "a create followed a state of its lease", read, origin.write());
+        return;
+      }
+    }
   }
 
   private void checkWrite(Event write) {
@@ -110,10 +162,15 @@ final class StateChecks {
   }
 
   private boolean mayBeDeleted(long minimumVersion, Event read) {
+    return listWritesFrom(minimumVersion).stream()
+        .anyMatch(write -> write.getKind() == Kind.DELETE && mayPrecede(write, read));
+  }
+
+  /** Returns the writes that can have created {@code minimumVersion} or a higher version. */
+  private List<Event> listWritesFrom(long minimumVersion) {
     List<Event> writes = new ArrayList<>(unknownWrites);
     originsByVersion.tailMap(minimumVersion).values().forEach(origin -> writes.add(origin.write()));
-    return writes.stream()
-        .anyMatch(write -> write.getKind() == Kind.DELETE && mayPrecede(write, read));
+    return writes;
   }
 
   /**
@@ -226,6 +283,7 @@ final class StateChecks {
     }
     return !previous.getEndsLease()
         && !write.getIsUnordered()
+        && !write.getIsUnorderedCreate()
         && (write.getSequence() == 0 || write.getSequence() > previous.getSequence());
   }
 }

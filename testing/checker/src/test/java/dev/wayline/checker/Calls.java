@@ -85,7 +85,7 @@ final class Calls {
     return "sha256: '" + Digests.computeSha256(ByteString.copyFromUtf8(data)) + "'";
   }
 
-  private static Request parseRequest(String text) {
+  static Request parseRequest(String text) {
     try {
       return TextFormat.parse(text, Request.class);
     } catch (TextFormat.ParseException e) {

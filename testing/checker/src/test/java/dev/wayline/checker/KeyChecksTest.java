@@ -15,6 +15,9 @@ final class KeyChecksTest {
   private static final String UNKNOWN = "failure { code: OUTCOME_UNKNOWN }";
   private static final String FENCED = "failure { code: FENCED }";
   private static final String NOT_FOUND = "failure { code: NOT_FOUND }";
+  private static final String INVALID = "failure { code: INVALID_ARGUMENT }";
+  private static final String DELETE = "delete_state { key: 'k' token: 1 sequence: 9 }";
+  private static final String CREATE = formatPut(1, "c", "expected_version: 0");
 
   private Calls calls;
   private long lastSequence;
@@ -187,6 +190,88 @@ final class KeyChecksTest {
     calls.recordCall(formatPut(2, "b", "expected_version: 1"), formatWritten(2, "b"));
     calls.recordCall(formatPut(2, "c", ""), formatWritten(3, "c"));
     assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER);
+  }
+
+  @Test
+  void detectsCreateAfterDeleteOfItsLease() {
+    calls.recordCall(DELETE, "delete_state { version: 1 }");
+    calls.recordCall(CREATE, formatWritten(2, "c"));
+    assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER);
+  }
+
+  @Test
+  void detectsUnknownCreateThatLandsAfterDeleteOfItsLease() {
+    calls.recordCall(CREATE, UNKNOWN);
+    recordWrite(1, "a", 1);
+    calls.recordCall(DELETE, "delete_state { version: 2 }");
+    calls.recordCall(READ, formatState(3, "c"));
+    assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER);
+  }
+
+  @Test
+  void detectsCreateAfterUnknownDeleteOfTheGrantedState() {
+    calls = new Calls(/* isOnline= */ false, 0);
+    recordWrite(1, "a", 1);
+    String state = formatState(1, "a").replace("get_state", "state");
+    calls.recordCall(ACQUIRE, "acquire { valid_for_ms: 1000 token: 2 " + state + " }");
+    calls.recordCall("delete_state { key: 'k' token: 2 }", UNKNOWN);
+    calls.recordCall(formatPut(2, "c", "expected_version: 0"), formatWritten(3, "c"));
+    assertThat(calls.findViolations()).containsExactly(Check.VERSION_ORDER);
+  }
+
+  @Test
+  void acceptsCreateOfAnotherLeaseOrWithMaxVersion() {
+    calls.recordCall(DELETE, "delete_state { version: 1 }");
+    calls.recordCall(formatPut(2, "a", "expected_version: 0"), formatWritten(2, "a"));
+    calls.recordCall(
+        "delete_state { key: 'k' token: 2 sequence: 1 }", "delete_state { version: 3 }");
+    calls.recordCall(
+        formatPut(2, "b", "expected_version: 0 max_version: 3"), formatWritten(4, "b"));
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void acceptsRefusalsAfterConcurrentUnknownOrConfirmedDelete() {
+    var delete = calls.beginCall(DELETE);
+    calls.recordCall(CREATE, INVALID);
+    calls.endCall(delete, UNKNOWN);
+    calls.recordCall(CREATE, INVALID);
+    calls.endCall(delete.retry(Calls.parseRequest(DELETE)), "delete_state { version: 1 }");
+    calls.recordCall(CREATE, INVALID);
+    calls.recordCall(formatPut(1, "b", ""), INVALID);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void acceptsReplayOfRefusalAfterLaterWrites() {
+    calls.recordCall(DELETE, "delete_state { version: 1 }");
+    var create = calls.beginCall(CREATE);
+    calls.endCall(create, UNKNOWN);
+    recordWrite(2, "a", 2);
+    calls.endCall(create.retry(Calls.parseRequest(CREATE)), INVALID);
+    assertThat(calls.findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsRefusalOfFirstWriteOfItsLease() {
+    calls.recordCall(DELETE, "failure { code: UNAVAILABLE }");
+    calls.recordCall(CREATE, INVALID);
+    calls.advanceMillis(1);
+    calls.recordCall(DELETE, "delete_state { version: 1 }");
+    calls.recordCall(formatPut(2, "a", "expected_version: 0"), INVALID);
+    calls.recordCall(formatPut(2, "b", "sequence: 1 release: true"), UNKNOWN);
+    calls.recordCall(formatPut(2, "d", ""), INVALID);
+    assertThat(calls.findViolations()).hasSize(3).containsOnly(Check.UNEXPLAINED_REFUSAL);
+  }
+
+  @Test
+  void detectsRefusalOfCreateWhoseLeaseHasWrittenAState() {
+    calls.recordCall(formatPut(1, "a"), UNKNOWN);
+    calls.recordCall(CREATE, INVALID);
+    calls.recordCall(DELETE, "delete_state { version: 2 }");
+    calls.recordCall(formatPut(1, "b", "sequence: 10"), formatWritten(3, "b"));
+    calls.recordCall(CREATE, INVALID);
+    assertThat(calls.findViolations()).hasSize(2).containsOnly(Check.UNEXPLAINED_REFUSAL);
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.wayline.api.Failures;
+import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
@@ -240,14 +241,20 @@ final class ClientCall {
     };
   }
 
+  /** The history checker verifies that an earlier write of the lease explains the refusal. */
   private boolean isUnorderedWrite() {
+    if (retryRequest.hasDeleteState()) {
+      DeleteStateRequest delete = retryRequest.getDeleteState();
+      return delete.getSequence() == 0
+          && delete.getExpectedVersion() == 0
+          && !(delete.hasExpectedVersion() && delete.hasMaxVersion());
+    }
     PutStateRequest put = retryRequest.getPutState();
     return retryRequest.hasPutState()
-        ? put.getSequence() == 0
-            && put.getExpectedVersion() == 0
-            && !put.hasMaxVersion()
-            && !put.getStage()
-        : retryRequest.hasDeleteState() && retryRequest.getDeleteState().getSequence() == 0;
+        && put.getSequence() == 0
+        && put.getExpectedVersion() == 0
+        && !(put.hasExpectedVersion() && put.hasMaxVersion())
+        && !put.getStage();
   }
 
   private HistoryRecorder.Attempt beginAttempt(Request request) {
