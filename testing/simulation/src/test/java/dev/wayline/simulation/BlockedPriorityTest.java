@@ -234,6 +234,41 @@ final class BlockedPriorityTest {
     KnownIssue.expectFailure(() -> assertThat(keys).containsExactly(KEY, ""));
   }
 
+  /** The checks of the held keys use up the time for which other priorities wait. */
+  @Test
+  void highTaskPrecedesALowerPriorityWhileTasksOfHeldKeysArrive() {
+    int controlCount = countOvertakingMessages(/* heldKeyCount= */ 0);
+    int overtakingCount = countOvertakingMessages(/* heldKeyCount= */ 500);
+    // One message can be on its way, and one has the lower priority's turn.
+    assertThat(controlCount).isLessThanOrEqualTo(2);
+    KnownIssue.expectFailure(() -> assertThat(overtakingCount).isLessThanOrEqualTo(2));
+  }
+
+  /** Counts the normal messages that overtake a high task whose key's check takes under 1 s. */
+  private static int countOvertakingMessages(int heldKeyCount) {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1_000));
+    List<String> keys = IntStream.range(0, heldKeyCount).mapToObj(index -> KEY + index).toList();
+    script.acquireKeys(Stream.concat(keys.stream(), Stream.of("a", "b")).toList());
+    enqueueMessages(script, "normal", Collections.nCopies(1_000, ""));
+    List<ByteString> bodies = script.startConsumer();
+    for (String key : keys) {
+      NewMessage task = script.createMessage(key).toBuilder().setPriority("high").build();
+      script.createEnqueue(QUEUE, List.of(task)).start(_ -> {});
+      script.scheduler.runForMillis(10);
+    }
+    String keyRoot = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), KEY));
+    long endMillis = script.scheduler.getMillis() + 600;
+    script.cluster.setStoreRequestFilter(
+        (_, request) ->
+            !request.names().contains(keyRoot) || script.scheduler.getMillis() > endMillis);
+
+    ByteString freeBody = enqueueMessages(script, "high", List.of("a", "b", KEY)).getLast();
+    int startIndex = bodies.size();
+    script.measureMillisUntil(() -> bodies.contains(freeBody));
+    return bodies.indexOf(freeBody) - startIndex;
+  }
+
   @Test
   void wokenTasksFollowAHigherPriorityOnAFullServer() {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);

@@ -45,14 +45,24 @@ final class DamagedObjectTest {
   @Test
   void damagedBlockLeavesTheSegmentsOtherKeysUsable() {
     // A block of 32 KiB has fewer than 250 of these keys.
-    assertThat(readKeysOfDamagedBlock(2))
+    assertThat(readKeysOfDamagedBlock(new ScriptedCluster(Layout.PACKED), 2))
         .hasSizeBetween(1, 250)
         .containsOnly(FailureCode.DATA_CORRUPTED);
   }
 
   @Test
   void oneDamagedByteOfABlockIsCorrected() {
-    assertThat(readKeysOfDamagedBlock(1)).isEmpty();
+    assertThat(readKeysOfDamagedBlock(new ScriptedCluster(Layout.PACKED), 1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void keysOfABlockWithUncorrectableDamageCanBeRead(boolean isRelease03, int damagedByteCount) {
+    List<FailureCode> codes =
+        readKeysOfDamagedBlock(createCluster(Layout.PACKED, isRelease03), damagedByteCount);
+
+    assertThat(codes).isSubsetOf(FailureCode.DATA_CORRUPTED);
+    KnownIssue.expectFailure(() -> assertThat(codes).isEmpty());
   }
 
   @ParameterizedTest
@@ -110,7 +120,24 @@ final class DamagedObjectTest {
   @ParameterizedTest
   @EnumSource
   void oneDamagedByteOfRequestRecordsIsCorrected(Layout layout) throws CorruptObjectException {
-    ScriptedCluster script = new ScriptedCluster(layout);
+    Response response = writeKeyOfDamagedRecords(new ScriptedCluster(layout), 1);
+
+    assertThat(response.getPutState().getVersion()).as("%s", response).isEqualTo(4_001);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void keyWithUncorrectableRequestRecordsCanBeWritten(boolean isRelease03, int damagedByteCount)
+      throws CorruptObjectException {
+    Response response =
+        writeKeyOfDamagedRecords(createCluster(Layout.OBJECTS, isRelease03), damagedByteCount);
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.DATA_CORRUPTED);
+    KnownIssue.expectFailure(() -> assertThat(response.hasPutState()).isTrue());
+  }
+
+  private static Response writeKeyOfDamagedRecords(ScriptedCluster script, int damagedByteCount)
+      throws CorruptObjectException {
     var acquire = AcquireRequest.newBuilder().setKey("key").setTtlMs(600_000);
     var _ = script.sendUnrecorded(Request.newBuilder().setAcquire(acquire));
     var write = PutStateRequest.newBuilder().setKey("key").setToken(1);
@@ -131,14 +158,14 @@ final class DamagedObjectTest {
 
     for (Payload part : parts) {
       String name = ObjectNames.getDataName(root, part.getObject());
-      script.cluster.getStore().corruptObject(name, part.getOffset());
+      for (int index = 0; index < damagedByteCount; index++) {
+        script.cluster.getStore().corruptObject(name, part.getOffset() + index);
+      }
     }
     script.cluster.startAllServers();
     script.scheduler.runForMillis(10_000);
 
-    Response response =
-        script.sendUnrecorded(Request.newBuilder().setPutState(write.setSequence(4_001)));
-    assertThat(response.getPutState().getVersion()).as("%s", response).isEqualTo(4_001);
+    return script.sendUnrecorded(Request.newBuilder().setPutState(write.setSequence(4_001)));
   }
 
   @ParameterizedTest
@@ -170,6 +197,36 @@ final class DamagedObjectTest {
         .isEqualTo(bodies);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void messagesOfARunWithUncorrectableDamageAreDelivered(
+      boolean isRelease03, int damagedByteCount) {
+    ScriptedCluster script = createCluster(Layout.OBJECTS, isRelease03);
+    var enqueue = EnqueueRequest.newBuilder().setQueue(ScriptedCluster.QUEUE);
+    enqueue.addMessagesBuilder().setBody(createValue(MARKER, 200_000));
+    enqueue.addMessagesBuilder().setBody(createValue("", 200_000));
+    var _ = script.sendUnrecorded(Request.newBuilder().setEnqueue(enqueue));
+    script.scheduler.runForMillis(10_000);
+    damageObjects(
+        script, (object, offset) -> damageBytes(script, object, offset, damagedByteCount));
+
+    var dequeue = ScriptedCluster.newDequeue(ScriptedCluster.QUEUE).setWaitMs(5_000);
+    Response response = script.sendUnrecorded(Request.newBuilder().setDequeue(dequeue));
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.DATA_CORRUPTED);
+    KnownIssue.expectFailure(() -> assertThat(response.getDequeue().getMessagesCount()).isOne());
+  }
+
+  /** Returns a cluster whose corruption reports do not fail the test. */
+  private static ScriptedCluster createCluster(Layout layout, boolean isRelease03) {
+    ScriptedCluster script =
+        isRelease03
+            ? new ScriptedCluster(layout, Cluster::useRelease03)
+            : new ScriptedCluster(layout);
+    FaultInjector.expectCorruptionReports(script.scheduler);
+    return script;
+  }
+
   private static Response acquireKeyOfDamagedRoot(ScriptedCluster script, int damagedByteCount) {
     var acquire = AcquireRequest.newBuilder().setKey(MARKER).setTtlMs(100).setWaitMs(5_000);
     assertThat(script.sendUnrecorded(Request.newBuilder().setAcquire(acquire)).hasAcquire())
@@ -186,8 +243,8 @@ final class DamagedObjectTest {
   }
 
   /** Returns the codes of the reads that fail. */
-  private static List<FailureCode> readKeysOfDamagedBlock(int damagedByteCount) {
-    ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+  private static List<FailureCode> readKeysOfDamagedBlock(
+      ScriptedCluster script, int damagedByteCount) {
     List<String> keys = writeKeysOfFirstShard(script);
     damageObjects(
         script, (object, offset) -> damageBytes(script, object, offset, damagedByteCount));

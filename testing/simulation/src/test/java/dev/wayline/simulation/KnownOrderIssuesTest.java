@@ -5,11 +5,15 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
 import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.ObjectSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,6 +39,94 @@ final class KnownOrderIssuesTest {
     Delivery first = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
 
     expectFailure(() -> assertThat(first.getBody()).isEqualTo(high.getBody()));
+  }
+
+  @Test
+  void orderedQueueKeepsPrioritiesDuringTheUpgrade() {
+    ScriptedCluster old = createOrderedQueueOfRelease03();
+    old.enqueueMessage(KEY);
+    NewMessage high = old.createMessage("urgent").toBuilder().setPriority("high").build();
+    old.createEnqueue(QUEUE, List.of(high)).awaitSuccess();
+
+    Delivery first = old.dequeueMessages(newDequeue(QUEUE)).getFirst();
+
+    expectFailure(() -> assertThat(first.getBody()).isEqualTo(high.getBody()));
+  }
+
+  @Test
+  void orderedQueueCountsNoDelayedTaskAsReadyDuringTheUpgrade() {
+    ScriptedCluster old = createOrderedQueueOfRelease03();
+    NewMessage delayed = old.createMessage(KEY).toBuilder().setDelayMs(600_000).build();
+    old.createEnqueue(QUEUE, List.of(delayed)).awaitSuccess();
+
+    long readyCount = old.getStatistics().getReadyCount();
+
+    expectFailure(() -> assertThat(readyCount).isZero());
+  }
+
+  @Test
+  void delayedTaskBehindABacklogThatIsBeingConvertedCountsAsDelayed() {
+    var settings = QueueSettings.newBuilder().setMaxInFlight(1);
+    script.cluster.getBucket().disableChecks();
+    script.configureQueue(settings);
+    for (int batch = 0; batch < 3; batch++) {
+      String prefix = KEY + batch + "-";
+      script.enqueueMessages(IntStream.range(0, 10_000).mapToObj(index -> prefix + index).toList());
+    }
+    script.configureQueue(settings.setOrderedByKey(true));
+    NewMessage delayed = script.createMessage(KEY).toBuilder().setDelayMs(600_000).build();
+    script.createEnqueue(QUEUE, List.of(delayed)).awaitSuccess();
+
+    long delayedCount = script.getStatistics().getDelayedCount();
+
+    expectFailure(() -> assertThat(delayedCount).isOne());
+  }
+
+  @Test
+  void damagedTaskFromAfterTheSettingDoesNotStopTheConversion() {
+    // The conversion waits for the first run, so the second one joins the backlog.
+    String firstName = enqueueLargeRun("first");
+    restartServers();
+    script.cluster.setStoreRequestFilter((_, request) -> !request.names().contains(firstName));
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+    String damagedName = enqueueLargeRun("damaged");
+    ByteString unrelated = script.enqueueMessage("other");
+    FaultInjector.expectCorruptionReports(script.scheduler);
+    script.cluster.getStore().corruptObject(damagedName, 50_000);
+    script.cluster.getStore().corruptObject(damagedName, 60_000);
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    restartServers();
+
+    List<ByteString> bodies = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      var dequeue = Request.newBuilder().setDequeue(newDequeue(QUEUE).setWaitMs(1_000));
+      script.sendUnrecorded(dequeue).getDequeue().getMessagesList().stream()
+          .map(Delivery::getBody)
+          .forEach(bodies::add);
+      script.scheduler.runForMillis(500);
+    }
+
+    assertThat(bodies).isNotEmpty();
+    expectFailure(() -> assertThat(bodies.contains(unrelated)).isTrue());
+  }
+
+  /** Enqueues a run of two tasks, and returns the name of its object. */
+  private String enqueueLargeRun(String key) {
+    List<ObjectSummary> earlierObjects = script.cluster.getStore().listObjects("");
+    NewMessage task =
+        NewMessage.newBuilder().setKey(key).setBody(script.clients.createPayload(400_000)).build();
+    script.createEnqueue(QUEUE, List.of(task, script.createMessage(key + 2))).awaitSuccess();
+    script.scheduler.runForMillis(5_000);
+    return script.cluster.getStore().listObjects("").stream()
+        .filter(object -> object.size() > 400_000 && !earlierObjects.contains(object))
+        .collect(MoreCollectors.onlyElement())
+        .name();
+  }
+
+  private static ScriptedCluster createOrderedQueueOfRelease03() {
+    ScriptedCluster old = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    old.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+    return old;
   }
 
   @Test

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sweep of chunks whose lease has not ended. */
 @ParameterizedClass
@@ -55,6 +57,20 @@ final class LongLeaseCleanupTest {
   void interruptedUploadWithoutARetryIsCollectedUnderItsLease() {
     openUpload(createPut(1, chunkBytes));
     restartServers();
+
+    long heldCount = countChunksAfterSweeps();
+    script.createRelease("key", 1).awaitSuccess();
+
+    assertThat(countChunksAfterSweeps()).isZero();
+    KnownIssue.expectFailure(() -> assertThat(heldCount).isZero());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedUploadWithoutASequenceIsCollectedAfterTheNextWrite(boolean isStaged) {
+    openUpload(createPut(0, chunkBytes).setStage(isStaged));
+    restartServers();
+    writeValue(createPut(2, 100));
 
     long heldCount = countChunksAfterSweeps();
     script.createRelease("key", 1).awaitSuccess();

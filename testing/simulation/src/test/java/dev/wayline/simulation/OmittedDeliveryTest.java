@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
@@ -33,6 +34,21 @@ final class OmittedDeliveryTest {
     List<Long> unseenCounts = runDequeues().stream().map(Result::unseenDeadCount).toList();
 
     expectFailure(() -> assertThat(unseenCounts).containsOnly(0L));
+  }
+
+  /** The servers cannot tell a reply that the client has ignored from one that was lost. */
+  @Test
+  void dequeueWhoseReplyIsLostUsesNoAttempt() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
+    script.enqueueMessage("");
+
+    script.startUnrecorded(
+        Request.newBuilder().setDequeue(newDequeue(QUEUE).setVisibilityMs(1_000)), _ -> {});
+    script.scheduler.runForMillis(30_000);
+
+    long deadCount = script.getStatistics().getDeadCount();
+    expectFailure(() -> assertThat(deadCount).isZero());
   }
 
   private static List<Result> runDequeues() {

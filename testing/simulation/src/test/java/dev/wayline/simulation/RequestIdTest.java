@@ -15,6 +15,7 @@ import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
@@ -22,6 +23,7 @@ import dev.wayline.core.proto.RecordLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -158,6 +160,50 @@ final class RequestIdTest {
             RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom()));
 
     KnownIssue.expectFailure(() -> assertThat(deliveryCount).isEqualTo(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ack", "nack", "extend"})
+  void callOnATaskWithTheIdOfAnEnqueueConflicts(String operation) {
+    ScriptedCluster script = createCluster(Layout.OBJECTS);
+    sendEnqueue(script, newEnqueue("key").setPartition(0));
+    Response dequeued =
+        sendRequest(script, Request.newBuilder().setDequeue(newDequeue(QUEUE).setPartition(0)));
+    String receipt = dequeued.getDequeue().getMessages(0).getReceipt();
+    Request.Builder request = Request.newBuilder();
+    switch (operation) {
+      case "ack" ->
+          request.getAckBuilder().setQueue(QUEUE).addReceipts(receipt).setRequestId("enqueue");
+      case "nack" ->
+          request.getNackBuilder().setQueue(QUEUE).addReceipts(receipt).setRequestId("enqueue");
+      default ->
+          request
+              .getExtendBuilder()
+              .setQueue(QUEUE)
+              .addReceipts(receipt)
+              .setVisibilityMs(10_000)
+              .setRequestId("enqueue");
+    }
+
+    Response response = sendRequest(script, request);
+
+    List<ReceiptResult> results =
+        Stream.of(response.getAck(), response.getNack(), response.getExtend())
+            .flatMap(receipts -> receipts.getResultsList().stream())
+            .toList();
+    KnownIssue.expectFailure(() -> assertThat(results).noneMatch(ReceiptResult::getOk));
+  }
+
+  @Test
+  void configurationWithTheGeneratedIdOfAnEnqueueConflicts() {
+    ScriptedCluster script = createCluster(Layout.OBJECTS);
+    String requestId =
+        RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
+    assertThat(sendEnqueue(script, newEnqueue("").setRequestId(requestId)).hasEnqueue()).isTrue();
+
+    FailureCode code = script.sendUnrecorded(newConfiguration(requestId)).getFailure().getCode();
+
+    KnownIssue.expectFailure(() -> assertThat(code).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
   }
 
   private static long countDeliveriesWithOneId(ScriptedCluster script, String requestId) {

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Alarm;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A restore's generation is above every one of which the stores have a record. */
@@ -89,6 +94,51 @@ final class RestoreGenerationTest {
     long second = acquireAfterRestore(createOtherBackup());
 
     KnownIssue.expectFailure(() -> assertThat(second).isGreaterThan(first));
+  }
+
+  @Test
+  void restoreOfAnotherBackupIssuesHigherTokensThanARecoveryOfTheFirstRestore() {
+    stopped.backUp();
+    acquireAfterRestore(stopped);
+    RecoveryRun recovery = new RecoveryRun(scripted.simulation);
+    recovery.recoverBucket(RollbackRun.HEALTHY);
+    recovery.restartServers();
+    var acquire = AcquireRequest.newBuilder().setKey("key").setWaitMs(60_000);
+    long first = UnrecordedCalls.sendUnrecorded(scripted, acquire).getAcquire().getToken();
+    scripted.cluster.killAllServers();
+    scripted.scheduler.runForMillis(5_000);
+
+    long second = acquireAfterRestore(createOtherBackup());
+
+    KnownIssue.expectFailure(() -> assertThat(second).isGreaterThan(first));
+  }
+
+  /** 20,000 messages are enqueued in the 10 s between the two restores. */
+  @Test
+  void restoreOfAnotherBackupRepeatsNoMessageIdOfABusyPartition() {
+    stopped.backUp();
+    StoppedBucket other = createOtherBackup();
+    other.wallTime = stopped.wallTime.plusSeconds(10);
+
+    List<String> firstIds = enqueueAfterRestore(stopped, 20);
+    List<String> secondIds = enqueueAfterRestore(other, 1);
+
+    KnownIssue.expectFailure(() -> assertThat(secondIds).doesNotContainAnyElementsOf(firstIds));
+  }
+
+  private List<String> enqueueAfterRestore(StoppedBucket source, int batchCount) {
+    source.startServers(scripted, source.restore(0));
+    var enqueue = EnqueueRequest.newBuilder().setQueue(ScriptedCluster.QUEUE).setPartition(0);
+    enqueue.addAllMessages(Collections.nCopies(1_000, NewMessage.getDefaultInstance()));
+    List<String> messageIds = new ArrayList<>();
+    for (int index = 0; index < batchCount; index++) {
+      messageIds.addAll(
+          UnrecordedCalls.sendUnrecorded(scripted, enqueue).getEnqueue().getMessageIdsList());
+    }
+    assertThat(messageIds).hasSize(1_000 * batchCount);
+    scripted.cluster.killAllServers();
+    scripted.scheduler.runForMillis(5_000);
+    return messageIds;
   }
 
   @Test

@@ -3,7 +3,10 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.List;
@@ -38,6 +41,26 @@ final class UncaughtExceptionTest {
     List<Response> responses = enqueueAfterExceptionsIn("StoreRequest.handleResult");
 
     expectFailure(() -> assertThat(responses).anyMatch(Response::hasEnqueue));
+  }
+
+  /** A forwarded call has a deadline timer by then, so each server gets one. */
+  @Test
+  void callIsAnsweredAfterAnExceptionInTheRouter() {
+    for (ServerProcess server : script.cluster.getProcesses()) {
+      script.cluster.restrictClientsTo(server.getAddress());
+      AtomicBoolean isInjected = injectExceptionIn("Router.submitCall");
+      script.startUnrecorded(
+          Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey("key")), _ -> {});
+      assertThat(script.scheduler.runUntil(isInjected::get, 1_000)).isTrue();
+      script.cluster.getProcesses().forEach(TaskFaults::cancelPendingFault);
+    }
+
+    Throwable error = catchThrowable(() -> script.scheduler.runForMillis(60_000));
+
+    if (error != null) {
+      assertThat(error).hasMessageContaining("missed a deadline");
+    }
+    expectFailure(() -> assertThat(error).isNull());
   }
 
   private List<Response> enqueueAfterExceptionsIn(String method) {
