@@ -236,7 +236,12 @@ final class BlockedTasks {
     boolean isNew = !lanesByKey.containsKey(key);
     KeyLanes lanes = isNew ? openLane(key, BlockedKey.getDefaultInstance()) : getLanes(key);
     // A lone head overtakes nothing, and its lane tells the next owner its priority without a read.
-    boolean isLoneHead = entry.getMessage().getIsKeyHead() && lanes.getMessageCount() == 0;
+    // A head is not alone if another task has the lock, since a refusal adds that one here too.
+    long sequence = entry.getMessage().getSequence();
+    boolean isLoneHead =
+        entry.getMessage().getIsKeyHead()
+            && lanes.getMessageCount() == 0
+            && lockingSequences.getOrDefault(key, sequence) == sequence;
     MessagePriority priority =
         usesPriorities() || isLoneHead
             ? MessageTraits.getTraits(entry).getPriority()
