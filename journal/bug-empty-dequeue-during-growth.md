@@ -18,4 +18,8 @@ calls that need the queue's entry from the catalog can fail until it is back. A 
 - The catalog sent partition 0 the whole entry first. Partition 0 passes an entry on before its commit, which a crash can prevent.
   In 12 of 63 seeds, a new partition opened first.
 
-**Test.** `PartitionSearchTest.dequeueFindsAMessageInAPartitionThatWasJustAdded`.
+**Still open.** Below feature level 3, that is until the upgrade from 0.3.0 has ended, the dequeue is still empty: in 14 of 96 simulated trials.
+A 0.3.0 owner of the catalog gives out the entry at once, and one of partition 0 neither stores nor searches `pending_span`. The first attempt above needs neither, but an old owner of the new partition would not delay anything.
+
+**Tests.** `PartitionSearchTest.dequeueFindsAMessageInAPartitionThatWasJustAdded` fails if `markSpanUnconfirmed` does nothing. `dequeueFindsAMessageInANewPartitionBelowFeatureLevel3` has the expected failure.
+The first version of the test passed without the fix. The store's latency outlasted its stall, and it stalled only one of the two links on which partition 0 learns the span.

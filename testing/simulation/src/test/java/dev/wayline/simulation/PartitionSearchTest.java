@@ -12,6 +12,7 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Profile;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,34 +54,49 @@ final class PartitionSearchTest {
 
   @Test
   void dequeueFindsAMessageInAPartitionThatWasJustAdded() {
-    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    assertThat(countDeliveriesDuringGrowth(new ScriptedCluster(Layout.OBJECTS))).containsOnly(1);
+  }
+
+  @Test
+  void dequeueFindsAMessageInANewPartitionBelowFeatureLevel3() {
+    List<Integer> deliveryCounts =
+        countDeliveriesDuringGrowth(new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03));
+    KnownIssue.expectFailure(() -> assertThat(deliveryCounts).containsOnly(1));
+  }
+
+  /** Grows queues while both links to the consumer's server stall, and dequeues once from each. */
+  private static List<Integer> countDeliveriesDuringGrowth(ScriptedCluster script) {
+    // The growth, the enqueue and the dequeue must all fit into one stall.
+    script.cluster.getStore().setProfile(Profile.INSTANT);
     script.clients.flagAllFirstAttempts();
     List<Integer> deliveryCounts = new ArrayList<>();
-
     for (List<String> addresses :
         Collections2.permutations(script.cluster.getScenario().getAddresses())) {
-      for (int index = 0; index < 8; index++) {
+      for (int index = 0; index < 16; index++) {
         String queue = QUEUE + deliveryCounts.size();
-        createConfiguration(script, queue, 1).awaitSuccess();
-        script
-            .cluster
-            .getNetwork()
-            .pauseLink(new Network.Link(addresses.get(0), addresses.get(1)), 800);
-        createConfiguration(script, queue, 4).start(_ -> {});
-        script.scheduler.runForMillis(200);
+        // Otherwise the consumer's server could read the new entry from the catalog.
+        script.cluster.restrictClientsTo(addresses.get(1));
+        script.clients.createCall(createConfiguration(queue, 1)).awaitSuccess();
+        assertThat(script.dequeueMessages(newDequeue(queue).setWaitMs(0))).isEmpty();
+        for (String source : List.of(addresses.get(0), addresses.get(2))) {
+          script.cluster.getNetwork().pauseLink(new Network.Link(source, addresses.get(1)), 400);
+        }
+        script.cluster.restrictClientsTo(addresses.get(0));
+        // Partition 0 would have to record a request ID first.
+        script.startUnrecorded(
+            Request.newBuilder().setConfigureQueue(createConfiguration(queue, 4)), _ -> {});
+        script.scheduler.runForMillis(100);
 
         deliveryCounts.add(enqueueAndDequeue(script, addresses, queue, 1 + index % 3, "").size());
       }
     }
-
-    assertThat(deliveryCounts).containsOnly(1);
+    return deliveryCounts;
   }
 
-  private static ClientCall createConfiguration(
-      ScriptedCluster script, String queue, int partitionCount) {
+  private static ConfigureQueueRequest.Builder createConfiguration(
+      String queue, int partitionCount) {
     var settings = QueueSettings.newBuilder().setPartitions(partitionCount);
-    return script.clients.createCall(
-        ConfigureQueueRequest.newBuilder().setQueue(queue).setSettings(settings));
+    return ConfigureQueueRequest.newBuilder().setQueue(queue).setSettings(settings);
   }
 
   /** Enqueues through the first of {@code addresses}, and dequeues through the second. */
