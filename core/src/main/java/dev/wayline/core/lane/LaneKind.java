@@ -7,7 +7,10 @@ package dev.wayline.core.lane;
 public enum LaneKind {
   /** The last sequence number. */
   FRESH(1),
-  /** A counter, so that a message that fails again goes to the back. */
+  /**
+   * A counter, so that a message that fails again goes to the back. A row that is inserted before a
+   * corrupted run first has that run's number minus 1, which needs feature level 3.
+   */
   RETRIED(2),
   /** The due time, and the last sequence number. */
   DELAYED(3),

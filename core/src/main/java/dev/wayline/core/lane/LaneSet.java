@@ -82,14 +82,19 @@ final class LaneSet {
     return List.of(retried, delayed, redriven, fresh);
   }
 
-  RowKey addEntry(Entry entry, LaneKind kind) {
+  /** A retry goes last, or directly before {@code nextRetryKey}, the key of a postponed run. */
+  RowKey addEntry(Entry entry, LaneKind kind, @Nullable RowKey nextRetryKey) {
     long sequence = MessageRules.getLastSequence(entry);
     RowKey key =
         switch (kind) {
           case DEAD -> getDeadKey(MessageIds.getId(partition.getIndex(), entry, 0));
           case DELAYED ->
               getPrefix(kind).withLong(MessageRules.getDueWallMillis(entry)).withLong(sequence);
-          case RETRIED -> getPrefix(kind).withLong(partition.allocateRetryNumber());
+          case RETRIED ->
+              (nextRetryKey == null
+                      ? getPrefix(kind)
+                      : getPrefix(kind).withLong(nextRetryKey.getLastLong() - 1))
+                  .withLong(partition.allocateRetryNumber());
           default -> getPrefix(kind).withLong(sequence);
         };
     getLane(key).addRow(key, entry);

@@ -129,10 +129,17 @@ public final class Lanes {
   }
 
   private RowKey addEntry(Entry entry, LaneKind kind) {
-    RowKey key = getLaneSet(entry).addEntry(entry, kind);
+    LaneSet lanes = getLaneSet(entry);
+    RowKey nextRetryKey = null;
     if (kind == LaneKind.RETRIED && !entry.hasRun()) {
-      corruptedTailKeys.remove(getLaneSet(entry).priority);
+      if (partition.state.getUsesSequencer() || partition.state.getConvertsFreshLane()) {
+        // Every key head enters this lane, and would wait for one pause for each corrupted run.
+        nextRetryKey = corruptedTailKeys.get(lanes.priority);
+      } else {
+        corruptedTailKeys.remove(lanes.priority);
+      }
     }
+    RowKey key = lanes.addEntry(entry, kind, nextRetryKey);
     listener.onMessagesReady();
     return key;
   }
@@ -263,6 +270,7 @@ public final class Lanes {
   public void moveToRetryLane(LaneCursor cursor, Entry first) {
     removeFirst(cursor, first);
     addEntry(first, LaneKind.RETRIED);
+    corruptedTailKeys.remove(getLaneSet(first).priority);
   }
 
   /** Returns false if the lanes of new messages are known to have only tasks that are not due. */

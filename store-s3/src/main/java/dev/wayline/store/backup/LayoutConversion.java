@@ -17,6 +17,7 @@ import dev.wayline.core.key.HistoryRules;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
@@ -345,14 +346,24 @@ final class LayoutConversion {
     }
     Entry entry = row.getEntry();
     if (entry.hasPartition()) {
-      entry =
-          entry.toBuilder().setPartition(entry.getPartition().toBuilder().setQueue(queue)).build();
+      entry = entry.toBuilder().setPartition(replaceQueue(entry.getPartition(), queue)).build();
     } else if (entry.getMessage().getStatus() == QueuedMessage.Status.IN_FLIGHT
         && entry.getDeadlineMs() == 0) {
       // A task in its key's root has no deadline. In another root, it needs one to ask the key.
       entry = entry.toBuilder().setDeadlineMs(1).build();
     }
     addRow(routes.target().getRoot(index), new Row(row.getKey(), entry), isResident, root);
+  }
+
+  /** {@code queue} can have a setting that only the catalog had stored when the servers stopped. */
+  private PartitionState replaceQueue(PartitionState state, QueueEntry queue) {
+    PartitionState.Builder replaced = state.toBuilder().setQueue(queue);
+    if (queue.getSettings().getOrderedByKey()
+        && !state.getQueue().getSettings().getOrderedByKey()
+        && format.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+      replaced.setLastUnorderedSequence(state.getLastSequence());
+    }
+    return replaced.build();
   }
 
   /**

@@ -2,11 +2,14 @@ package dev.wayline.simulation;
 
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static dev.wayline.simulation.UnrecordedCalls.sendUnrecorded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.ListedMessage;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
@@ -23,7 +26,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ordered queues with a backlog from before their setting, or from before feature level 3. */
 @ParameterizedClass
@@ -116,12 +121,92 @@ final class FreshLaneConverterTest {
     KnownIssue.expectFailure(() -> assertThat(bodies).contains(unrelated));
   }
 
+  @Test
+  void tasksOfAnIntactKeyDoNotWaitForEachReadOfADamagedRun() {
+    enqueueDamagedTask();
+    enableOrder();
+    List<ByteString> expectedBodies = script.enqueueMessages(Collections.nCopies(40, "intact"));
+
+    List<ByteString> bodies = new ArrayList<>();
+    int failureCount = 0;
+    while (bodies.size() < expectedBodies.size() && failureCount < expectedBodies.size() / 2) {
+      Response response =
+          script.clients.createCall(newDequeue(QUEUE)).withRetries(false).awaitResponse();
+      failureCount += response.hasFailure() ? 1 : 0;
+      for (Delivery task : response.getDequeue().getMessagesList()) {
+        bodies.add(task.getBody());
+        script.createAck(QUEUE, List.of(task)).awaitSuccess();
+      }
+    }
+    assertThat(bodies).as("after %s failed dequeues", failureCount).isEqualTo(expectedBodies);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(2);
+  }
+
+  @Test
+  void dequeueIsNotEmptyWhileAConvertedRunIsBehindADamagedOne() {
+    enqueueDamagedTask();
+    List<ByteString> expectedBodies = script.enqueueMessages(List.of("", ""));
+    enableOrder();
+
+    List<ByteString> bodies = new ArrayList<>();
+    for (int index = 0; index < 20 && bodies.size() < expectedBodies.size(); index++) {
+      var dequeue = newDequeue(QUEUE).setWaitMs(0);
+      Response response = script.clients.createCall(dequeue).withRetries(false).awaitResponse();
+      if (!response.hasFailure()) {
+        assertThat(response.getDequeue().getMessagesList()).hasSize(1);
+        bodies.add(response.getDequeue().getMessages(0).getBody());
+      }
+    }
+
+    assertThat(bodies).isEqualTo(expectedBodies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedTaskFromBeforeTheSettingDoesNotStopTheConversionInAnotherLayout(
+      boolean hasPartitionStoredSetting) {
+    NewMessage task =
+        NewMessage.newBuilder().setKey(KEY).setBody(script.clients.createPayload(400_000)).build();
+    script.createEnqueue(QUEUE, List.of(task, script.createMessage("second"))).awaitSuccess();
+    script.scheduler.runForMillis(5_000);
+    String runName = findLargestObject().name();
+    restartServers();
+    script.cluster.setStoreRequestFilter(
+        (_, request) ->
+            !request.names().contains(runName)
+                && (hasPartitionStoredSetting
+                    || !request.toString().matches(".*/(queue|shard)/.*")));
+    var configure = ConfigureQueueRequest.newBuilder().setQueue(QUEUE);
+    configure.getSettingsBuilder().setOrderedByKey(true);
+    assertThat(sendUnrecorded(script, configure).hasConfigureQueue())
+        .isEqualTo(hasPartitionStoredSetting);
+    StoppedBucket stopped = StoppedBucket.stopServers(script);
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    stopped.backUp();
+    script.cluster.replaceBucket(
+        stopped.restore(layout == Layout.OBJECTS ? 4 : 0), stopped.restored.objects);
+    damageLargestObject();
+
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
+    sendUnrecorded(script, enqueue.addMessages(script.createMessage("other")));
+
+    var dequeue = newDequeue(QUEUE).setWaitMs(1_000);
+    assertThat(Stream.generate(() -> sendUnrecorded(script, dequeue)).limit(10))
+        .flatMap(response -> response.getDequeue().getMessagesList())
+        .map(Delivery::getKey)
+        .containsExactly("other");
+  }
+
   /** Enqueues a task of {@code KEY} in a run with two keys, and damages it beyond repair. */
   private void enqueueDamagedTask() {
     NewMessage task =
         NewMessage.newBuilder().setKey(KEY).setBody(script.clients.createPayload(400_000)).build();
     script.createEnqueue(QUEUE, List.of(task, script.createMessage("second"))).awaitSuccess();
     script.scheduler.runForMillis(5_000);
+    damageLargestObject();
+  }
+
+  private void damageLargestObject() {
     FaultInjector.expectCorruptionReports(script.scheduler);
     String name = findLargestObject().name();
     script.cluster.getStore().corruptObject(name, 50_000);
