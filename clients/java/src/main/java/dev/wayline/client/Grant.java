@@ -80,7 +80,8 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
 
   /**
    * Stops the renewal and gives the grant back, unless it has ended. Waits for the reply, unless
-   * the thread is interrupted or the grant is lost. If the request fails, the grant expires.
+   * the thread is interrupted or the grant is lost. In an outage, the request is then retried in
+   * the background for the resume timeout.
    */
   @Override
   public final void close() {
@@ -94,7 +95,11 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
     markEnded();
     CompletableFuture<Reply> reply = client.getExchangeClient().send(createReleaseRequest());
     try {
-      WaylineClient.awaitResult(reply);
+      Response response = WaylineClient.awaitResult(reply).response();
+      if (Failures.isRetryable(response.getFailure().getCode())) {
+        // An outage stops the grant's clock, and an expiry would lose a nack's delay and error.
+        client.openReturns.addReturn(sendReturn(createReleaseRequest()));
+      }
     } catch (InterruptedException e) {
       client.openReturns.addReturn(reply);
       Thread.currentThread().interrupt();
@@ -116,8 +121,12 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
 
   final CompletableFuture<Reply> sendAbandonRequest() {
     markEnded();
+    return sendReturn(createAbandonRequest());
+  }
+
+  private CompletableFuture<Reply> sendReturn(Request request) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    client.getExchangeClient().sendResumable(createAbandonRequest(), reply::complete);
+    client.getExchangeClient().sendResumable(request, reply::complete);
     return reply;
   }
 

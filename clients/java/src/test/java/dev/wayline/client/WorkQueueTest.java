@@ -11,6 +11,7 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesResponse;
+import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
@@ -25,6 +26,24 @@ final class WorkQueueTest extends ClientTestBase {
   @BeforeEach
   void scriptNack() {
     server.setHandler(NACK, request -> Response.newBuilder().setNack(createReceiptsResponse(0)));
+  }
+
+  @Test
+  void nackOutlastsAnOutageBeyondTheCallTimeout() throws Exception {
+    server.setHandler(DEQUEUE, request -> createDelivery("", 1, 600_000));
+    server.setHandler(NACK, request -> createFailure(FailureCode.UNAVAILABLE));
+    WaylineClient client = createClient(createOptions().setCallTimeout(Duration.ofSeconds(3)));
+    try (ReceivedMessage message = dequeueOne(client.getQueue("queue"))) {
+      assertThat(message.nack(MINUTE, "failed")).isNotInstanceOf(Outcome.Applied.class);
+    }
+    int refusedCount = server.getRequests(NACK).size();
+
+    waitUntil(() -> server.getRequests(NACK).size() > refusedCount + 1);
+
+    scriptNack();
+    NackRequest nack = server.getRequests(NACK).get(refusedCount + 1).getNack();
+    assertThat(nack.getDelayMs()).isEqualTo(MINUTE.toMillis());
+    assertThat(nack.getError()).isEqualTo("failed");
   }
 
   @Test
