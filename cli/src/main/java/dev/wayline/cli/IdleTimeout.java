@@ -30,6 +30,11 @@ final class IdleTimeout {
         : Comparators.max(timeout.minusNanos(System.nanoTime() - idleSinceNanos), Duration.ZERO);
   }
 
+  /** Returns whether any consumer has a delivery. */
+  synchronized boolean isBusy() {
+    return busyCount > 0;
+  }
+
   synchronized void recordBusy() {
     busyCount++;
     notifyAll();

@@ -170,7 +170,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
       throws InterruptedException {
     while (true) {
       long startNanos = System.nanoTime();
-      List<ReceivedMessage> messages = dequeueMessage(queue, idleTimeout.computePollWait());
+      List<ReceivedMessage> messages = dequeueMessage(queue, idleTimeout);
       if (!messages.isEmpty() || !idleTimeout.shouldPollAgain(startNanos)) {
         return messages.stream().findFirst();
       }
@@ -198,17 +198,19 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
 
   /**
    * A worker without {@code --wait} is a service, so it retries after an outage, and after a
-   * damaged object that holds only some of the messages.
+   * damaged object that holds only some of the messages. So does any worker while a command runs,
+   * because its exit would kill that command.
    */
-  private List<ReceivedMessage> dequeueMessage(WorkQueue queue, Duration pollWait)
+  private List<ReceivedMessage> dequeueMessage(WorkQueue queue, IdleTimeout idleTimeout)
       throws InterruptedException {
     while (true) {
       try {
-        return queue.dequeue(1, options.ttl, pollWait).getOrThrow();
+        return queue.dequeue(1, options.ttl, idleTimeout.computePollWait()).getOrThrow();
       } catch (WaylineException e) {
         FailureCode code = e.getFailure().getCode();
         boolean maySucceedLater = Failures.isRetryable(code) || code == FailureCode.DATA_CORRUPTED;
-        if (!maySucceedLater || !wait.equals(DurationConverter.UNLIMITED)) {
+        boolean mayExit = !wait.equals(DurationConverter.UNLIMITED) && !idleTimeout.isBusy();
+        if (!maySucceedLater || mayExit) {
           throw e;
         }
         ExitStatus.reportException(e, getErrors());

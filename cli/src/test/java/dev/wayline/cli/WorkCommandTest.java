@@ -13,10 +13,12 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Response;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +62,38 @@ class WorkCommandTest extends CommandTestBase {
                 "touch $WAYLINE_MESSAGE_ID; until test -e second; do sleep 0.01; done"))
         .isZero();
     assertThat(getRequests(ACK)).hasSize(2);
+  }
+
+  @Test
+  void failedDequeueOfAnIdleConsumerEndsNoCommand() throws IOException {
+    // One dequeue fails while the first command runs, and that command waits for the second.
+    AtomicInteger countSinceStart = new AtomicInteger();
+    handlers.put(
+        DEQUEUE,
+        _ -> {
+          int count =
+              Files.exists(directory.resolve("first")) ? countSinceStart.incrementAndGet() : 0;
+          if (count == 1) {
+            readyIds.add("second");
+            return createFailure(FailureCode.DATA_CORRUPTED);
+          }
+          return Response.newBuilder().setDequeue(takeMessage());
+        });
+
+    assertThat(
+            runScript(
+                "--concurrency 2 --wait 0 --max-messages 2 --task-timeout 60s",
+                "touch $WAYLINE_MESSAGE_ID; until test -e second; do sleep 0.01; done"))
+        .isZero();
+    assertThat(getRequests(ACK)).hasSize(2);
+  }
+
+  @Test
+  void failedDequeueEndsAnIdleWorkerWithAWait() throws IOException {
+    handlers.put(DEQUEUE, _ -> createFailure(FailureCode.DATA_CORRUPTED));
+
+    assertThat(runScript("--concurrency 2 --wait 0", "true")).isNotZero();
+    assertThat(errors.toString()).contains("DATA_CORRUPTED");
   }
 
   @Test
