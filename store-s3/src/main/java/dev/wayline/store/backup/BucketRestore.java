@@ -15,6 +15,7 @@ import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.table.RootCodec;
 import dev.wayline.store.FutureStore;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -92,6 +93,7 @@ public final class BucketRestore {
     } else {
       horizonMillis = Math.max(horizonMillis, convertLayout(claim.getFormat()));
     }
+    RestoreClock.writeReading(transfer, bucketId);
     // Last, so that a restore that has finished meanwhile has a lower one.
     int generation =
         Generations.checkRange(
@@ -185,11 +187,18 @@ public final class BucketRestore {
         roots.size(),
         root -> {
           transfer.visitRoot(root, transfer::copyReferences);
-          transfer.writeObject(root.getName(), root.getBody());
+          transfer.writeObject(root.getName(), encodeRestoredRoot(root, bucketId));
         });
     transfer.writeObject(
         markerName,
         Envelope.encodeObject(Envelope.Kind.BACKUP_PART, BackupPart.getDefaultInstance()));
+  }
+
+  private ByteString encodeRestoredRoot(BackupPart.Root stored, long bucketId) {
+    StoredRoot root = StoredRoot.decodeRoot(stored, transfer.source);
+    return root.id().isSingleKey()
+        ? RootCodec.encodeRoot(RestoreClock.stampVersion(root.version().toBuilder(), bucketId))
+        : stored.getBody();
   }
 
   /** Returns the request horizon. */

@@ -68,6 +68,9 @@ final class NewRoot {
     RootVersion.Builder version =
         table.buildVersion(id).setSequence(sequence + 1).setFeatureLevel(format.getFeatureLevel());
     horizon.stampVersion(version);
+    if (id.isSingleKey()) {
+      RestoreClock.stampVersion(version, format.getBucketId());
+    }
     // An interrupted attempt has stored the same rows, but in objects with other nonces.
     String name = ObjectNames.getRootName(id);
     transfer.writeObject(

@@ -23,6 +23,7 @@ import dev.wayline.api.v1.State;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.rollback.ServerFence;
 import java.util.List;
 import java.util.Map;
@@ -248,6 +249,36 @@ final class BackupSourceTest {
     Response lease =
         scripted.clients.createCall(GetLeaseRequest.newBuilder().setKey("key")).awaitSuccess();
     assertThat(lease.getGetLease().getRemainingMs()).isBetween(38_000, 53_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OBJECTS, 0", "OBJECTS, 2", "PACKED, 0"})
+  void restoredLeaseAgesOnlyWhileServersRun(Layout layout, int shardCount) {
+    ScriptedCluster scripted = new ScriptedCluster(layout);
+    for (String key : List.of("first", "second")) {
+      var acquire = AcquireRequest.newBuilder().setKey(key).setTtlMs(100_000);
+      scripted.clients.createCall(acquire).awaitSuccess();
+    }
+    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    stopped.backUp();
+    Format format = stopped.restore(shardCount);
+    scripted.scheduler.runForMillis(200_000);
+
+    // Servers run for 10 + 30 s, without a call for either key.
+    stopped.startServers(scripted, format);
+    scripted.scheduler.runForMillis(30_000);
+    assertThat(getRemainingMillis(scripted, "first")).isBetween(59_000, 65_000);
+
+    scripted.cluster.killAllServers();
+    scripted.scheduler.runForMillis(200_000);
+    scripted.cluster.startAllServers();
+    scripted.scheduler.runForMillis(20_000);
+    assertThat(getRemainingMillis(scripted, "second")).isBetween(38_000, 48_000);
+  }
+
+  private static int getRemainingMillis(ScriptedCluster scripted, String key) {
+    var request = GetLeaseRequest.newBuilder().setKey(key);
+    return scripted.clients.createCall(request).awaitSuccess().getGetLease().getRemainingMs();
   }
 
   /** Kills the servers afterwards, and returns the key's root and the witnesses. */
