@@ -34,6 +34,10 @@ public final class QueueSizer {
   private int previousNeededCount;
   private int highestRecentCount;
   private long lowSinceMillis;
+
+  /** Since when every tick has needed only the minimum count. */
+  private long idleSinceMillis;
+
   private long nextCloseMillis;
   private long closeDelayMillis;
   private long announcedVersion;
@@ -69,6 +73,11 @@ public final class QueueSizer {
   }
 
   void restartShrinkDelay() {
+    idleSinceMillis = root.getClockMillis();
+    startLowPeriod();
+  }
+
+  private void startLowPeriod() {
     lowSinceMillis = root.getClockMillis();
     highestRecentCount = 0;
   }
@@ -126,13 +135,20 @@ public final class QueueSizer {
     int newCount = Math.max(count, Math.min(neededCount, previousNeededCount));
     previousNeededCount = neededCount;
 
-    highestRecentCount = Math.max(highestRecentCount, computeCount(loads, 2));
+    int countWithReserve = computeCount(loads, 2);
+    if (countWithReserve > partition.getRoutes().getMinCount()) {
+      idleSinceMillis = root.getClockMillis();
+    }
+    highestRecentCount = Math.max(highestRecentCount, countWithReserve);
+    long delayStartMillis = root.getClockMillis() - partition.getLimits().shrinkDelayMillis();
     if (highestRecentCount >= count) {
       restartShrinkDelay();
-    } else if (root.getClockMillis() - lowSinceMillis
-        >= partition.getLimits().shrinkDelayMillis()) {
-      newCount = highestRecentCount;
+    } else if (idleSinceMillis <= delayStartMillis) {
+      newCount = countWithReserve;
       restartShrinkDelay();
+    } else if (lowSinceMillis <= delayStartMillis) {
+      newCount = highestRecentCount;
+      startLowPeriod();
     }
     return newCount;
   }
