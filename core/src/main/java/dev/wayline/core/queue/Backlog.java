@@ -269,6 +269,24 @@ final class Backlog {
     return countReady() - countDeliverable();
   }
 
+  /** Returns the tasks in flight with keys in other roots, whose ends could free a message. */
+  List<Entry> listBlockingTasks() {
+    boolean isAtLimit = limit.isEnabled() && countOverQuota() > 0;
+    boolean hasSuccessors = lanes.sequencer.getSuccessorCount() > 0;
+    if (!isAtLimit && !hasSuccessors && blocked.getMessageCount() == 0) {
+      return List.of();
+    }
+    return partition.listDeliveries().stream()
+        .filter(MessageRules::isTask)
+        .filter(task -> MessageRules.isInFlight(task) && task.getDeadlineMs() != 0)
+        .filter(
+            task ->
+                isAtLimit
+                    || (hasSuccessors && task.getMessage().getIsKeyHead())
+                    || blocked.findTopPriority(task.getMessage().getKey()) != null)
+        .toList();
+  }
+
   /** A delivery uses the quota while its key is being acquired too, but not once it is returned. */
   private int countFreeQuota() {
     if (!limit.isEnabled()) {

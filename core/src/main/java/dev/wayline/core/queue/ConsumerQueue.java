@@ -10,6 +10,7 @@ import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.runtime.Call;
@@ -20,7 +21,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,7 @@ final class ConsumerQueue implements Claimer.Listener {
   private final Prefetcher prefetcher;
   private final DequeueResponder responder;
   private final MessageSearch search;
+  private final CompletionProber prober;
   private final SpeculativeDequeues speculations;
   private final Partition partition;
   private final Root root;
@@ -81,6 +85,7 @@ final class ConsumerQueue implements Claimer.Listener {
       Partition partition,
       KeyClient keys,
       SpeculativeDequeues speculations,
+      BiConsumer<Entry, Consumer<Reply>> probeTask,
       BooleanSupplier isMovingMessages,
       Runnable onLoadChange) {
     this.isMovingMessages = isMovingMessages;
@@ -94,6 +99,7 @@ final class ConsumerQueue implements Claimer.Listener {
     prefetcher = claimer.prefetcher;
     responder = new DequeueResponder(partition, keys);
     search = new MessageSearch(partition);
+    prober = new CompletionProber(partition, backlog, probeTask, this::onMessagesReady);
   }
 
   private void releaseRetainedLease(long sequence) {
@@ -101,7 +107,7 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   boolean isIdle() {
-    return claimer.isIdle() && search.isIdle() && queries.isEmpty();
+    return claimer.isIdle() && search.isIdle() && prober.isIdle() && queries.isEmpty();
   }
 
   /**
@@ -145,7 +151,7 @@ final class ConsumerQueue implements Claimer.Listener {
       call.sendReply(reply);
     } else if (hasWithheldMessages() || hasMessagesInTransit()) {
       responder.failAsUndecided(call);
-    } else if (query.barrier.tryPass(count == 0)) {
+    } else if (query.barrier.tryPass(count == 0 && prober.tryConfirmDeliveries(call))) {
       root.confirmReply(call, reply);
     } else if (call.getMillisUntil(root.getLoop().getMonotonicMillis()) > MAX_QUERY_WAIT_MILLIS) {
       responder.failAsUndecided(call);
@@ -475,7 +481,8 @@ final class ConsumerQueue implements Claimer.Listener {
       waiters.remove(getRequestHash(call));
       redirectBySelector(call);
     } else if (isOnlyPartition
-        ? barrier.tryPass(!mayHaveMessages && !hasWithheldMessages())
+        ? barrier.tryPass(
+            !mayHaveMessages && !hasWithheldMessages() && prober.tryConfirmDeliveries(call))
         : !mayHaveMessages && search.hasFoundNothingFor(call)) {
       waiters.remove(getRequestHash(call));
       replyEmpty(call);

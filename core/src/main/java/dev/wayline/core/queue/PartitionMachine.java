@@ -81,7 +81,12 @@ final class PartitionMachine {
     speculations = new SpeculativeDequeues(partition, keys, this::requeueDelivery);
     consumers =
         new ConsumerQueue(
-            partition, keys, speculations, this::isMovingMessages, this::onLoadChange);
+            partition,
+            keys,
+            speculations,
+            this::probeTask,
+            this::isMovingMessages,
+            this::onLoadChange);
     backlog = consumers.backlog;
     sizer = new QueueSizer(partition, () -> backlog.countStored() > 0, this::updateQueue);
     coordinator = new Coordinator(partition, sizer, this::updateQueue);
@@ -314,6 +319,10 @@ final class PartitionMachine {
 
   private void requeueDelivery(Entry delivery, int delayMillis) {
     settlement.requeueDelivery(delivery, delayMillis);
+  }
+
+  private void probeTask(Entry task, Consumer<Reply> onReply) {
+    settlement.probeTask(task, onReply);
   }
 
   private void onLoadChange() {

@@ -124,18 +124,19 @@ final class Settlement {
             Pipeline.runSteps(
                 Iterables.filter(tasks, task -> findSameDelivery(task) != null),
                 RECOVERY_CONCURRENCY,
-                this::probeTask,
+                (task, onDone) -> probeTask(task, _ -> onDone.run()),
                 () -> {}));
   }
 
-  private void probeTask(Entry task, Runnable onDone) {
+  /** Asks the key of {@code task} about its lease, and applies the reply before {@code onReply}. */
+  void probeTask(Entry task, Consumer<Reply> onReply) {
     keys.queryKey(
         task.getMessage().getKey(),
         Command.newBuilder().setProbeTask(partition.getHolder(task)),
         partition.scope.guardCallback(
             answer -> {
               onTaskProbed(task, answer.reply());
-              onDone.run();
+              onReply.accept(answer.reply());
             }));
   }
 
@@ -269,7 +270,7 @@ final class Settlement {
       case Update(Entry next) -> partition.replaceDelivery(delivery, next);
       case Probe(Entry next) -> {
         partition.replaceDelivery(delivery, next);
-        probeTask(next, () -> {});
+        probeTask(next, _ -> {});
       }
       case Complete(ByteString followUps) -> {
         partition.groups.countCompletion(delivery, followUps);
