@@ -60,6 +60,9 @@ public final class Membership {
   /** Whether this server, which has left, commits its own open calls while no other owns roots. */
   private boolean isFallbackOwner;
 
+  /** Whether the member list has had another process at this server's address. */
+  private boolean hasPredecessor;
+
   private long viewNumber;
   private long ownersDigest;
   private long tickCount;
@@ -120,7 +123,12 @@ public final class Membership {
         new MemberRegistry(
             storage,
             self,
-            heartbeats::addMember,
+            member -> {
+              hasPredecessor |=
+                  member.getAddress().equals(address)
+                      && member.getProcessId() != self.getProcessId();
+              heartbeats.addMember(member);
+            },
             heartbeats::isAbandoned,
             listener::onFeatureLevelAgreed,
             listener::onRefused);
@@ -222,9 +230,14 @@ public final class Membership {
     if (phase == Phase.REGISTERING
         && (isPrepared || startupTickCount > MAX_REGISTRATION_TICK_COUNT)) {
       phase = Phase.DISCOVERING;
-      if (!storage.clusterClock().isSet() && clockRecorder.getSavedTimeMillis() > 0) {
-        storeClock.startRead(
-            ObjectNames.getProcessName(storage.processClocks().getLocalProcessId()));
+      if (!storage.clusterClock().isSet()) {
+        String processName =
+            ObjectNames.getProcessName(storage.processClocks().getLocalProcessId());
+        if (clockRecorder.getSavedTimeMillis() > 0) {
+          storeClock.startRead(processName);
+        } else if (mayHaveUnsavedTime()) {
+          storeClock.startCatalogRead(processName);
+        }
       }
     } else if (phase == Phase.DISCOVERING
         && !storeClock.isReading()
@@ -232,6 +245,13 @@ public final class Membership {
             || peers.stream().noneMatch(Peer::isHandshakePending))) {
       startServing();
     }
+  }
+
+  /** A new bucket has no cluster time, and the delays of level 1 may follow the wall clock. */
+  private boolean mayHaveUnsavedTime() {
+    int level = storage.featureLevel().getActiveLevel();
+    return level == FeatureLevel.RELEASE_0_3
+        || (level > FeatureLevel.RELEASE_0_3 && hasPredecessor);
   }
 
   private void startServing() {
@@ -243,6 +263,8 @@ public final class Membership {
       // The cluster time may have been behind the wall clock already, which is not downtime.
       long downtimeMillis = storeClock.estimateDowntimeMillis(clockRecorder.getSavedWallMillis());
       wallMillis = Math.min(wallMillis, savedMillis + downtimeMillis);
+    } else if (!storage.clusterClock().isSet()) {
+      wallMillis = storeClock.limitWallTimeByCatalog(wallMillis);
     }
     long roundTripMillis =
         peers.stream()

@@ -7,8 +7,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Body;
@@ -35,6 +38,70 @@ final class ColdStartClockTest {
     restartServers(HOUR_MILLIS);
 
     assertDeliveredOnTime();
+  }
+
+  /** Release 0.3.0 does not save the cluster time in {@code clocks}. */
+  @Test
+  void upgradeWithClocksAheadKeepsAnExistingDelay() {
+    script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    enqueueDelayedMessage();
+    upgradeServers();
+
+    restartServers(HOUR_MILLIS);
+
+    assertDeliveredOnTime();
+  }
+
+  @Test
+  void restartWithClocksAheadBeforeTheFirstSaveKeepsAnExistingDelay() {
+    script =
+        new ScriptedCluster(
+            Layout.OBJECTS,
+            cluster ->
+                cluster.setStoreRequestFilter(
+                    (_, request) ->
+                        !(request.isWrite() && request.names().contains(ObjectNames.CLOCKS))));
+    enqueueDelayedMessage();
+
+    restartServers(HOUR_MILLIS);
+
+    assertDeliveredOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-STORE_LAG_MILLIS, 0, STORE_LAG_MILLIS})
+  void downtimeOfAnUpgradeCounts(long wallOffsetMillis) {
+    script =
+        new ScriptedCluster(
+            Layout.OBJECTS,
+            cluster -> {
+              cluster.useRelease03();
+              setWallOffsets(cluster, wallOffsetMillis);
+            });
+    enqueueDelayedMessage();
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(DELAY_MILLIS / 2);
+    upgradeServers();
+
+    restartServers(wallOffsetMillis);
+
+    assertDeliveredOnTime();
+  }
+
+  /** Other roots can have a cluster time that has drifted since the catalog's last write. */
+  @Test
+  void driftSinceAnOldCatalogIsKeptAtAnUpgrade() {
+    script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    script.enqueueMessage("");
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(24 * HOUR_MILLIS);
+    upgradeServers();
+
+    restartServers(STORE_LAG_MILLIS);
+
+    Response time = script.clients.createCall(GetClusterTimeRequest.newBuilder()).awaitSuccess();
+    assertThat(time.getGetClusterTime().getTimeMs() - Cluster.WALL_ORIGIN_MILLIS)
+        .isGreaterThan(script.scheduler.getMillis() + STORE_LAG_MILLIS - 1_000);
   }
 
   /** No other clock can then tell a wrong wall clock from an hour without servers. */
@@ -142,6 +209,12 @@ final class ColdStartClockTest {
     script =
         new ScriptedCluster(Layout.OBJECTS, cluster -> setWallOffsets(cluster, STORE_LAG_MILLIS));
     script.scheduler.runForMillis(5_000);
+  }
+
+  private void upgradeServers() {
+    for (String address : script.cluster.getScenario().getAddresses()) {
+      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
+    }
   }
 
   private void dropListings() {
