@@ -14,7 +14,10 @@ None of this costs anything. I rejected treating any `max_version` that equals t
 A write with a generated ID, `expected_version=0` and a higher `max_version` therefore still ended as unknown. It is now judged without a record if its lease has not written, because then no earlier attempt was applied.
 So is one without `max_version`, which [only a lease's first write](bug-late-create-after-delete.md) may be.
 
-**Open.** The outcome stays unknown, and nothing is written, if that same lease has deleted the state and the write has a `max_version`. The stored key is then the same as after an applied attempt and a delete.
-A fix needs the time of the lease's newest write request in `Lease`, at feature level 3; it was not built. A `sequence` avoids it.
+**After a delete under the same lease**, the stored key was the same as after an applied attempt and a delete, so a write with a `max_version` stayed unknown, however often it was sent with a new ID.
+From feature level 3, a delete stores in `Lease` the latest time of any request ID that its root has recorded, its own included, and the next write clears it. A request with a later time had no attempt before that delete, and
+none was applied since, so it is judged without a record. That costs 7 bytes in the key's row. The delete's own time would not do: an attempt with a later ID can have been refused before it, and must never be applied.
 
-`SlowUploadTest` shows the fixes, and expects the failure of `onlyAttemptCreatesTheStateAfterADeletionOfItsLease`.
+A write whose ID is not later than that time still ends as unknown, as when the delete runs during its upload. A new ID then succeeds.
+
+`SlowUploadTest` shows the fixes, and that a late retry from either side of the delete is not applied.

@@ -7,6 +7,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
@@ -268,7 +269,7 @@ public final class KeyMachine {
 
   private void runRules(KeyRow key, Call call) {
     Command command = call.getCommand();
-    call.setBeforeFirstWrite(!KeyRules.hasLeaseWritten(key.getState()));
+    call.setNewerThanWrites(KeyRules.isNewerThanWrites(key.getState(), command.getRequest()));
     Outcome outcome =
         root.getDeduplicator()
             .applyOnce(
@@ -278,7 +279,7 @@ public final class KeyMachine {
                       KeyRules.applyCommand(
                           key.getEntry(), command, root.getClockMillis(), root.getNumberFloor());
                   if (!Outcomes.isRefusal(change.outcome())) {
-                    replaceEntry(key, change.entry(), command);
+                    replaceEntry(key, recordIfDeletion(change.entry(), command), command);
                   }
                   return change.outcome();
                 });
@@ -301,6 +302,21 @@ public final class KeyMachine {
     } else {
       getIdleTimeGuard().confirmReply(key, call, createReply(key, command, outcome));
     }
+  }
+
+  /** Lets a later creation under the same lease be judged after the records have expired. */
+  private Entry recordIfDeletion(Entry entry, Command command) {
+    boolean isDeletion = command.hasWriteState() && !command.hasNewState();
+    if (!isDeletion
+        || !entry.getKey().hasLease()
+        || !root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+      return entry;
+    }
+    // The deletion's own record does not exist yet.
+    long maxRequestTimeMillis =
+        Math.max(
+            root.getDeduplicator().getMaxRequestTimeMillis(), command.getRequest().getTimeMs());
+    return KeyRules.recordDeletion(entry, maxRequestTimeMillis);
   }
 
   /** The frontend of a release without a receipt does not know the task that it must hand over. */

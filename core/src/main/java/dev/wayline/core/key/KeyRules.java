@@ -13,6 +13,7 @@ import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.Outcomes;
 import org.jspecify.annotations.Nullable;
 
@@ -238,10 +239,28 @@ public final class KeyRules {
             ? endLease(written)
             : withLease(
                 written,
-                key.getLease().toBuilder().setWriteSequence(writeSequence).setHasWritten(true)));
+                key.getLease().toBuilder()
+                    .setWriteSequence(writeSequence)
+                    .setHasWritten(true)
+                    .clearDeletionMaxRequestTimeMs()));
   }
 
-  static boolean hasLeaseWritten(KeyState key) {
+  /** Returns {@code entry}, whose lease has just deleted the state, with that deletion's time. */
+  static Entry recordDeletion(Entry entry, long maxRequestTimeMillis) {
+    return withLease(
+        entry,
+        entry.getKey().getLease().toBuilder().setDeletionMaxRequestTimeMs(maxRequestTimeMillis));
+  }
+
+  /** Returns whether the lease has not written since {@code request} could first have arrived. */
+  static boolean isNewerThanWrites(KeyState key, RequestKey request) {
+    Lease lease = key.getLease();
+    return !hasLeaseWritten(key)
+        || (lease.hasDeletionMaxRequestTimeMs()
+            && request.getTimeMs() > lease.getDeletionMaxRequestTimeMs());
+  }
+
+  private static boolean hasLeaseWritten(KeyState key) {
     return key.getLease().getHasWritten() || key.getLease().getWriteSequence() > 0;
   }
 

@@ -41,7 +41,7 @@ public final class Call {
   private boolean isWaitEnded;
   private boolean isWaitCancelled;
   private boolean isAbandoned;
-  private boolean isBeforeFirstWrite;
+  private boolean isNewerThanWrites;
   private boolean isFinished;
   private int holdCount;
   private @Nullable Reply heldReply;
@@ -139,9 +139,11 @@ public final class Call {
     return command.getRequest().getFirstAttempt() && !isAmbiguous;
   }
 
-  /** Notes whether the key's lease has not written, so that it has applied no earlier attempt. */
-  public void setBeforeFirstWrite(boolean isBeforeFirstWrite) {
-    this.isBeforeFirstWrite = isBeforeFirstWrite;
+  /**
+   * Notes whether the lease's writes all precede this request, so that none is an attempt of it.
+   */
+  public void setNewerThanWrites(boolean isNewerThanWrites) {
+    this.isNewerThanWrites = isNewerThanWrites;
   }
 
   /** Returns whether a second application is refused, or harmless, even without a record. */
@@ -154,7 +156,7 @@ public final class Call {
             && write.hasExpectedVersion()
             && write.getExpectedVersion() == 0
             && write.getMaxVersion() != 0
-            && !isBeforeFirstWrite;
+            && !isNewerThanWrites;
     return command.hasStageState() || (command.hasWriteState() && !canRecur);
   }
 

@@ -46,6 +46,11 @@ public final class Deduplicator {
     return outcome != null && !Outcomes.isRefusal(outcome);
   }
 
+  /** Returns the latest time in the ID of a request that has a record, or had one. */
+  public long getMaxRequestTimeMillis() {
+    return records.getMaxRequestTimeMillis();
+  }
+
   /** Returns whether {@link #applyOnce} would now run its rule. After false, it runs none. */
   public boolean isNew(Call call) {
     return call.isLive() && !hasRecord(call) && findTimeFailure(call) == null;

@@ -47,6 +47,15 @@ public final class RequestRecords {
     horizonMillis = Math.max(horizonMillis, minHorizonMillis);
   }
 
+  /** Includes the records that have been dropped. */
+  public long getMaxRequestTimeMillis() {
+    long maxMillis = horizonMillis;
+    for (RecordPeriod period : periods) {
+      maxMillis = Math.max(maxMillis, period.getMaxRequestTimeMillis());
+    }
+    return maxMillis;
+  }
+
   public @Nullable Outcome findOutcome(RequestKey request) {
     for (RecordPeriod period : periods) {
       Outcome outcome = period.findOutcome(request);

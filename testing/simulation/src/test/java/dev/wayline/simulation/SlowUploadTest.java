@@ -7,6 +7,7 @@ import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
@@ -21,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A streamed retry starts inside the deduplication window, and ends after its record expired. */
 final class SlowUploadTest {
@@ -55,7 +57,68 @@ final class SlowUploadTest {
     Response response =
         createStateSlowly(/* hasId= */ true, /* maxVersion= */ 1, /* deletesFirst= */ true);
 
-    KnownIssue.expectFailure(() -> assertThat(response.getPutState().getVersion()).isEqualTo(2));
+    assertThat(response.getPutState().getVersion()).isEqualTo(2);
+  }
+
+  /** The first attempt is applied, or is refused because a state exists. */
+  @ParameterizedTest
+  @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+  void lateRetryOfACreationFromBeforeTheDeletionIsUnknown(Layout layout, boolean isRefused) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    script.acquireKeys(List.of("k"));
+    var put = PutStateRequest.newBuilder().setKey("k").setToken(1);
+    if (isRefused) {
+      assertThat(script.sendUnrecorded(Request.newBuilder().setPutState(put)).hasFailure())
+          .isFalse();
+    }
+    // The time in the ID is later than the deletion.
+    put.setExpectedVersion(0).setMaxVersion(9).setRequestId(generateId(script, 30_000));
+    Request.Builder create = Request.newBuilder().setPutState(put);
+    assertThat(script.sendUnrecorded(create).hasFailure()).isEqualTo(isRefused);
+    var delete = DeleteStateRequest.newBuilder().setKey("k").setToken(1).setExpectedVersion(1);
+    assertThat(script.sendUnrecorded(Request.newBuilder().setDeleteState(delete)).hasFailure())
+        .isFalse();
+
+    assertLateRetryIsUnknown(script, create);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateRetryOfAWriteAfterTheDeletionIsUnknown(boolean isDeletion) {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.acquireKeys(List.of("k"));
+    var delete = DeleteStateRequest.newBuilder().setKey("k").setToken(1);
+    assertThat(script.sendUnrecorded(Request.newBuilder().setDeleteState(delete)).hasFailure())
+        .isFalse();
+    String requestId = generateId(script, 30_000);
+    Request.Builder write = Request.newBuilder();
+    if (isDeletion) {
+      write.setDeleteState(delete.setExpectedVersion(0).setMaxVersion(9).setRequestId(requestId));
+    } else {
+      var put = write.getPutStateBuilder().setKey("k").setToken(1);
+      put.setExpectedVersion(0).setMaxVersion(9).setRequestId(requestId);
+    }
+    assertThat(script.sendUnrecorded(write).hasFailure()).isFalse();
+
+    assertLateRetryIsUnknown(script, write);
+  }
+
+  private static void assertLateRetryIsUnknown(ScriptedCluster script, Request.Builder request) {
+    Request.Builder read =
+        Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey("k"));
+    script.scheduler.runForMillis(RequestRecords.RETENTION_MILLIS + 5_000);
+    // Its commit removes the expired records.
+    long version = script.sendUnrecorded(read).getGetLease().getStateVersion();
+
+    assertThat(script.sendUnrecorded(request).getFailure().getCode())
+        .isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    assertThat(script.sendUnrecorded(read).getGetLease().getStateVersion()).isEqualTo(version);
+  }
+
+  private static String generateId(ScriptedCluster script, long leadMillis) {
+    Response time = script.clients.createCall(GetClusterTimeRequest.newBuilder()).awaitSuccess();
+    return RequestIds.generateId(
+        time.getGetClusterTime().getTimeMs() + leadMillis, script.scheduler.getRandom());
   }
 
   private static Response createStateSlowly(boolean hasId, long maxVersion, boolean deletesFirst) {
@@ -67,8 +130,7 @@ final class SlowUploadTest {
           .createCall(DeleteStateRequest.newBuilder().setKey("k").setToken(1))
           .awaitSuccess();
     }
-    String requestId =
-        RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
+    String requestId = generateId(script, 0);
     PutStateRequest put =
         PutStateRequest.newBuilder()
             .setKey("k")
