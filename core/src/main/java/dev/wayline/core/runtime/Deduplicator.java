@@ -11,6 +11,7 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.table.RequestRecords;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -138,8 +139,8 @@ public final class Deduplicator {
   private @Nullable Outcome replayOutcome(Call call, Outcome recorded) {
     if (recorded.getRefusal() == FailureCode.REQUEST_ID_CONFLICT
         || (recorded.hasConditionFingerprint()
-            && recorded.getConditionFingerprint()
-                != computeConditionFingerprint(call.getCommand()))) {
+            && recorded.getConditionFingerprint() != computeConditionFingerprint(call.getCommand()))
+        || conflictsWithFormat1Record(call.getCommand(), recorded)) {
       String message =
           "The request_id was used for a different request on "
               + call.describeSubject()
@@ -149,6 +150,13 @@ public final class Deduplicator {
       return null;
     }
     return Outcomes.upgradeOutcome(recorded, call.getCommand());
+  }
+
+  private boolean conflictsWithFormat1Record(Command command, Outcome recorded) {
+    OptionalInt fingerprint = records.findFormat1Fingerprint(command.getRequest());
+    return fingerprint.isPresent()
+        && Format1Fingerprints.isOtherRequest(
+            command, fingerprint.getAsInt(), Outcomes.upgradeOutcome(recorded, command));
   }
 
   private @Nullable Failure findTimeFailure(Call call) {

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,22 +96,18 @@ final class RecordPeriod {
     if (hasPublicFingerprints && request.getTimeMs() > maxRequestTimeMillis) {
       return null;
     }
-    long hash = request.getHigh();
-    for (int cell = getFirstCell(hash); index[cell] != 0; cell = getNextCell(cell)) {
-      if ((index[cell] & ~POSITION_MASK) != getTag(hash)) {
-        continue;
-      }
-      int offset = (index[cell] & POSITION_MASK) - 1;
-      ByteBuffer buffer = ByteBuffer.wrap(log);
-      if (buffer.getLong(offset) == hash
-          && buffer.getInt(offset + LOW_OFFSET) == request.getLow()) {
-        return !hasPublicFingerprints
-                || buffer.getInt(offset + FINGERPRINT_OFFSET) == request.getFingerprint()
-            ? readOutcome(offset + OUTCOME_OFFSET)
-            : Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build();
-      }
+    int offset = findOffset(request);
+    if (offset < 0) {
+      return null;
     }
-    return null;
+    return !hasPublicFingerprints || readFingerprint(offset) == request.getFingerprint()
+        ? readOutcome(offset + OUTCOME_OFFSET)
+        : Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build();
+  }
+
+  OptionalInt findFingerprint(RequestKey request) {
+    int offset = findOffset(request);
+    return offset < 0 ? OptionalInt.empty() : OptionalInt.of(readFingerprint(offset));
   }
 
   void addRecord(RequestKey request, Outcome outcome, long clockMillis) {
@@ -158,6 +155,27 @@ final class RecordPeriod {
         .addAllParts(parts)
         .setTail(getBytesAfter(parts.size()))
         .build();
+  }
+
+  /** Returns -1 if the log has no record with the ID of {@code request}. */
+  private int findOffset(RequestKey request) {
+    long hash = request.getHigh();
+    for (int cell = getFirstCell(hash); index[cell] != 0; cell = getNextCell(cell)) {
+      if ((index[cell] & ~POSITION_MASK) != getTag(hash)) {
+        continue;
+      }
+      int offset = (index[cell] & POSITION_MASK) - 1;
+      ByteBuffer buffer = ByteBuffer.wrap(log);
+      if (buffer.getLong(offset) == hash
+          && buffer.getInt(offset + LOW_OFFSET) == request.getLow()) {
+        return offset;
+      }
+    }
+    return -1;
+  }
+
+  private int readFingerprint(int offset) {
+    return ByteBuffer.wrap(log).getInt(offset + FINGERPRINT_OFFSET);
   }
 
   private Outcome readOutcome(int offset) {

@@ -10,6 +10,7 @@ import dev.wayline.core.proto.RootVersion;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,20 @@ public final class RequestRecords {
   public boolean hasFormat1Record(RequestKey request) {
     return periods.stream()
         .anyMatch(period -> period.isFormat1() && period.findOutcome(request) != null);
+  }
+
+  /** Returns empty unless {@link #findOutcome} reads a record of format 1. */
+  public OptionalInt findFormat1Fingerprint(RequestKey request) {
+    for (RecordPeriod period : periods) {
+      if (!period.isFormat1()) {
+        break; // Those of format 1 are the oldest.
+      }
+      OptionalInt fingerprint = period.findFingerprint(request);
+      if (fingerprint.isPresent()) {
+        return fingerprint;
+      }
+    }
+    return OptionalInt.empty();
   }
 
   public boolean hasAnyFormat1Record() {

@@ -158,6 +158,7 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
     client.assertRefused(createAcquire("held"), FailureCode.LEASE_HELD);
     assertState("held", "small");
     writeHeldKey();
+    verifyRequestIdsOfHeldKey();
 
     assertState("large", LARGE_VALUE);
     client.assertRefused(createGetState("deleted"), FailureCode.NOT_FOUND);
@@ -167,6 +168,20 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
       String key = "größe/" + index;
       assertState(key, key.repeat(4000));
       assertThat(client.acquireToken(key)).isEqualTo(2);
+    }
+  }
+
+  /** Reuses the IDs of {@link #writeHeldKey}. A retry may change the conditions of a write. */
+  private void verifyRequestIdsOfHeldKey() {
+    Request.Builder retry = createPutState("held", 1, "small").toBuilder();
+    retry.getPutStateBuilder().setExpectedVersion(1).setMaxVersion(1);
+    assertThat(runRequest(retry.build(), "put").getPutState().getVersion()).isEqualTo(1);
+    for (Request other :
+        List.of(createAcquire("held"), createRelease("held", 1), createPutState("held", 1, "x"))) {
+      for (String requestId : List.of("acquire", "put")) {
+        client.assertRefused(
+            setRequestIdIfAbsent(other, requestId), FailureCode.REQUEST_ID_CONFLICT);
+      }
     }
   }
 
