@@ -8,4 +8,7 @@
 
 Java and the CLI are unchanged. As in 0.3.0, they report a refused token with the caller's ID as unknown even without a proxy, because an earlier call may have been applied.
 
-**Test.** `test_invalid_token_is_denied_through_a_proxy_with_the_callers_id`.
+**A bug of that fix**, which a model found as a tester: a proxy's own 401 to that read made the repeat of an applied call raise `AccessDeniedError`. With the caller's ID, a proxy's own refusal is unknown again.
+A server's refusal stays `AccessDeniedError`, which is true of this call but does not settle an earlier one. A new client gets the same arguments and replies in a repeat as in a first call with an invalid token, so it cannot tell them apart.
+
+**Tests.** `test_invalid_token_is_denied_through_a_proxy_with_the_callers_id` and `test_time_refused_by_a_proxy_is_unknown_only_with_the_callers_id`.

@@ -17,7 +17,21 @@ A refused dequeue [is not resumed](bug-refused-dequeue-ignores-timeout.md).
 **Open** for a proxy that repeats requests and also forwards the `Connection` header or the client's SETTINGS. Such a proxy can send both ends the same bytes as a TCP load balancer, and the refusing server
 cannot read the record, so neither end can tell the two apart. A call with the caller's own request ID ends as unknown. The balancer files in `deploy/` repeat no request.
 
-It is also open for a repeat that gets `PERMISSION_DENIED`, because its server has a narrower scope for the token. That code was left out: as an unknown outcome, it would make every worker with a wrong scope retry without end.
+It is also open for a repeat that gets `PERMISSION_DENIED`, because its server has a narrower scope for the token. The client gets the same bytes as for a token whose scope is wrong on every server, so a fix in the clients
+makes every such write unknown.
+
+**Failed attempt, for `PERMISSION_DENIED`.** I added that code to the rule in both libraries, marked status 403 as direct, and stopped Python's worker at a dequeue that ended so. I then used a wrong scope for 12 s against a server of 0.3.0,
+whose refusals look like those through a proxy:
+
+| Call | Before | With the change |
+|---|---|---|
+| `queue enqueue` | Status 84 | Status 86, which calls for a repeat |
+| `work` and `lease run --wait` | Status 84 at once | Still retrying |
+| `work`, on a task whose follow-up is outside the scope | 4 runs, with backoff | 115 runs, each refunded, so it never becomes a dead letter |
+| The same in `run_worker` | 5 runs | 487 runs |
+
+Each loop that repeats or refunds an unknown call would need the refusal's code, which Java's `Unknown` does not have. The first row would remain, as would an application's own loop, and that was
+[a bug for an invalid token](bug-python-invalid-token-is-unknown.md). A wrong scope is ordinary use, while this bug needs a lost reply, a proxy that retries, and two different token files at once. So I undid the change.
 
 **Failed attempt.** Ending every refused mutation as unknown also removed the documented `UnavailableError`, which is status 85 in the CLI. Three tests failed.
 Comparing socket addresses was not built: it would have that cost behind every TCP load balancer and NAT.

@@ -1,5 +1,5 @@
 import pytest
-from fake_cluster import CLUSTER_TIME_MS, DISCONNECT, create_failure
+from fake_cluster import CLUSTER_TIME_MS, DISCONNECT, Reply, create_failure
 
 import wayline
 
@@ -136,6 +136,16 @@ def test_invalid_token_is_denied_through_a_proxy_with_the_callers_id(fake, queue
     fake.set_replies("enqueue", refusal)
     with pytest.raises(wayline.AccessDeniedError):
         queue.enqueue(b"", request_id="job-1")
+    assert not fake.requests["enqueue"]
+
+
+@pytest.mark.parametrize("status", [400, 401, 403])
+def test_time_refused_by_a_proxy_is_unknown_only_with_the_callers_id(fake, queue, status):
+    fake.set_replies("time", Reply(b"", status=status))
+    with pytest.raises(wayline.OutcomeUnknownError):
+        queue.enqueue(b"", request_id="job-1")
+    with pytest.raises((wayline.AccessDeniedError, wayline.InvalidRequestError)):
+        queue.enqueue(b"")
     assert not fake.requests["enqueue"]
 
 

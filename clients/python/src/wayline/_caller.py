@@ -278,6 +278,8 @@ class Caller:
                 error, retry_after = failure.error, failure.retry_after
                 may_have_applied = was_sent and failure.may_have_applied
                 is_result_lost |= was_sent and failure.is_result_lost
+                if failure.is_foreign and request.request_id and error.code not in _RETRYABLE_CODES:
+                    may_have_applied = True  # The application may be repeating an unknown call.
                 if error.code == "CERTIFICATE_REFUSED":
                     refusing_endpoints.add(endpoint)
                     refusal_count += 1

@@ -70,6 +70,7 @@ class AttemptError(Exception):
         super().__init__(error)
         body = body or {}
         self.error = error
+        self.is_foreign = is_foreign
         # A proxy can answer with any status after it has forwarded the request.
         self.is_result_lost = is_foreign or error.code == "OUTCOME_UNKNOWN"
         self.may_have_applied = self.is_result_lost or may_answer_copy
