@@ -6,10 +6,11 @@
 
 **Fix.** It first lists the shards and the keys' roots, and refuses if the requested layout cannot have one of them. It cannot refuse every root, because the recovery of an emptied endpoint runs `init`.
 
-**Cost.** One read and 32 listings for a new bucket.
+**Cost.** One read and 48 listings for a new bucket.
 
 **Limit of the guard.** The loss of an object is outside the store's assumptions. A root does not record its bucket's shard count, so an explicit `--shards` that is too high passes, as does any layout if listings fail.
 
 **The default count.** A later tester, a model, lost the `format` of a bucket with 8 shards and ran `init --layout packed`. The default of 64 passed, and 6 of 40 checkpoints were readable. A listed shard now requires an explicit `--shards`.
+An `objects` bucket that had only queues also passed as `packed`, so partitions are listed too.
 
-**Test.** `InitTest.formatThatWouldHideRootsIsNotCreated` failed before.
+**Test.** `InitTest.formatThatWouldHideRootsIsNotCreated` and `packedFormatThatWouldHidePartitionsIsNotCreated` failed before.

@@ -16,8 +16,9 @@ final class ForeignRoots {
   private ForeignRoots() {}
 
   /**
-   * Returns the name of a shard at or above {@code shardCount}, or of a key's root if {@code
-   * isPacked}. A failed listing counts as empty, because a store need not support listings.
+   * Returns the name of a shard at or above {@code shardCount}, or of a key's or partition's own
+   * root if {@code isPacked}. A failed listing counts as empty, because a store need not support
+   * listings.
    */
   static Optional<String> findRoot(FutureStore store, boolean isPacked, int shardCount) {
     if (store.get(ObjectNames.FORMAT, null).join() instanceof Found) {
@@ -26,7 +27,7 @@ final class ForeignRoots {
     var listings =
         IntStream.range(0, ObjectNames.PREFIX_COUNT)
             .mapToObj(Integer::toHexString)
-            .flatMap(prefix -> Stream.of(prefix + "/shard/", prefix + "/key/"))
+            .flatMap(prefix -> Stream.of(prefix + "/shard/", prefix + "/key/", prefix + "/queue/"))
             .map(prefix -> store.list(prefix, null))
             .toList();
     return listings.stream()

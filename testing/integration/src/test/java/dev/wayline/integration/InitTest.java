@@ -49,16 +49,7 @@ final class InitTest {
   @Test
   void formatThatWouldHideRootsIsNotCreated() throws Exception {
     String rootName = ObjectNames.getRootName(RootId.forShard(4));
-    String prefixUrl =
-        store
-            .getStoreAccess()
-            .url()
-            .replace("s3:/", store.getStoreAccess().endpoints().getFirst().toString());
-    URI rootUri = URI.create(prefixUrl + "/" + rootName).normalize();
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      var request = HttpRequest.newBuilder(rootUri).PUT(BodyPublishers.ofString("root")).build();
-      assertThat(client.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
-    }
+    writeObject(rootName);
 
     shell.assertFailure("wayline init", 1, rootName);
     shell.assertFailure("wayline init --layout packed --shards 4", 1, rootName);
@@ -67,6 +58,27 @@ final class InitTest {
     assertThat(store.getStore().readObject("format")).isNull();
     String output = shell.runScript("wayline init --layout packed --shards 5");
     assertThat(shell.runScript("wayline init")).isEqualTo(output);
+  }
+
+  @Test
+  void packedFormatThatWouldHidePartitionsIsNotCreated() throws Exception {
+    String rootName = "0/queue/" + "0".repeat(32) + ".0";
+    writeObject(rootName);
+
+    shell.assertFailure("wayline init --layout packed --shards 5", 1, rootName);
+  }
+
+  private void writeObject(String name) throws Exception {
+    String prefixUrl =
+        store
+            .getStoreAccess()
+            .url()
+            .replace("s3:/", store.getStoreAccess().endpoints().getFirst().toString());
+    URI uri = URI.create(prefixUrl + "/" + name).normalize();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      var request = HttpRequest.newBuilder(uri).PUT(BodyPublishers.ofString("root")).build();
+      assertThat(client.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+    }
   }
 
   @Test
