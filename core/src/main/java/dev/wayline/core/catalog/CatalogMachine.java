@@ -71,6 +71,12 @@ public final class CatalogMachine implements StateMachine {
     return rows;
   }
 
+  /** Returns the resident row that makes the catalog announce {@code queue} to its partitions. */
+  public static Row createPendingRow(QueueEntry queue) {
+    return new Row(
+        toRowKey(RowKind.QUEUE, queue.getName()), Entry.newBuilder().setQueue(queue).build());
+  }
+
   @Override
   public void applyCall(Call call) {
     Command command = call.getCommand();

@@ -16,18 +16,20 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.RootCodec;
 import dev.wayline.core.table.Row;
-import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.StoredRows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Makes the catalog cover every partition that can have messages, after only some roots went back.
- * Servers and restores visit no partition outside its queue's span.
+ * Servers and restores visit no partition outside its queue's span. It also makes the catalog
+ * announce the deletions and settings that partitions have lost.
  */
 final class CatalogRepair {
   static final String CATALOG_NAME = ObjectNames.getRootName(RootId.CATALOG);
@@ -35,6 +37,7 @@ final class CatalogRepair {
   private final BlockingStore store;
   private final Format format;
   private final Map<String, QueueEntry> newestEntriesByQueue = new ConcurrentHashMap<>();
+  private final Map<String, QueueEntry> oldestOpenEntriesByQueue = new ConcurrentHashMap<>();
   private final Map<String, Integer> openSpansByQueue = new ConcurrentHashMap<>();
 
   CatalogRepair(BlockingStore store, Format format) {
@@ -64,6 +67,7 @@ final class CatalogRepair {
     newestEntriesByQueue.merge(queue.getName(), queue, CatalogRepair::selectNewer);
     if (isOpen(entry.getPartition(), index)) {
       openSpansByQueue.merge(queue.getName(), index + 1, Math::max);
+      oldestOpenEntriesByQueue.merge(queue.getName(), queue, CatalogRepair::selectOlder);
     }
   }
 
@@ -104,11 +108,11 @@ final class CatalogRepair {
                 storedEntries.put(queue.getName(), queue);
               }
             });
-    Map<String, RowKey> pendingKeysByQueue = new HashMap<>();
+    // An entry that is not yet announced to its partitions also has a resident row.
+    Set<String> pendingNames = new HashSet<>();
     catalog
         .scanRows(version.getResident())
-        .forEachRemaining(
-            row -> pendingKeysByQueue.put(row.getEntry().getQueue().getName(), row.getKey()));
+        .forEachRemaining(row -> pendingNames.add(row.getEntry().getQueue().getName()));
     List<Row> pendingRows = new ArrayList<>();
     List<Row> removedRows = new ArrayList<>();
     List<Row> addedRows = new ArrayList<>();
@@ -120,14 +124,14 @@ final class CatalogRepair {
           if (!repaired.equals(stored)) {
             removedRows.addAll(CatalogMachine.listRows(format, stored));
             addedRows.addAll(CatalogMachine.listRows(format, repaired));
-            // An entry that is not yet announced to its partitions also has a resident row.
-            RowKey pendingKey = pendingKeysByQueue.get(name);
-            if (pendingKey != null) {
-              pendingRows.add(new Row(pendingKey, Entry.newBuilder().setQueue(repaired).build()));
-            }
+          }
+          if (pendingNames.contains(name)
+              ? !repaired.equals(stored)
+              : hasOutdatedPartition(repaired)) {
+            pendingRows.add(CatalogMachine.createPendingRow(repaired));
           }
         });
-    return addedRows.isEmpty()
+    return addedRows.isEmpty() && pendingRows.isEmpty()
         ? body
         : RootCodec.encodeRoot(
             version.toBuilder()
@@ -142,6 +146,17 @@ final class CatalogRepair {
     return span <= queue.getSpan()
         ? queue
         : queue.toBuilder().setSpan(span).setVersion(queue.getVersion() + 1).build();
+  }
+
+  /** Returns whether an open partition lacks the deletion or the settings of {@code queue}. */
+  private boolean hasOutdatedPartition(QueueEntry queue) {
+    QueueEntry oldest = oldestOpenEntriesByQueue.get(queue.getName());
+    return oldest != null
+        && (queue.getDeleted() || !queue.getSettings().equals(oldest.getSettings()));
+  }
+
+  private static QueueEntry selectOlder(QueueEntry first, QueueEntry second) {
+    return Comparators.min(first, second, Comparator.comparingLong(QueueEntry::getVersion));
   }
 
   private static QueueEntry selectNewer(QueueEntry first, QueueEntry second) {

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,6 +188,45 @@ final class CatalogRollbackTest {
     recoverRoots(snapshot, List.of(getPartitionName(0), getPartitionName(2)));
 
     assertThat(countDeliveries()).isOne();
+  }
+
+  @Test
+  void deletedQueueIsListedAfterAnEnqueueToPartitionsThatWentBack() {
+    Map<String, ByteString> snapshot = takeSnapshotWithRetiringPartitions();
+    sendRequest(request -> request.getDeleteQueueBuilder().setQueue(QUEUE));
+    script.scheduler.runForMillis(20_000);
+    recoverAllPartitions(snapshot);
+    script.scheduler.runForMillis(5_000);
+
+    enqueueMessage(0);
+
+    Response listing = sendRequest(Request.Builder::getListQueuesBuilder);
+    assertThat(listing.getListQueues().getQueuesCount()).isOne();
+    assertThat(countDeliveries()).isEqualTo(5);
+  }
+
+  @Test
+  void partitionsThatWentBackFollowTheSettingsOfTheCatalog() {
+    Map<String, ByteString> snapshot = takeSnapshotWithRetiringPartitions();
+    configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
+    script.scheduler.runForMillis(20_000);
+
+    recoverAllPartitions(snapshot);
+    script.scheduler.runForMillis(5_000);
+
+    assertThat(countDeliveries()).isOne();
+  }
+
+  /** Partition 0 sends its entry to the retiring partitions, which puts it into the caches. */
+  private Map<String, ByteString> takeSnapshotWithRetiringPartitions() {
+    configureQueue(QueueSettings.newBuilder().setPartitions(4));
+    IntStream.range(0, 4).forEach(this::enqueueMessage);
+    configureQueue(QueueSettings.newBuilder().setPartitions(1));
+    return takeSnapshot();
+  }
+
+  private void recoverAllPartitions(Map<String, ByteString> snapshot) {
+    recoverRoots(snapshot, IntStream.range(0, 4).mapToObj(this::getPartitionName).toList());
   }
 
   /** A catalog on 0.3.0 numbers its next change from the stored version, which is 1 here. */
