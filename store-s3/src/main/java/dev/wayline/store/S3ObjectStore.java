@@ -161,8 +161,7 @@ final class S3ObjectStore implements ObjectStore {
     }
     Consumer<Failed> onFailure = _ -> callback.accept(OptionalInt.empty());
     List<Header> headers = new ArrayList<>(encryptionHeaders);
-    IfMatch condition = new IfMatch("0".repeat(32));
-    headers.add(new Header("if-match", '"' + condition.tag() + '"'));
+    headers.add(new Header("if-match", '"' + "0".repeat(32) + '"'));
     sendRequest(
         name,
         new S3Request("PUT", encodeKey(name), "", headers, ByteString.EMPTY, 0),
@@ -175,11 +174,18 @@ final class S3ObjectStore implements ObjectStore {
                     "GET", Endpoint.MINIO_HEALTH_PATH, "", List.of(), ByteString.EMPTY, 0),
                 health -> callback.accept(decodeWriteQuorum(health)),
                 onFailure);
+          } else if (write.status() == 412) {
+            // MinIO answers so if a gateway has repeated the write, but then the object exists.
+            put(
+                name,
+                ByteString.EMPTY,
+                new IfAbsent(),
+                created ->
+                    callback.accept(
+                        created instanceof Written ? OptionalInt.of(0) : OptionalInt.empty()));
           } else {
             // Any other refusal can be a proxy's, which says nothing about the store.
-            boolean isConclusive =
-                decodePutResponse(write, condition) instanceof PreconditionFailed;
-            callback.accept(isConclusive ? OptionalInt.of(0) : OptionalInt.empty());
+            callback.accept(write.isNoSuchKey() ? OptionalInt.of(0) : OptionalInt.empty());
           }
         },
         onFailure);

@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -15,6 +16,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -122,6 +124,54 @@ final class DoctorCommandTest {
   void deniedWriteDoesNotRuleOutMinio(int proxyStatus) throws Exception {
     assertThat(runDoctorWithRefusedDriveCheck(proxyStatus)).isOne();
     assertThat(output.toString()).contains("several drives got no answer");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 1"})
+  void minioIsRecognizedBehindAProxyThatRepeatsSomeDriveChecks(int writeQuorum, int expectedStatus)
+      throws Exception {
+    AtomicInteger checkCount = new AtomicInteger();
+    try (MockServer server =
+        new MockServer(
+            request -> {
+              String head = request.head();
+              String body = request.readBody();
+              if (body.isEmpty() && head.contains('"' + "0".repeat(32))) {
+                // MinIO ignores the condition of the first copy, because the object is missing.
+                String response = answerRequest(head.replace("\nif-match", "\nignored"), body);
+                if (checkCount.incrementAndGet() > 10) {
+                  request.writeText(response);
+                  return;
+                }
+              }
+              request.writeText(
+                  head.startsWith("GET " + Endpoint.MINIO_HEALTH_PATH)
+                      ? MockServer.formatResponse(200, "", "x-minio-write-quorum: " + writeQuorum)
+                      : answerRequest(head, body));
+            })) {
+      assertThat(runDoctor(server.getUrl())).isEqualTo(expectedStatus);
+    }
+    assertThat(output.toString().contains("is MinIO with several drives"))
+        .isEqualTo(writeQuorum > 1);
+  }
+
+  @Test
+  void otherStoreIsAcceptedBehindAProxyThatRepeatsSomeDriveChecks() throws Exception {
+    AtomicInteger createCount = new AtomicInteger();
+    try (MockServer server =
+        new MockServer(
+            request -> {
+              String head = request.head();
+              String body = request.readBody();
+              if (body.isEmpty()
+                  && head.contains("if-none-match")
+                  && createCount.incrementAndGet() <= 10) {
+                var _ = answerRequest(head, body);
+              }
+              request.writeText(answerRequest(head, body));
+            })) {
+      assertThat(runDoctor(server.getUrl())).isZero();
+    }
   }
 
   private int runDoctorWithRefusedDriveCheck(int status) throws IOException {
