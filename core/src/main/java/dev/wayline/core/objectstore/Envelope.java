@@ -33,6 +33,9 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
   private static final int MAGIC = 0x5741594c;
   private static final int VERSION_OFFSET = 4;
 
+  /** Replaces a data object that the store has lost. Every payload in it reads as damaged. */
+  public static final ByteString PLACEHOLDER = encodeObject(Kind.ITEM, List.of());
+
   /** What an object holds. */
   public enum Kind {
     FORMAT('F'),

@@ -3,16 +3,20 @@ package dev.wayline.core.table;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.DataObject;
+import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
@@ -31,6 +35,7 @@ public final class TableBuilder {
   private final BiConsumer<DataObject, ByteString> objectWriter;
   private final TreeBuilder resident = new TreeBuilder();
   private final TreeBuilder paged = new TreeBuilder();
+  private final Map<DataObject, SpaceMap.Usage> placeholdersByLostObject = new LinkedHashMap<>();
   private int payloadBytes;
   private int rowBytes;
 
@@ -78,10 +83,12 @@ public final class TableBuilder {
     this.objectWriter = objectWriter;
   }
 
-  /** Adds a row whose payload is inline. */
+  /** Adds a row whose payload is inline, or in a lost object. That payload will read as damaged. */
   public void addRow(Row row, boolean isResident) {
     TreeBuilder tree = isResident ? resident : paged;
-    if (row.getEntry().getPayload().getData().size() > MAX_KEPT_PAYLOAD_BYTES) {
+    if (row.getEntry().getPayload().hasObject()) {
+      addEncodedRow(tree, redirectToPlaceholder(row));
+    } else if (row.getEntry().getPayload().getData().size() > MAX_KEPT_PAYLOAD_BYTES) {
       tree.rowsWithPayloads.add(row);
       payloadBytes += row.getSize();
     } else {
@@ -105,6 +112,10 @@ public final class TableBuilder {
 
   /** Returns a version with the table and its epoch. A key's own root keeps its value inline. */
   public RootVersion.Builder buildVersion(RootId root) {
+    for (SpaceMap.Usage usage : placeholdersByLostObject.values()) {
+      addEncodedRow(resident, SpaceMap.createRow(usage));
+      objectWriter.accept(usage.object, Envelope.PLACEHOLDER);
+    }
     if (!root.isSingleKey()) {
       flushRows(MAX_INLINE_BYTES);
     }
@@ -112,6 +123,17 @@ public final class TableBuilder {
         .setEpoch(EPOCH)
         .setResident(resident.buildTree())
         .setPaged(paged.buildTree());
+  }
+
+  private Row redirectToPlaceholder(Row row) {
+    Entry.Builder entry = row.getEntry().toBuilder();
+    SpaceMap.Usage usage =
+        placeholdersByLostObject.computeIfAbsent(
+            entry.getPayload().getObject(),
+            lost -> new SpaceMap.Usage(createDataObject(lost.getSize())));
+    usage.payloadBytes += entry.getPayload().getLength();
+    entry.getPayloadBuilder().setObject(usage.object);
+    return new Row(row.getKey(), entry.build());
   }
 
   /** A decoded entry would take several times the memory. */
@@ -154,9 +176,14 @@ public final class TableBuilder {
   }
 
   private ObjectBuilder createBuilder(int size) {
-    return new ObjectBuilder(
-        DataObject.newBuilder().setEpoch(EPOCH).setNonce(random.nextLong()).setSize(size).build(),
-        BLOCK_BYTES,
-        featureLevel);
+    return new ObjectBuilder(createDataObject(size), BLOCK_BYTES, featureLevel);
+  }
+
+  private DataObject createDataObject(int size) {
+    return DataObject.newBuilder()
+        .setEpoch(EPOCH)
+        .setNonce(random.nextLong())
+        .setSize(size)
+        .build();
   }
 }

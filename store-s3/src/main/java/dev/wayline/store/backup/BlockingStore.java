@@ -81,6 +81,17 @@ final class BlockingStore {
     }
   }
 
+  /** As {@link #readObject}, for a whole object, whose checksum it verifies. */
+  ByteString readEnvelope(String name) {
+    return readObject(
+        name,
+        null,
+        body -> {
+          Envelope.decodeObject(body);
+          return body;
+        });
+  }
+
   /**
    * Returns some version of an object, or null for a 404, which may be stale. It is intact, unless
    * it is a root whose inline values are damaged in the store.

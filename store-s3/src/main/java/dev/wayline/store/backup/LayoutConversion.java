@@ -61,6 +61,9 @@ final class LayoutConversion {
   private static final int KEY_CONCURRENCY = 1024;
   private static final int ROOT_CONCURRENCY = 256;
 
+  /** Lost follow-ups are never relayed, so they would block the later rows of their own channel. */
+  private static final long LOST_CHANNEL = 1;
+
   private final Transfer transfer;
   private final Format sourceFormat;
   private final Format format;
@@ -214,9 +217,10 @@ final class LayoutConversion {
     return batch;
   }
 
+  /** A row whose object is lost keeps its reference, for which the new root gets a placeholder. */
   private static List<Row> inlinePayloads(StoredRoot root, List<Row> rows) {
     Map<Payload, ByteString> values =
-        root.readPayloads(Lists.transform(rows, row -> row.getEntry().getPayload()));
+        root.readPayloadsUnlessLost(Lists.transform(rows, row -> row.getEntry().getPayload()));
     return rows.stream()
         .map(
             row -> {
@@ -233,7 +237,7 @@ final class LayoutConversion {
   /** Servers up to release 0.3.0 misread a small inline run whose {@code offset} is not 0. */
   private static Entry trimRun(Entry entry) {
     int offset = entry.getRun().getOffset();
-    return offset == 0
+    return offset == 0 || entry.getPayload().hasObject()
         ? entry
         : entry.toBuilder()
             .setPayload(Payloads.createInline(entry.getPayload().getData().substring(offset)))
@@ -283,10 +287,11 @@ final class LayoutConversion {
   private void copyBlob(RootId source, RootId target, KeyState version) {
     Blob blob = version.getValue().getBlob();
     for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
-      transfer.copyObject(
-          ObjectNames.getChunkName(source, version.getName(), blob, index),
-          ObjectNames.getChunkName(target, version.getName(), blob, index),
-          version.getValue().getSize() / blob.getChunkCrc32CCount());
+      var _ =
+          transfer.copyObject(
+              ObjectNames.getChunkName(source, version.getName(), blob, index),
+              ObjectNames.getChunkName(target, version.getName(), blob, index),
+              version.getValue().getSize() / blob.getChunkCrc32CCount());
     }
   }
 
@@ -297,16 +302,22 @@ final class LayoutConversion {
       return Optional.empty();
     }
     entry.getTaskResultBuilder().setTask(task);
-    entry.setPayload(Payloads.createInline(queues.convertFollowUps(entry.getPayload().getData())));
+    entry.setPayload(convertFollowUps(entry.getPayload()));
     return Optional.of(new Row(row.getKey(), entry.build()));
+  }
+
+  /** {@code payload} is inline, unless it is lost. */
+  private Payload convertFollowUps(Payload payload) {
+    return payload.hasObject()
+        ? payload
+        : Payloads.createInline(queues.convertFollowUps(payload.getData()));
   }
 
   private void convertGroupRow(StoredRoot root, Row row, boolean isResident) {
     Entry.Builder entry = row.getEntry().toBuilder();
     RootId target;
     if (entry.hasGroup()) {
-      entry.setPayload(
-          Payloads.createInline(queues.convertFollowUps(entry.getPayload().getData())));
+      entry.setPayload(convertFollowUps(entry.getPayload()));
       target = GroupIds.getHome(format, entry.getGroup().getName());
     } else {
       PartitionRef member = queues.convertMember(entry.getGroupTally().getMember());
@@ -391,6 +402,10 @@ final class LayoutConversion {
           Entry.Builder entry =
               inlinePayloads(outbox.root, List.of(row)).getFirst().getEntry().toBuilder();
           entry.getOutgoingBuilder().setPartition(0).setInShard(routes.target().isInShard(0));
+          if (entry.getPayload().hasObject()) {
+            checkChannelsSupported(outgoing);
+            entry.getOutgoingBuilder().setChannel(LOST_CHANNEL);
+          }
           addRow(
               queues.convertOutbox(source, outgoing.getSourceQueue()),
               new Row(RowKind.OUTGOING.toKey().withLong(++number), entry.build()),
@@ -398,6 +413,14 @@ final class LayoutConversion {
               outbox.root);
         }
       }
+    }
+  }
+
+  private void checkChannelsSupported(Outgoing lost) {
+    if (format.getFeatureLevel() < FeatureLevel.RELEASE_0_4) {
+      throw new BackupException(
+          "Follow-ups to the queue \"%s\" are lost, and would block others below feature level 3; restore in the original layout, finish the upgrade, and back up again"
+              .formatted(lost.getQueue()));
     }
   }
 

@@ -9,7 +9,6 @@ import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Payload;
-import dev.wayline.core.proto.V1Segment;
 import dev.wayline.core.table.RootCodec;
 import dev.wayline.store.FutureStore;
 import java.util.ArrayList;
@@ -30,8 +29,6 @@ public final class ReferenceCheck {
   /** More indicate an outage, in which each further object would cost a retry timeout. */
   private static final int MAX_SKIPPED_OBJECT_COUNT = 16;
 
-  private static final ByteString PLACEHOLDER =
-      Envelope.encodeObject(Envelope.Kind.ITEM, V1Segment.getDefaultInstance());
   private static final List<String> ROOT_PREFIXES =
       Stream.of("catalog/", "index/", "shard/", "queue/", "key/")
           .flatMap(directory -> Transfer.listPrefixes(directory).stream())
@@ -158,8 +155,8 @@ public final class ReferenceCheck {
   private boolean markIfLost(String name) {
     try {
       Found found = store.findObject(name);
-      return PLACEHOLDER.equals(
-          found != null ? found.body() : store.createObject(name, PLACEHOLDER));
+      return Envelope.PLACEHOLDER.equals(
+          found != null ? found.body() : store.createObject(name, Envelope.PLACEHOLDER));
     } catch (BackupException e) {
       handleFailure(name, e);
       return false;

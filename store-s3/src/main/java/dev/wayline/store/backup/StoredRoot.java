@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -101,6 +102,16 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
    * Reads and verifies those of {@code payloads} that are not inline. Neighbours share a request.
    */
   Map<Payload, ByteString> readPayloads(List<Payload> payloads) {
+    return readGroups(payloads, this::readGroup);
+  }
+
+  /** As {@link #readPayloads}, but omits those whose object is the placeholder of a lost one. */
+  Map<Payload, ByteString> readPayloadsUnlessLost(List<Payload> payloads) {
+    return readGroups(payloads, this::readGroupUnlessLost);
+  }
+
+  private static Map<Payload, ByteString> readGroups(
+      List<Payload> payloads, Function<List<Payload>, Map<Payload, ByteString>> reader) {
     List<Payload> sorted =
         payloads.stream()
             .filter(Payload::hasObject)
@@ -119,7 +130,7 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
       groups.getLast().add(payload);
     }
     Map<Payload, ByteString> values = new HashMap<>();
-    Parallel.mapAll(groups, READ_CONCURRENCY, this::readGroup).forEach(values::putAll);
+    Parallel.mapAll(groups, READ_CONCURRENCY, reader).forEach(values::putAll);
     return values;
   }
 
@@ -212,6 +223,18 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
           }
           return values;
         });
+  }
+
+  private Map<Payload, ByteString> readGroupUnlessLost(List<Payload> group) {
+    try {
+      return readGroup(group);
+    } catch (BackupException e) {
+      String name = ObjectNames.getDataName(id, group.getFirst().getObject());
+      if (e.isDamage() && store.readEnvelope(name).equals(Envelope.PLACEHOLDER)) {
+        return Map.of();
+      }
+      throw e;
+    }
   }
 
   private static int getEndOffset(Payload payload) {

@@ -82,30 +82,29 @@ final class Transfer {
         .toList();
   }
 
-  void copyObject(String sourceName, String targetName, long expectedBytes) {
-    copiedBytes.runStep(
+  /** Returns whether the object is the placeholder of a lost one. */
+  boolean copyObject(String sourceName, String targetName, long expectedBytes) {
+    return copiedBytes.callStep(
         expectedBytes,
-        () ->
-            writeObject(
-                targetName,
-                source.readObject(
-                    sourceName,
-                    null,
-                    body -> {
-                      Envelope.decodeObject(body);
-                      return body;
-                    })));
+        () -> {
+          ByteString body = source.readEnvelope(sourceName);
+          writeObject(targetName, body);
+          return body.equals(Envelope.PLACEHOLDER);
+        });
   }
 
   /** Verifies every row of {@code root}, and copies each object that it references. */
   void copyReferences(StoredRoot root) {
     Set<String> damagedNames = new ConcurrentSkipListSet<>();
+    Set<String> lostNames = new ConcurrentSkipListSet<>();
     Parallel.runAll(
         root.listReferences().entrySet(),
         COPY_CONCURRENCY,
         object -> {
           try {
-            copyObject(object.getKey(), object.getKey(), object.getValue());
+            if (copyObject(object.getKey(), object.getKey(), object.getValue())) {
+              lostNames.add(object.getKey());
+            }
           } catch (BackupException e) {
             boolean isChunk =
                 requireNonNull(ObjectNames.parseDataName(object.getKey())).key() != null;
@@ -117,6 +116,7 @@ final class Transfer {
         });
     // One at a time, since each needs another scan of the root.
     damagedNames.forEach(name -> copyDamagedObject(root, name));
+    LostData.logWarnings(root, lostNames);
   }
 
   /** Copies an item or a segment whose damage is only in bytes that {@code root} does not need. */

@@ -56,9 +56,11 @@ final class MemoryStore implements ObjectStore {
     byte[] bytes =
         (range == null
                 ? body
-                : body.substring((int) range.offset(), (int) range.offset() + range.length()))
+                : body.substring(
+                    (int) Math.min(body.size(), range.offset()),
+                    (int) Math.min(body.size(), range.offset() + range.length())))
             .toByteArray();
-    if (readIndex == 1) {
+    if (readIndex == 1 && bytes.length > 0) {
       bytes[bytes.length - 1] ^= 1;
     }
     callback.accept(new Found(ByteString.copyFrom(bytes), Digests.computeMd5Hex(body)));
