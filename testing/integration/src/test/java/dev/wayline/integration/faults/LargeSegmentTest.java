@@ -4,8 +4,10 @@ import static dev.wayline.integration.support.Requests.LONG_TTL_MILLIS;
 import static dev.wayline.integration.support.Requests.createAck;
 import static dev.wayline.integration.support.Requests.createDequeue;
 import static dev.wayline.integration.support.Requests.createEnqueue;
+import static dev.wayline.integration.support.Requests.createGetClusterStatus;
 import static dev.wayline.integration.support.Requests.createGetQueue;
 import static dev.wayline.integration.support.Requests.createRelease;
+import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -18,6 +20,7 @@ import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
@@ -36,8 +39,12 @@ import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.ObjectSummary;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -54,6 +61,11 @@ class LargeSegmentTest extends ClusterFixture {
 
   /** A flush holds 16 MiB of rows, and these tests leave few request records. */
   private static final int MAX_OBJECT_BYTES = 24 << 20;
+
+  private static final int PROGRESS_BYTES = 16 << 20;
+
+  /** The conversion of format 1 writes about 0.6 GB, and blocking its tasks 1 to 1.5 GB. */
+  private static final long MAX_REWRITE_BYTES = 3L << 30;
 
   @ParameterizedTest
   @EnumSource
@@ -126,18 +138,65 @@ class LargeSegmentTest extends ClusterFixture {
   }
 
   private void acknowledgeFreeTask() {
-    Delivery freeTask = client.receiveMessage(QUEUE, LONG_TTL_MILLIS);
+    List<Delivery> deliveries = new ArrayList<>();
+    waitForRewrite(
+        "the free task",
+        () ->
+            deliveries.addAll(
+                dequeueDuringRewrite(createDequeue(QUEUE, 1, LONG_TTL_MILLIS, 1000))));
+    Delivery freeTask = Iterables.getOnlyElement(deliveries);
     assertThat(freeTask.getKey()).isEqualTo(QUEUE);
     client.runRequest(createAck(QUEUE, freeTask));
   }
 
+  /** Retries {@code dequeue}, which has no result while the server may still find a task. */
+  private List<Delivery> dequeueDuringRewrite(Request dequeue) {
+    Request attempt = setRequestIdIfAbsent(dequeue);
+    AtomicReference<Response> response = new AtomicReference<>(Response.getDefaultInstance());
+    waitForRewrite(
+        "a dequeue's result",
+        () -> {
+          response.set(client.sendAttempt(attempt));
+          return !TestClient.isRetryable(response.get());
+        });
+    assertThat(response.get().hasDequeue()).as("%s", response).isTrue();
+    return response.get().getDequeue().getMessagesList();
+  }
+
+  /**
+   * Waits for {@code condition} while the server rewrites the tasks. The duration depends on the
+   * machine, so the timeout applies to each {@link #PROGRESS_BYTES}, and the total work is bounded.
+   */
+  private void waitForRewrite(String description, BooleanSupplier condition) {
+    long startBytes = getWrittenBytes();
+    AtomicBoolean isMet = new AtomicBoolean();
+    while (!isMet.get()) {
+      long nextBytes = getWrittenBytes() + PROGRESS_BYTES;
+      Waits.waitUntil(
+          description,
+          () -> {
+            isMet.set(condition.getAsBoolean());
+            return isMet.get() || getWrittenBytes() >= nextBytes;
+          });
+      assertThat(getWrittenBytes() - startBytes)
+          .as("bytes written during the wait for %s", description)
+          .isLessThan(MAX_REWRITE_BYTES);
+    }
+  }
+
+  private long getWrittenBytes() {
+    return client
+        .runRequest(createGetClusterStatus())
+        .getGetClusterStatus()
+        .getServers(0)
+        .getCountersOrThrow("store_written_bytes");
+  }
+
   private void verifyQueue(int taskCount) {
-    Waits.waitUntil(
+    waitForRewrite(
         "every task to be blocked",
         () -> {
-          assertThat(
-                  client.runRequest(createDequeue(QUEUE, 1, 0, 500)).getDequeue().getMessagesList())
-              .isEmpty();
+          assertThat(dequeueDuringRewrite(createDequeue(QUEUE, 1, 0, 500))).isEmpty();
           return getQueue().getBlockedCount() == taskCount;
         });
     Waits.pollUntil(this::getMaxObjectBytes, byteCount -> byteCount <= MAX_OBJECT_BYTES);

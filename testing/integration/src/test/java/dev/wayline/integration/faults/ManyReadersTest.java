@@ -6,6 +6,8 @@ import static dev.wayline.integration.support.Requests.createPutState;
 import static dev.wayline.integration.support.Requests.createRandomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.RequestBatch;
@@ -13,17 +15,31 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.core.port.Layout;
 import dev.wayline.integration.support.Waits;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Transfers whose data together exceeds the server's heap. */
 class ManyReadersTest extends ClusterFixture {
   private static final String KEY = "key";
+
+  /**
+   * While response memory is short, a server disconnects a client that reads nothing for 2 s. A
+   * pause of this JVM does that, and one buffered message can divide it into two intervals.
+   */
+  private static final Duration MIN_READ_PAUSE = Duration.ofSeconds(1);
 
   @BeforeEach
   void startServer() {
@@ -36,13 +52,16 @@ class ManyReadersTest extends ClusterFixture {
     long startReadBytes = getStoreReadBytes();
     URI uri = URI.create("http://" + cluster.getEndpoint(0) + "/v1/state?key=" + KEY);
     try (Closer closer = Closer.create()) {
-      List<InputStream> downloads = new ArrayList<>();
-      while (downloads.size() < 300) {
-        downloads.add(closer.register(uri.toURL().openStream()));
+      List<SlowReader> readers = new ArrayList<>();
+      for (int index = 0; index < 300; index++) {
+        InputStream download = closer.register(uri.toURL().openStream());
+        if (index < 10) {
+          readers.add(new SlowReader(download));
+        }
       }
       writeValue("other", value.size());
-      for (InputStream download : downloads.subList(0, 10)) {
-        assertThat(ByteString.readFrom(download).equals(value)).isTrue();
+      for (SlowReader reader : readers) {
+        assertThat(reader.readAllBytes().equals(value)).isTrue();
       }
     }
     assertThat(getStoreReadBytes() - startReadBytes)
@@ -61,14 +80,27 @@ class ManyReadersTest extends ClusterFixture {
           RequestBatch.newBuilder()
               .addAllRequests(Collections.nCopies(sentCount, createGetState(KEY)))
               .build());
-      for (int receivedCount = 0; receivedCount < sentCount; ) {
-        for (Response response : exchange.read().getResponsesList()) {
-          receivedCount++;
-          if (!TestClient.isRetryable(response)) {
-            assertThat(response.getGetState().getData().equals(value)).isTrue();
-            missingCount--;
+      Stopwatch sinceLastMessage = Stopwatch.createUnstarted();
+      Duration longestInterval = Duration.ZERO;
+      try {
+        for (int receivedCount = 0; receivedCount < sentCount; ) {
+          List<Response> responses = exchange.read().getResponsesList();
+          longestInterval = Comparators.max(longestInterval, sinceLastMessage.elapsed());
+          sinceLastMessage.reset().start();
+          for (Response response : responses) {
+            receivedCount++;
+            if (!TestClient.isRetryable(response)) {
+              assertThat(response.getGetState().getData().equals(value)).isTrue();
+              missingCount--;
+            }
           }
         }
+      } catch (StatusException e) {
+        assertThat(e.getStatus().getCode()).isIn(Status.Code.CANCELLED, Status.Code.UNAVAILABLE);
+        assertThat(Comparators.max(longestInterval, sinceLastMessage.elapsed()))
+            .as("the longest interval between messages before %s", e)
+            .isGreaterThanOrEqualTo(MIN_READ_PAUSE);
+        exchange = WaylineGrpc.newBlockingV2Stub(channel).withWaitForReady().exchange();
       }
       assertThat(missingCount).isLessThan(sentCount);
     }
@@ -96,5 +128,37 @@ class ManyReadersTest extends ClusterFixture {
         .getGetClusterStatus()
         .getServers(0)
         .getCountersOrThrow("store_read_bytes");
+  }
+
+  /** Reads 512 KiB a second until its turn, because a server closes a download after 30 s idle. */
+  private static final class SlowReader {
+    private static final int STEP_BYTES = 256 << 10;
+    private static final long STEP_MILLIS = 500;
+
+    private final CountDownLatch turn = new CountDownLatch(1);
+    private final FutureTask<ByteString> result;
+
+    SlowReader(InputStream download) {
+      result = new FutureTask<>(() -> readDownload(download));
+      Thread.startVirtualThread(result);
+    }
+
+    /** Reads the remainder at full speed, and returns the whole value. */
+    ByteString readAllBytes() throws ExecutionException, InterruptedException {
+      turn.countDown();
+      return result.get();
+    }
+
+    private ByteString readDownload(InputStream download) throws IOException, InterruptedException {
+      ByteString data = ByteString.EMPTY;
+      while (!turn.await(STEP_MILLIS, TimeUnit.MILLISECONDS)) {
+        byte[] part = download.readNBytes(STEP_BYTES);
+        if (part.length == 0) {
+          return data;
+        }
+        data = data.concat(ByteString.copyFrom(part));
+      }
+      return data.concat(ByteString.readFrom(download));
+    }
   }
 }
