@@ -61,7 +61,12 @@ public final class ProcessClocks {
     }
   }
 
-  /** Returns every reading, and one of this process, for {@link #importReadings} elsewhere. */
+  public boolean hasEarlierReading(long processId, long remoteMillis) {
+    Reading reading = readings.get(processId);
+    return reading != null && reading.remoteMillis < remoteMillis;
+  }
+
+  /** Returns a reading of this process and then all others, for {@link #importReadings}. */
   public ClockReadings exportReadings(Loop loop) {
     long nowMillis = loop.getMonotonicMillis();
     ClockReadings.Builder exported = ClockReadings.newBuilder();

@@ -50,6 +50,10 @@ public final class RootConflicts {
     localStalls.remove(rootHash);
   }
 
+  public synchronized boolean hasStallSince(long timeMillis) {
+    return localStalls.values().stream().anyMatch(stall -> stall.startMillis <= timeMillis);
+  }
+
   public synchronized void removeExpiredEntries(long nowMillis) {
     localStalls.values().removeIf(stall -> stall.expiryMillis <= nowMillis);
     queueExpiriesMillis.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);

@@ -15,7 +15,7 @@ import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.Members.Member;
 import java.util.Collection;
-import java.util.function.Consumer;
+import java.util.List;
 
 /**
  * Exchanges {@link RootConflicts} with peers: in heartbeats, and through the process objects while
@@ -32,21 +32,26 @@ final class ConflictReports {
   /** A crashed process may have written a report this long after its last heartbeat. */
   private static final long MAX_HEARTBEAT_GAP_MILLIS = 500;
 
+  /** A call that is blocked for this long has lost more than the one CAS of a move. */
+  private static final long MIN_BLOCKED_MILLIS = 400;
+
   private static final long HEARTBEAT_TTL_MILLIS = 1000;
   private static final long MAX_WRITE_MILLIS = 4000;
 
   private final Storage storage;
   private final PeerAdmission admission;
   private final RootConflicts conflicts;
-  private final Consumer<Member> onMember;
+  private final Member self;
+  private final MemberListener onMember;
   private long ticksSinceReport = INTERVAL_TICK_COUNT;
   private int membersReadCount;
 
   /** Outlasts the reports of the other side, whose only server may be restarting. */
   private boolean isPartitioned;
 
-  ConflictReports(Storage storage, PeerAdmission admission, Consumer<Member> onMember) {
+  ConflictReports(Storage storage, Member self, PeerAdmission admission, MemberListener onMember) {
     this.storage = storage;
+    this.self = self;
     this.admission = admission;
     this.onMember = onMember;
     this.conflicts = storage.stalls().getConflicts();
@@ -61,10 +66,14 @@ final class ConflictReports {
     boolean hasIsolatedPeer = peers.stream().anyMatch(Peer::mayBeIsolated);
     boolean isViewSplit = conflicts.isViewSplit(nowMillis);
     isPartitioned = hasIsolatedPeer && (isPartitioned || isViewSplit);
-    if (++ticksSinceReport >= (isViewSplit ? 1 : INTERVAL_TICK_COUNT) && hasIsolatedPeer) {
+    // The second owner may be a new server that no read of the member list has shown yet.
+    boolean mayHaveUnknownPeer =
+        !isViewSplit && conflicts.hasStallSince(nowMillis - MIN_BLOCKED_MILLIS);
+    if (++ticksSinceReport >= (isViewSplit ? 1 : INTERVAL_TICK_COUNT)
+        && (hasIsolatedPeer || mayHaveUnknownPeer)) {
       ticksSinceReport = 0;
       admission.publishProcess();
-      if (isPartitioned && membersReadCount == 0) {
+      if ((isPartitioned || mayHaveUnknownPeer) && membersReadCount == 0) {
         readMembers();
       }
     }
@@ -79,13 +88,16 @@ final class ConflictReports {
     }
   }
 
-  /** Takes the report from the newest heartbeat of {@code peer}. */
-  void acceptHeartbeat(Peer peer, Collection<Peer> peers) {
-    Heartbeat heartbeat = peer.heartbeat;
+  /** Takes the report from {@code heartbeat}, which is the newest of its process. */
+  void acceptHeartbeat(Peer peer, Heartbeat heartbeat, Collection<Peer> peers) {
     long nowMillis = storage.loop().getMonotonicMillis();
     long expiryMillis = nowMillis + HEARTBEAT_TTL_MILLIS;
     conflicts.putPeerReport(
-        peer.processId, heartbeat.getConflicts(), nowMillis, Long.MAX_VALUE, expiryMillis);
+        heartbeat.getProcessId(),
+        heartbeat.getConflicts(),
+        nowMillis,
+        Long.MAX_VALUE,
+        expiryMillis);
     // A link that works in one direction splits the view too, and only one end sees that itself.
     if (heartbeat.getOwning() && (heartbeat.getHasNoRoute() || hasNoRoute(peer, peers))) {
       conflicts.recordSplitView(expiryMillis);
@@ -116,7 +128,9 @@ final class ConflictReports {
                 return false;
               }
               if (result instanceof Found found) {
-                decodeMembers(found).getMembersList().forEach(onMember);
+                List<Member> members = decodeMembers(found).getMembersList();
+                boolean mayBeStale = !members.contains(self);
+                members.forEach(member -> onMember.acceptMember(member, mayBeStale));
               }
               finishRead.run();
               return true;
@@ -163,7 +177,7 @@ final class ConflictReports {
     conflicts.putPeerReport(
         peer.processId, report, creationMillis, creationMillis, peer.reportExpiryMillis);
     conflicts.recordSplitView(peer.reportExpiryMillis);
-    peer.discoveryEndMillis = Long.MIN_VALUE;
+    peer.endDiscovery();
   }
 
   private static Members decodeMembers(Found found) {

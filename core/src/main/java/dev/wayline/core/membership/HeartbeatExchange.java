@@ -14,6 +14,7 @@ import dev.wayline.core.proto.PeerResponse;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,9 @@ final class HeartbeatExchange {
   /** A new server waits 2.8 s for silent peers, and then reports once a second. */
   private static final long DISCOVERY_TIMEOUT_MILLIS = 6000;
 
+  /** A connection attempt that fails later has timed out. */
+  private static final long MAX_REFUSAL_MILLIS = 1000;
+
   private final Storage storage;
   private final Loop loop;
   private final Member self;
@@ -39,6 +43,7 @@ final class HeartbeatExchange {
   private final PeerTransport transport;
   private final PeerAdmission admission;
   private final ConflictReports conflictReports;
+  private final RunningPeerDetector runningPeers;
   private final Listener listener;
   private final Map<String, Peer> peers = new TreeMap<>();
   private long heartbeatCount;
@@ -64,7 +69,8 @@ final class HeartbeatExchange {
     this.bucketId = bucketId;
     this.transport = transport;
     this.admission = new PeerAdmission(storage, self);
-    this.conflictReports = new ConflictReports(storage, admission, this::recordListedProcess);
+    this.conflictReports = new ConflictReports(storage, self, admission, this::recordListedProcess);
+    this.runningPeers = new RunningPeerDetector(storage, admission);
     this.listener = listener;
   }
 
@@ -100,26 +106,40 @@ final class HeartbeatExchange {
     return peers.values();
   }
 
-  void addMember(Member member) {
-    recordListedProcess(member);
+  void addMember(Member member, boolean mayBeStale) {
+    recordListedProcess(member, mayBeStale);
     // Saves a round of refused heartbeats.
     var _ = admission.tryAdmit(member.getProcessId());
   }
 
-  private void recordListedProcess(Member member) {
+  private void recordListedProcess(Member member, boolean mayBeStale) {
     addPeer(member.getAddress());
     Peer peer = peers.get(member.getAddress());
-    if (peer != null && !peer.isReachable() && peer.processId != member.getProcessId()) {
-      peer.setListedProcess(member.getProcessId());
-      long nowMillis = loop.getMonotonicMillis();
-      // Only its second report counts, so its object is read at every tick for a while.
-      peer.reportExpiryMillis = nowMillis + GracePeriods.MAX_GRACE_MILLIS;
+    if (peer == null) {
+      return;
+    }
+    long nowMillis = loop.getMonotonicMillis();
+    long listingMillis = peer.recordListing(member.getProcessId(), nowMillis);
+    // A read that lags can show a predecessor of the process that has answered at this address.
+    // If that process stopped before it registered, the predecessor must still leave the list.
+    boolean mayBeReplaced =
+        member.getProcessId() != peer.heartbeat.getProcessId()
+            && !peer.isAbandoned()
+            && (listingMillis < peer.answeredRequestMillis
+                || (mayBeStale && peer.heartbeat.getProcessId() != 0));
+    if (peer.isReachable() || peer.processId == member.getProcessId() || mayBeReplaced) {
+      return;
+    }
+    peer.setListedProcess(member.getProcessId());
+    // Only its second report counts, so its object is read at every tick for a while.
+    peer.reportExpiryMillis = nowMillis + GracePeriods.MAX_GRACE_MILLIS;
+    if (!isServing || mayBeStale) {
+      peer.isUnconfirmed = true;
+    } else if (peer.discoveryEndMillis <= nowMillis) {
       // A server that keeps restarting must not extend the wait.
-      if (isServing && peer.discoveryEndMillis <= nowMillis) {
-        peer.discoveryStartMillis = storage.stalls().getMembersHorizonMillis();
-        peer.discoveryEndMillis = nowMillis + DISCOVERY_TIMEOUT_MILLIS;
-        publishPeerSilence();
-      }
+      peer.discoveryStartMillis = storage.stalls().getMembersHorizonMillis();
+      peer.discoveryEndMillis = listingMillis + DISCOVERY_TIMEOUT_MILLIS;
+      publishPeerSilence();
     }
   }
 
@@ -140,6 +160,7 @@ final class HeartbeatExchange {
       }
     }
     conflictReports.countTick(peers.values(), isServing);
+    runningPeers.countTick(peers.values());
     publishPeerSilence();
   }
 
@@ -172,7 +193,7 @@ final class HeartbeatExchange {
       if (isKnownProcess) {
         acceptHeartbeat(peer, heartbeat);
       }
-      recordRequest(peer, isKnownProcess);
+      recordRequest(peer, heartbeat, isKnownProcess);
     }
     Heartbeat.Builder response = createHeartbeat(heartbeat);
     response.setHasNoRoute(peer != null && ConflictReports.hasNoRoute(peer, peers.values()));
@@ -201,11 +222,14 @@ final class HeartbeatExchange {
     if (peer.pendingCall != null) {
       peer.pendingCall.cancel();
     }
-    Heartbeat heartbeat =
+    peer.hasSentHeartbeat = true;
+    Heartbeat.Builder heartbeat =
         createHeartbeat(null)
             .setIsHandshake(!peer.isReachable())
             .setRequestsHeartbeat(requestsHeartbeat)
-            .build();
+            .addAllRelayedAddresses(listAddressesBehind(peer));
+    findOldestRelayedRequestMillis(peer)
+        .ifPresent(millis -> heartbeat.setRelayedRequestAgeMs(heartbeat.getMonotonicMs() - millis));
     PeerRequest request =
         PeerRequest.newBuilder().setBucketId(bucketId).setHeartbeat(heartbeat).build();
     peer.pendingCall =
@@ -217,20 +241,42 @@ final class HeartbeatExchange {
               public void onResponse(PeerResponse response) {
                 peer.pendingCall = null;
                 peer.roundTripMillis = loop.getMonotonicMillis() - heartbeat.getMonotonicMs();
-                acceptResponse(peer, response);
+                peer.recordHeartbeatResult(/* isImmediateFailure= */ false);
+                acceptResponse(peer, response, heartbeat.getMonotonicMs());
                 publishPeerSilence();
               }
 
               @Override
               public void onConnectionFailure(boolean mayBeDelivered) {
                 peer.pendingCall = null;
+                long elapsedMillis = loop.getMonotonicMillis() - heartbeat.getMonotonicMs();
+                peer.recordHeartbeatResult(!mayBeDelivered && elapsedMillis < MAX_REFUSAL_MILLIS);
                 markUnreachable(peer.address);
               }
             });
     publishPeerSilence();
   }
 
-  private void acceptResponse(Peer peer, PeerResponse response) {
+  private List<String> listAddressesBehind(Peer relay) {
+    return peers.values().stream()
+        .filter(peer -> !peer.isReachable())
+        .flatMap(peer -> peer.findRoute(peers.values()).stream())
+        .filter(route -> route.nextHop().equals(relay.address))
+        .map(Owner::address)
+        .toList();
+  }
+
+  /** Considers the peers that send their calls for {@code owner} through this server. */
+  private OptionalLong findOldestRelayedRequestMillis(Peer owner) {
+    long minMillis = loop.getMonotonicMillis() - MAX_REQUEST_GAP_MILLIS;
+    return peers.values().stream()
+        .filter(peer -> peer.relayedAddresses.contains(owner.address))
+        .mapToLong(peer -> peer.lastRequestMillis)
+        .filter(millis -> millis > minMillis)
+        .min();
+  }
+
+  private void acceptResponse(Peer peer, PeerResponse response, long requestMillis) {
     Heartbeat heartbeat = response.getHeartbeat();
     if (response.hasHeartbeat() && !tryMatchFeatureLevel(heartbeat)) {
       peer.clearRefusals();
@@ -238,6 +284,7 @@ final class HeartbeatExchange {
       if (heartbeat.getAddress().equals(peer.address)) {
         recordResponseGap(peer, heartbeat);
         peer.markReachable();
+        peer.answeredRequestMillis = requestMillis;
         peer.reportedOwners = heartbeat.getOwnersList();
         peer.reportedOwners.forEach(owner -> addPeer(owner.getAddress()));
         acceptHeartbeat(peer, heartbeat);
@@ -268,25 +315,58 @@ final class HeartbeatExchange {
     publishPeerSilence();
   }
 
-  private void recordRequest(Peer peer, boolean isKnownProcess) {
+  private void recordRequest(Peer peer, Heartbeat request, boolean isKnownProcess) {
     long nowMillis = loop.getMonotonicMillis();
-    if (isKnownProcess && peer.lastRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
+    boolean isSameCaller = request.getProcessId() == peer.callerProcessId;
+    if ((isKnownProcess || isSameCaller)
+        && peer.lastRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
       storage.stalls().recordTick(peer.lastRequestMillis, LatencyMonitor.TICK_MILLIS, nowMillis);
     }
     peer.lastRequestMillis = nowMillis;
+    peer.isUnconfirmed &= request.getProcessId() != peer.processId;
+    if (!isSameCaller || request.getSequence() > peer.callerSequence) {
+      peer.callerProcessId = request.getProcessId();
+      peer.callerSequence = request.getSequence();
+      peer.relayedAddresses = request.getRelayedAddressesList();
+      recordRelayedRequest(peer, request, nowMillis);
+      if (!isKnownProcess) {
+        // A process that this server cannot call has holders too.
+        conflictReports.acceptHeartbeat(peer, request, peers.values());
+      }
+    }
     publishPeerSilence();
+  }
+
+  /** A gap between the requests that {@code relay} receives is a stall, like one in its own. */
+  private void recordRelayedRequest(Peer relay, Heartbeat request, long nowMillis) {
+    long previousMillis = relay.lastRelayedRequestMillis;
+    if (!request.hasRelayedRequestAgeMs()) {
+      relay.lastRelayedRequestMillis = Long.MIN_VALUE;
+      return;
+    }
+    long ageMillis = request.getRelayedRequestAgeMs();
+    relay.lastRelayedRequestMillis = nowMillis - ageMillis;
+    if (previousMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
+      long dueMillis = previousMillis + LatencyMonitor.TICK_MILLIS;
+      long graceEndMillis =
+          GracePeriods.computeGraceEndMillis(dueMillis, relay.lastRelayedRequestMillis);
+      storage.stalls().addGracePeriod(previousMillis, graceEndMillis, nowMillis);
+    }
   }
 
   /** Delays deadlines until each peer is heard after them, since it may hold a renewal. */
   private void publishPeerSilence() {
     long nowMillis = loop.getMonotonicMillis();
-    long startMillis = Long.MAX_VALUE;
+    long startMillis = runningPeers.getSilenceStartMillis(peers.values(), nowMillis);
     for (Peer peer : peers.values()) {
       if (peer.isReachable() && peer.pendingCall != null) {
         startMillis = Math.min(startMillis, peer.lastResponseMillis);
       }
       if (peer.lastRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
         startMillis = Math.min(startMillis, peer.lastRequestMillis);
+      }
+      if (peer.lastRelayedRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
+        startMillis = Math.min(startMillis, peer.lastRelayedRequestMillis);
       }
       if (nowMillis < peer.discoveryEndMillis && peer.findRoute(peers.values()).isEmpty()) {
         startMillis = Math.min(startMillis, peer.discoveryStartMillis);
@@ -327,7 +407,7 @@ final class HeartbeatExchange {
         || heartbeat.getSequence() > previous.getSequence()) {
       peer.heartbeat = heartbeat;
       peer.processId = heartbeat.getProcessId();
-      conflictReports.acceptHeartbeat(peer, peers.values());
+      conflictReports.acceptHeartbeat(peer, heartbeat, peers.values());
       listener.onHeartbeat(heartbeat);
     }
     listener.onPeerUpdate(peer, previous);

@@ -34,7 +34,7 @@ final class MemberRegistry {
 
   private final Storage storage;
   private final Member self;
-  private final Consumer<Member> onMember;
+  private final MemberListener onMember;
   private final Predicate<Member> isAbandoned;
   private final IntConsumer onFeatureLevel;
   private final Consumer<String> onRefused;
@@ -51,7 +51,7 @@ final class MemberRegistry {
   MemberRegistry(
       Storage storage,
       Member self,
-      Consumer<Member> onMember,
+      MemberListener onMember,
       Predicate<Member> isAbandoned,
       IntConsumer onFeatureLevel,
       Consumer<String> onRefused) {
@@ -114,10 +114,11 @@ final class MemberRegistry {
     }
     raiseFeatureLevel(listed.getFeatureLevel());
     Map<String, Member> members = new TreeMap<>();
+    boolean mayBeStale = !listed.getMembersList().contains(self);
     for (Member member : listed.getMembersList()) {
       if (!isAbandoned.test(member)) {
         members.put(member.getAddress(), member);
-        onMember.accept(member);
+        onMember.acceptMember(member, mayBeStale);
       } else {
         fence.onMemberAbandoned(member);
       }

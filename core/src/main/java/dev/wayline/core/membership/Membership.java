@@ -123,11 +123,11 @@ public final class Membership {
         new MemberRegistry(
             storage,
             self,
-            member -> {
+            (member, mayBeStale) -> {
               hasPredecessor |=
                   member.getAddress().equals(address)
                       && member.getProcessId() != self.getProcessId();
-              heartbeats.addMember(member);
+              heartbeats.addMember(member, mayBeStale);
             },
             heartbeats::isAbandoned,
             listener::onFeatureLevelAgreed,

@@ -3,8 +3,10 @@ package dev.wayline.core.membership;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Heartbeat;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,11 @@ final class Peer {
 
   /** Each refusal makes both servers read the member list, so later attempts are rare. */
   private static final int PROMPT_REFUSAL_COUNT = 50;
+
+  /** A connection that times out can also fail two calls at once. */
+  private static final int CLOSED_PORT_FAILURE_COUNT = 3;
+
+  private static final int MAX_LISTED_PROCESS_COUNT = 64;
 
   final String address;
 
@@ -45,7 +52,27 @@ final class Peer {
   /** Until when deadlines wait for that process's first heartbeat or report. */
   long discoveryEndMillis = Long.MIN_VALUE;
 
+  /** Whether the process preceded this server in the member list, and has not been heard since. */
+  boolean isUnconfirmed;
+
+  /** When the newest heartbeat that was answered had been sent. */
+  long answeredRequestMillis = Long.MIN_VALUE;
+
+  /** The sender of the newest request, which may never have answered, and its sequence. */
+  long callerProcessId;
+
+  long callerSequence;
+
+  /** The owners whose calls the peer sends through this server. */
+  List<String> relayedAddresses = List.of();
+
+  /** Like {@link #lastRequestMillis}, but for the servers whose calls the peer relays here. */
+  long lastRelayedRequestMillis = Long.MIN_VALUE;
+
+  boolean hasSentHeartbeat;
   @Nullable Cancellable pendingCall;
+  private final SequencedMap<Long, Long> listingMillisByProcessId = new LinkedHashMap<>();
+  private int immediateFailureCount;
   private boolean isReachable;
   private int silentTickCount;
   private int unreachableTickCount;
@@ -64,6 +91,30 @@ final class Peer {
 
   int getUnreachableTickCount() {
     return unreachableTickCount;
+  }
+
+  /** Returns when the member list first showed {@code listedProcessId} at this address. */
+  long recordListing(long listedProcessId, long nowMillis) {
+    long listingMillis = listingMillisByProcessId.computeIfAbsent(listedProcessId, _ -> nowMillis);
+    if (listingMillisByProcessId.size() > MAX_LISTED_PROCESS_COUNT) {
+      listingMillisByProcessId.pollFirstEntry();
+    }
+    return listingMillis;
+  }
+
+  /** A refused connection fails immediately, while one to a silent host times out. */
+  void recordHeartbeatResult(boolean isImmediateFailure) {
+    immediateFailureCount =
+        isImmediateFailure ? Math.min(immediateFailureCount + 1, CLOSED_PORT_FAILURE_COUNT) : 0;
+  }
+
+  /** Returns whether a process that is older than this server may be running here unnoticed. */
+  boolean isAwaited() {
+    return isUnconfirmed && immediateFailureCount < CLOSED_PORT_FAILURE_COUNT;
+  }
+
+  boolean isSilentSinceStart() {
+    return isUnconfirmed && hasSentHeartbeat && immediateFailureCount == 0 && mayBeIsolated();
   }
 
   /** The silence of an earlier process at this address does not count against a new one. */
@@ -152,8 +203,13 @@ final class Peer {
     isReachable = true;
     silentTickCount = 0;
     unreachableTickCount = 0;
-    discoveryEndMillis = Long.MIN_VALUE;
+    endDiscovery();
     clearRefusals();
+  }
+
+  void endDiscovery() {
+    discoveryEndMillis = Long.MIN_VALUE;
+    isUnconfirmed = false;
   }
 
   void clearRefusals() {

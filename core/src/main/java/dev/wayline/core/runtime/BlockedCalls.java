@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the calls that may renew or end a lease to {@link RootConflicts} until a root's next
- * commit. It does so only after a lost CAS, in a write pause or in a split view.
+ * commit. It does so only after a failed precondition, in a write pause or in a split view.
  */
 final class BlockedCalls {
   private final long rootHash;

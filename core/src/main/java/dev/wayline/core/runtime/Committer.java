@@ -564,6 +564,10 @@ final class Committer implements Root.Writer, EvictionTimer.CachedRoot {
   }
 
   private void onPredicted(String tag) {
+    // One prediction is usually right. If every write is hedged, a conflict ends in a series.
+    if (unconfirmedWaiters.size() > 1) {
+      blockedCalls.startStall(openCalls);
+    }
     precondition = new IfMatch(tag);
     isCommitRequested = true;
     becomeReady();

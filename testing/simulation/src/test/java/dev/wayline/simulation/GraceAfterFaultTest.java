@@ -12,12 +12,19 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulation.OutageRun.Outage;
 import dev.wayline.simulator.model.Profile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A live holder gets time to renew after faults that its key's owner barely notices. */
 final class GraceAfterFaultTest {
   private static final String KEY = "key";
   private static final FailureCode NO_FAILURE = FailureCode.FAILURE_CODE_UNSPECIFIED;
+
+  /** Each server owns some of these. */
+  private static final List<String> RELAYED_KEYS =
+      IntStream.range(0, 12).mapToObj(index -> KEY + index).toList();
 
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
   private final String rootName =
@@ -112,6 +119,66 @@ final class GraceAfterFaultTest {
     script.cluster.getNetwork().blockLink(new Network.Link(entryAddress, owner.getAddress()), 370);
 
     return renewLease();
+  }
+
+  /** An owner hears the relay on time, and has no connection to the server with the renewal. */
+  @Test
+  void relayedRenewalThatIsLostJustBeforeTheDeadlineKeepsTheLease() {
+    for (int phaseMillis = 0; phaseMillis < 400; phaseMillis += 20) {
+      assertThat(new GraceAfterFaultTest().renewOverPausedRelay(phaseMillis))
+          .as("phase %d ms", phaseMillis)
+          .hasSize(RELAYED_KEYS.size())
+          .containsOnly(NO_FAILURE);
+    }
+  }
+
+  private List<FailureCode> renewOverPausedRelay(int phaseMillis) {
+    Network.Link linkToRelay = acquireKeysThroughRelay(phaseMillis);
+    script.scheduler.runForMillis(650);
+
+    script.cluster.getNetwork().pauseLink(linkToRelay, 600);
+
+    List<FailureCode> codes = new ArrayList<>();
+    for (String key : RELAYED_KEYS) {
+      script
+          .clients
+          .createCall(RenewRequest.newBuilder().setKey(key).setToken(1))
+          .start(response -> codes.add(response.getFailure().getCode()));
+    }
+    script.scheduler.runForMillis(2_000);
+    return codes;
+  }
+
+  @Test
+  void deadHoldersLeasesExpireWhileCallsAreRelayed() {
+    acquireKeysThroughRelay(0);
+
+    script.scheduler.runForMillis(700 + 1_000);
+
+    for (String key : RELAYED_KEYS) {
+      ClientCall read = script.clients.createCall(GetLeaseRequest.newBuilder().setKey(key));
+      assertThat(read.awaitSuccess().getGetLease().getHeld()).as(key).isFalse();
+    }
+  }
+
+  /**
+   * Starts acquisitions with a TTL of 700 ms, and returns the link from their server to a relay.
+   */
+  private Network.Link acquireKeysThroughRelay(int phaseMillis) {
+    script.cluster.getStore().setProfile(Profile.S3_EXPRESS);
+    List<String> addresses = script.cluster.getScenario().getAddresses();
+    Network network = script.cluster.getNetwork();
+    network.blockLink(new Network.Link(addresses.get(0), addresses.get(1)), 60_000);
+    network.blockLink(new Network.Link(addresses.get(1), addresses.get(0)), 60_000);
+    script.cluster.restrictClientsTo(addresses.get(0));
+    script.scheduler.runForMillis(10_000 + phaseMillis);
+    for (String key : RELAYED_KEYS) {
+      script
+          .clients
+          .createCall(AcquireRequest.newBuilder().setKey(key).setTtlMs(700))
+          .start(_ -> {});
+    }
+    return new Network.Link(addresses.get(0), addresses.get(2));
   }
 
   @Test

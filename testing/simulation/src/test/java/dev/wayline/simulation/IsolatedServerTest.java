@@ -204,6 +204,17 @@ final class IsolatedServerTest {
     KnownIssue.expectFailure(() -> assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 1_000));
   }
 
+  @Test
+  void deadHoldersLeaseExpiresOnTimeWhileReadsLag() {
+    script.cluster.getStore().setFaults(RollbackRun.HEALTHY.withFixedReadLag(15_000));
+    acquireKeyAndIsolateServer();
+    isHolderAlive = false;
+
+    long elapsedMillis = script.measureMillisUntil(() -> hasExpired);
+
+    KnownIssue.expectFailure(() -> assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 10_000));
+  }
+
   private long measureExpiryWithSlowPeers(long phaseMillis) {
     script.scheduler.runForMillis(phaseMillis);
     acquireKeyAndIsolateServer();
