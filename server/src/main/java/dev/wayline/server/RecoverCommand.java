@@ -9,6 +9,7 @@ import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
 import dev.wayline.store.FutureStore;
 import dev.wayline.store.backup.BackupException;
+import dev.wayline.store.backup.KeyIndexReset;
 import dev.wayline.store.backup.ReferenceCheck;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -77,11 +78,12 @@ public final class RecoverCommand extends BucketCommand {
                         generation.getMinGeneration(), (format, _) -> onFormat.accept(format)));
     PrintWriter errorOutput = requireNonNull(command).commandLine().getErr();
     try {
-      ReferenceCheck check =
-          new ReferenceCheck(new FutureStore(store, loop::execute), closedFormat);
+      FutureStore futureStore = new FutureStore(store, loop::execute);
+      ReferenceCheck check = new ReferenceCheck(futureStore, closedFormat);
       if (store.getEndpointCount() > 1) {
         // Endpoints lose their writes independently, and a root's objects are on all of them.
         check.checkRoots();
+        KeyIndexReset.resetIndex(futureStore, closedFormat);
       } else if (!check.tryCheckRoots()) {
         errorOutput.println(
             "wayline: the check for lost objects is incomplete, because requests fail or listings lag");

@@ -1,0 +1,14 @@
+# Listings omitted keys that had survived the loss of an endpoint
+
+A model found it as a tester. One of two endpoints of an `objects` bucket was emptied, and `recover` ran. 56 of 100 checkpoints were readable, but listings omitted 15 of those keys without `incomplete`.
+
+**Cause.** A key's name is in an index root, which can be on another endpoint than the key's root. `format` still said that the index was complete.
+
+**Fix.** With several endpoints, `recover` clears `has_complete_key_index` and the scan progress of each index root (`KeyIndexReset`). Servers then run the scan that follows an upgrade. Nothing new is stored, and a repeated `recover` does the same.
+
+**Rejected.** `recover` could add the names itself, but it would hold them all in memory and store them inline in eight roots.
+
+**Cost.** After each such recovery, listings have `incomplete` for at least a minute, and for as long as a key's root is damaged. Later backups wait for current listings, as in an upgraded bucket.
+A single endpoint must be recoverable without listings, so it gets no scan: if one of its index roots alone goes back, listings still omit those keys.
+
+**Test.** `KeyIndexResetTest` fails without the reset of `format`, and in its second loss without the reset of the progress.
