@@ -15,3 +15,4 @@ A partition sends at most 500 probes a second, and each probed key [commits 3 s 
 **Still open.** A partition with more than 128 deliveries probes nothing, since a round would take too long; its other consumers then get the message. A key's owner with a stale copy answers from it.
 
 **Tests.** `DequeueAfterCompletionTest`. Four cases fail without the fix, and `findsTheNextTaskOfTheKeyAmongManyDeliveries` has the expected failure.
+`StaleProbeTest.dequeueFindsAMessageThatACompletionOnTheKeysOtherOwnerHasFreed` has that of the stale copy, with `max_in_flight=1` and no links between the servers.

@@ -20,3 +20,4 @@ of its 4,000. That limit is tight: 40 other moments of the crash took up to 3,99
 At level 3, so is that of a server with a new address that reaches no peer before the first write of `clocks`, which follows the first start within about 2 s.
 
 **Tests.** In `ColdStartClockTest`, `upgradeWithClocksAheadKeepsAnExistingDelay` and `restartWithClocksAheadBeforeTheFirstSaveKeepsAnExistingDelay` failed before. Two more show that downtime and drift still count.
+`startAtANewAddressWithAClockAheadBeforeTheFirstSaveKeepsAnExistingDelay` is expected to fail; the same start with a correct clock passes.

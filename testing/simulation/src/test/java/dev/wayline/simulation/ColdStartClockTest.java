@@ -27,6 +27,7 @@ final class ColdStartClockTest {
   private static final int DELAY_MILLIS = 30_000;
   private static final long HOUR_MILLIS = 3_600_000;
   private static final long STORE_LAG_MILLIS = 20_000;
+  private static final String NEW_ADDRESS = "new:1";
 
   private ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
   private long enqueueMillis;
@@ -54,18 +55,34 @@ final class ColdStartClockTest {
 
   @Test
   void restartWithClocksAheadBeforeTheFirstSaveKeepsAnExistingDelay() {
-    script =
-        new ScriptedCluster(
-            Layout.OBJECTS,
-            cluster ->
-                cluster.setStoreRequestFilter(
-                    (_, request) ->
-                        !(request.isWrite() && request.names().contains(ObjectNames.CLOCKS))));
+    startWithoutSavingClocks();
     enqueueDelayedMessage();
 
     restartServers(HOUR_MILLIS);
 
     assertDeliveredOnTime();
+  }
+
+  @Test
+  void startAtANewAddressBeforeTheFirstSaveKeepsAnExistingDelay() {
+    startWithoutSavingClocks();
+    enqueueDelayedMessage();
+
+    replaceServersWithNewAddress(0);
+
+    assertDeliveredOnTime();
+  }
+
+  @Test
+  void startAtANewAddressWithAClockAheadBeforeTheFirstSaveKeepsAnExistingDelay() {
+    startWithoutSavingClocks();
+    enqueueDelayedMessage();
+
+    replaceServersWithNewAddress(HOUR_MILLIS);
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(2 * DELAY_MILLIS))).hasSize(1);
+    long elapsedMillis = script.scheduler.getMillis() - enqueueMillis;
+    expectFailure(() -> assertThat(elapsedMillis).isGreaterThanOrEqualTo(DELAY_MILLIS * 99L / 100));
   }
 
   @ParameterizedTest
@@ -205,6 +222,17 @@ final class ColdStartClockTest {
     assertDeliveredOnTime();
   }
 
+  /** Extends the 2 s before the first write of {@code clocks} to the whole test. */
+  private void startWithoutSavingClocks() {
+    script =
+        new ScriptedCluster(
+            Layout.OBJECTS,
+            cluster ->
+                cluster.setStoreRequestFilter(
+                    (_, request) ->
+                        !(request.isWrite() && request.names().contains(ObjectNames.CLOCKS))));
+  }
+
   private void startWithStoreClockBehind() {
     script =
         new ScriptedCluster(Layout.OBJECTS, cluster -> setWallOffsets(cluster, STORE_LAG_MILLIS));
@@ -242,6 +270,14 @@ final class ColdStartClockTest {
     script.cluster.killAllServers();
     setWallOffsets(script.cluster, wallOffsetMillis);
     script.cluster.startAllServers();
+    script.scheduler.runForMillis(5_000);
+  }
+
+  private void replaceServersWithNewAddress(long wallOffsetMillis) {
+    script.cluster.killAllServers();
+    script.cluster.setWallOffsetMillis(NEW_ADDRESS, wallOffsetMillis);
+    script.cluster.startServer(NEW_ADDRESS);
+    script.cluster.restrictClientsTo(NEW_ADDRESS);
     script.scheduler.runForMillis(5_000);
   }
 

@@ -6,15 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.RecordLog;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Open bugs with what an earlier release has stored. */
 final class KnownUpgradeIssuesTest {
+  private static final String KEY = "key";
+
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
 
   @Test
@@ -22,13 +28,46 @@ final class KnownUpgradeIssuesTest {
     assertThat(enqueueWithFixedId().hasEnqueue()).isTrue();
     assertThat(enqueueWithFixedId().getFailure().getCode())
         .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
-    script.rewriteRoots(
-        root ->
-            root.getRecordLogsBuilderList().forEach(RecordLog.Builder::clearHasPublicFingerprints));
+    markRecordsAsFormat1();
 
     FailureCode code = enqueueWithFixedId().getFailure().getCode();
 
     expectFailure(() -> assertThat(code).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FENCED", "SUPERSEDED"})
+  void otherWriteWithTheIdOfAFormat1RefusalConflicts(FailureCode refusal)
+      throws CorruptObjectException {
+    script.acquireKeys(List.of(KEY));
+    assertThat(writeState("applied", 1, 1)).isEqualTo(FailureCode.FAILURE_CODE_UNSPECIFIED);
+    assertThat(writeState("refused", refusal == FailureCode.FENCED ? 2 : 1, 1)).isEqualTo(refusal);
+    assertThat(writeState("refused", 1, 2)).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+    markRecordsAsFormat1();
+    assertThat(writeState("applied", 1, 2)).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+
+    FailureCode code = writeState("refused", 1, 2);
+
+    assertThat(code).isIn(refusal, FailureCode.REQUEST_ID_CONFLICT);
+    expectFailure(() -> assertThat(code).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
+  }
+
+  private void markRecordsAsFormat1() throws CorruptObjectException {
+    script.rewriteRoots(
+        root ->
+            root.getRecordLogsBuilderList().forEach(RecordLog.Builder::clearHasPublicFingerprints));
+  }
+
+  /** Each call has other data. */
+  private FailureCode writeState(String requestId, long token, long sequence) {
+    var write =
+        PutStateRequest.newBuilder()
+            .setKey(KEY)
+            .setRequestId(requestId)
+            .setToken(token)
+            .setSequence(sequence)
+            .setData(script.clients.createPayload(100));
+    return script.sendUnrecorded(Request.newBuilder().setPutState(write)).getFailure().getCode();
   }
 
   /** Each call has another body. */

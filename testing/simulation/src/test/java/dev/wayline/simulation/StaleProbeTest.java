@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.core.port.Layout;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -70,6 +71,31 @@ final class StaleProbeTest {
     reloadPartitionAlternately(40);
 
     assertThat(bodies).contains(followUp);
+  }
+
+  @Test
+  void dequeueFindsAMessageThatACompletionOnTheKeysOtherOwnerHasFreed() {
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
+    Delivery task = receiveTaskInPartition();
+    // A plain message does not watch the key, so no periodic read refreshes the stale copy.
+    ByteString body = script.enqueueMessage("");
+    // A committed hand-over would make the first server load the partition again.
+    script.cluster.setStoreRequestFilter(
+        (writer, request) ->
+            !(writer.getAddress().equals(addresses.getLast())
+                && request.isWrite()
+                && request.names().getFirst().contains("/queue/")));
+    script.cluster.restrictClientsTo(addresses.getLast());
+    script.createAck(QUEUE, List.of(task)).awaitSuccess();
+    script.cluster.restrictClientsTo(addresses.getFirst());
+
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0));
+
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    assertThat(deliveries.isEmpty() ? script.dequeueMessages(newDequeue(QUEUE)) : deliveries)
+        .extracting(Delivery::getBody)
+        .containsExactly(body);
+    KnownIssue.expectFailure(() -> assertThat(deliveries).hasSize(1));
   }
 
   private void reloadPartitionAlternately(int loadCount) {
