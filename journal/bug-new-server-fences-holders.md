@@ -18,6 +18,7 @@
 **Cost.** Up to 25 reads at such a start, and a write and a read a second while calls are blocked. On a new server without contact, a dead holder's key can be 20 s late until the others report.
 By the code, three stale reads of `clocks` at the start can cause that delay after the loss of all hosts too.
 
-**Limits**, from the code. If connections are refused, or reads lag, only the second part applies. It needs about 2 s from the first blocked call to the deadline.
+**What stays open.** If connections are refused, or reads lag, only the second part applies. By the code, it needs about 2 s from the first blocked call to the deadline.
+`newServerWithRefusedConnectionsWaitsForARenewalShortlyBeforeTheDeadline` is expected to fail. Waiting for peers that refuse would let stale reads of `clocks` delay expiries after any restart of all servers.
 
 **Tests.** In `PeerDiscoveryTest`, `newServerWithoutContactKeepsLeasesThatItsPeersRenew` and `newServerWithoutContactWaitsForARenewalShortlyBeforeTheDeadline` failed before. Both cases on real servers then lost no lease.

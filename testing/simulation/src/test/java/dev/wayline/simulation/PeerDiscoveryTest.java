@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,14 +73,34 @@ final class PeerDiscoveryTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 5_000, 10_000})
   void newServerWithoutContactWaitsForARenewalShortlyBeforeTheDeadline(int phaseMillis) {
+    assertThat(isLateRenewalLost(ConnectionFault.DROPPED, phaseMillis, 8_500)).isFalse();
+    assertThat(
+            new PeerDiscoveryTest(cluster.getScenario().layout())
+                .isLateRenewalLost(ConnectionFault.DROPPED, phaseMillis, 8_950))
+        .isFalse();
+  }
+
+  /** A firewall's refusal looks like that of a stopped process. */
+  @Test
+  void newServerWithRefusedConnectionsWaitsForARenewalShortlyBeforeTheDeadline() {
+    boolean isLost =
+        IntStream.range(0, 15)
+            .map(index -> index * 1_030)
+            .anyMatch(
+                phaseMillis ->
+                    new PeerDiscoveryTest(cluster.getScenario().layout())
+                        .isLateRenewalLost(ConnectionFault.REFUSED, phaseMillis, 8_950));
+
+    KnownIssue.expectFailure(() -> assertThat(isLost).isFalse());
+  }
+
+  private boolean isLateRenewalLost(ConnectionFault fault, int phaseMillis, int delayMillis) {
     stopFirstServer(phaseMillis);
+    script.scheduler.scheduleMillis(delayMillis, () -> renewPeriodically(SECOND_ADDRESS, 3_000));
     acquireKey(SECOND_ADDRESS, 9_000);
-    script.scheduler.scheduleMillis(8_500, () -> renewPeriodically(SECOND_ADDRESS, 3_000));
-
-    startIsolatedServer(ConnectionFault.DROPPED);
+    startIsolatedServer(fault);
     script.scheduler.runForMillis(40_000);
-
-    assertThat(hasExpired).isFalse();
+    return hasExpired;
   }
 
   /** The expiry waits until the others have refreshed the member list, for at most 20 s. */
