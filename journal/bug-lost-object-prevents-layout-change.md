@@ -14,3 +14,4 @@ Channels need feature level 3, so below it the conversion still refuses those, a
 **Cost.** A root with a lost object is scanned once more, and a conversion reads each lost range five times. Nothing new is stored.
 
 **Test.** `LostObjectBackupTest`. Without the fix, the conversions of lost payloads fail and the warnings are missing.
+`lostFollowUpInTransitAllowsAChangeOfLayoutBelowFeatureLevel3` is expected to fail.

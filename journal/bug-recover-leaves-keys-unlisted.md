@@ -12,3 +12,4 @@ A model found it as a tester. One of two endpoints of an `objects` bucket was em
 A single endpoint must be recoverable without listings, so it gets no scan: if one of its index roots alone goes back, listings still omit those keys.
 
 **Test.** `KeyIndexResetTest` fails without the reset of `format`, and in its second loss without the reset of the progress.
+`testing/known-issues/cases/index_rollback_leaves_keys_unlisted.py` is expected to fail: on a single endpoint, a real server omitted 100 of 120 readable keys without `incomplete`.

@@ -3,6 +3,7 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
@@ -18,7 +19,11 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Format;
 import dev.wayline.store.backup.ReferenceCheck;
 import java.util.List;
 import java.util.stream.Stream;
@@ -110,6 +115,41 @@ final class LostObjectBackupTest {
   @Test
   void lostFollowUpInTransitWithholdsNoOther() {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    ByteString intact = createFollowUpsInTransit(script);
+    StoppedBucket stopped = convertToPacked(StoppedBucket.stopServers(script), 8);
+    loseLargeObjects(script, stopped);
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+
+    List<String> warnings = backUpAndListWarnings(stopped);
+    stopped.startServers(script, stopped.restore(0));
+
+    assertThat(warnings).anyMatch(text -> text.contains("1 follow-ups to the queue \"next\""));
+    assertThat(dequeueBodies(script, "next")).containsExactly(intact);
+  }
+
+  @Test
+  void lostFollowUpInTransitAllowsAChangeOfLayoutBelowFeatureLevel3() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    createFollowUpsInTransit(script);
+    StoppedBucket stopped = convertToPacked(StoppedBucket.stopServers(script), 8);
+    // The conversion has raised the level of a bucket that has only data of level 2.
+    Format format =
+        stopped.getFormat().toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_3).build();
+    stopped.bucket.objects.put(
+        ObjectNames.FORMAT, Envelope.encodeObject(Envelope.Kind.FORMAT, format));
+    loseLargeObjects(script, stopped);
+    stopped.backUp();
+
+    Throwable failure = catchThrowable(() -> stopped.restore(0));
+
+    if (failure != null) {
+      assertThat(failure).hasMessageContaining("Follow-ups to the queue \"next\" are lost");
+    }
+    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
+  }
+
+  /** Leaves one follow-up of {@link #LOST_BYTES} and a small one in transit. Returns the latter. */
+  private static ByteString createFollowUpsInTransit(ScriptedCluster script) {
     script.clients.createCall(ConfigureQueueRequest.newBuilder().setQueue("next")).awaitSuccess();
     script.enqueueMessages(List.of("first", "second"));
     Delivery first = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
@@ -124,15 +164,7 @@ final class LostObjectBackupTest {
     ByteString intact = script.clients.createPayload(50);
     script.createComplete(second, "next", intact).awaitSuccess();
     script.scheduler.runForMillis(3_000);
-    StoppedBucket stopped = convertToPacked(StoppedBucket.stopServers(script), 8);
-    loseLargeObjects(script, stopped);
-    script.cluster.setStoreRequestFilter((_, _) -> true);
-
-    List<String> warnings = backUpAndListWarnings(stopped);
-    stopped.startServers(script, stopped.restore(0));
-
-    assertThat(warnings).anyMatch(text -> text.contains("1 follow-ups to the queue \"next\""));
-    assertThat(dequeueBodies(script, "next")).containsExactly(intact);
+    return intact;
   }
 
   /** A conversion stores the payloads apart from the rows, whose loss makes a root unusable. */
