@@ -14,5 +14,15 @@ A partition sends at most 500 probes a second, and each probed key [commits 3 s 
 
 **Still open.** A partition with more than 128 deliveries probes nothing, since a round would take too long; its other consumers then get the message. A key's owner with a stale copy answers from it.
 
+**Failed attempts.** Two wider bounds were built. With each, all cases of `DequeueAfterCompletionTest` passed, the one with many deliveries too. Both were undone for their cost.
+The figures are from the simulation, in `objects`, with one partition and one consumer that sends four polls with `wait_ms=5000`.
+
+| Bound | Load | Store writes, before and after | Result |
+|---|---|---|---|
+| 128 blocking tasks, among any number of deliveries | 2,000 tasks in flight, 100 with a successor | 40, 352 | The bug stays above 128 blocking tasks. By the code, a dequeue also sorts all deliveries each time it is checked |
+| None | 2,000 tasks in flight, at `max_in_flight` | 35, 6,114 | Consecutive dequeues with `wait_ms=0` took 4.1 s each, against at most 71 ms |
+
+The job cycle's model, at `--rate 1000 --max-in-flight 500`, gave the same rate, commands and writes with either bound as without.
+
 **Tests.** `DequeueAfterCompletionTest`. Four cases fail without the fix, and `findsTheNextTaskOfTheKeyAmongManyDeliveries` has the expected failure.
 `StaleProbeTest.dequeueFindsAMessageThatACompletionOnTheKeysOtherOwnerHasFreed` has that of the stale copy, with `max_in_flight=1` and no links between the servers.

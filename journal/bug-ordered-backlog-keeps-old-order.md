@@ -14,6 +14,11 @@ A converted task passes through rows that sort after its final one. So a page of
 
 **Rejected.** Switching at once would let a key's new task overtake its old one. Refusing `GetQueue` during a conversion would also refuse `queue configure`, for minutes.
 
+**Failed attempt.** A partition delivered nothing, and delayed or refused its counts, until the conversion had ended and the sequencer had no work. Without the second condition, the high-priority task was still overtaken.
+With both, the two cases of a large backlog in `KnownOrderIssuesTest` passed; the two of the upgrade still failed. It was undone, because a conversion that cannot proceed then stops the whole queue:
+`damagedTaskFromAfterTheSettingDoesNotStopTheConversion` and `FreshLaneConverterTest.damagedMessageInTheRetryLaneWithholdsNoConvertedTask` got no message at all.
+With 30,000 simulated tasks and no fault, the first delivery came 7.5 s after the setting, against 0.7 s.
+
 **Cost.** A row for each task of the backlog. Delivery runs at the conversion's rate, and a listing can have a converted message twice.
 
 **Still open.** Until the conversion reaches a task, it counts as ready and its priority has no effect. A damaged run of ordered tasks [stops the conversion](bug-damaged-run-stops-conversion.md), since its keys are unknown. `KnownOrderIssuesTest` has the first case.

@@ -27,4 +27,13 @@ A server that knew of no partition still ended the leases of holders who renewed
 
 **Tests.** `holderKeepsItsLeaseThroughANewServerThatNeverReachedAPeer` failed before, and passes with 30 seeds in each layout.
 
+**Failed attempts for lagging reads.** Neither kept the lease in that test, whose reads lag by 15 s, in either layout.
+
+| Attempt | Result |
+|---|---|
+| Each read of `members` before an expiry is confirmed by writing the same body with `If-Match`. After a failed precondition, the read is repeated for up to 20 s | The rest of `IsolatedServerTest`, `PeerDiscoveryTest` and `MembershipTest` passed. It adds a write to each of those reads |
+| The same, and deadlines wait 40 s instead of 6 s for a new process | A trace showed that the write detected the stale list and held the expiry for 8 s. The lease still ended 13 s after the holder had moved to the new server. `laggingReadsDelayNoExpiryAfterARestartOfAllServers` failed: a dead holder's key with a TTL of 1 s was still held after 30 s |
+
+By the code, the new server's conflict reports arrive through the same lagging reads, so a current list is not enough.
+
 **Discarded attempt.** Reading `members` once a second at all times costs idle servers too, and misses a server that started in the last second.
