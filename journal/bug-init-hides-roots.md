@@ -12,5 +12,6 @@
 
 **The default count.** A later tester, a model, lost the `format` of a bucket with 8 shards and ran `init --layout packed`. The default of 64 passed, and 6 of 40 checkpoints were readable. A listed shard now requires an explicit `--shards`.
 An `objects` bucket that had only queues also passed as `packed`, so partitions are listed too.
+Refusing every partition was a regression, which the next tester found: a `packed` bucket keeps those from format 1, so no `init` accepted it. They are now refused only without `--shards`.
 
 **Test.** `InitTest.formatThatWouldHideRootsIsNotCreated` and `packedFormatThatWouldHidePartitionsIsNotCreated` failed before.

@@ -5,7 +5,6 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
-import dev.wayline.core.proto.RootRef;
 import dev.wayline.store.FutureStore;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -16,9 +15,10 @@ final class ForeignRoots {
   private ForeignRoots() {}
 
   /**
-   * Returns the name of a shard at or above {@code shardCount}, or of a key's or partition's own
-   * root if {@code isPacked}. A failed listing counts as empty, because a store need not support
-   * listings.
+   * Returns the name of a root that the layout could hide. A failed listing counts as empty,
+   * because a store need not support listings.
+   *
+   * @param shardCount the count that the operator has stated, or 0
    */
   static Optional<String> findRoot(FutureStore store, boolean isPacked, int shardCount) {
     if (store.get(ObjectNames.FORMAT, null).join() instanceof Found) {
@@ -41,7 +41,14 @@ final class ForeignRoots {
 
   private static boolean isForeign(String name, boolean isPacked, int shardCount) {
     RootId root = ObjectNames.parseRootName(name);
-    return root != null
-        && (root.kind() == RootRef.Kind.SHARD ? root.index() >= shardCount : isPacked);
+    if (root == null) {
+      return false;
+    }
+    return switch (root.kind()) {
+      case SHARD -> root.index() >= shardCount;
+      case KEY -> isPacked;
+      // A packed bucket keeps its partitions from format 1, so a stated count accepts them.
+      default -> isPacked && shardCount == 0;
+    };
   }
 }

@@ -65,7 +65,10 @@ final class InitTest {
     String rootName = "0/queue/" + "0".repeat(32) + ".0";
     writeObject(rootName);
 
-    shell.assertFailure("wayline init --layout packed --shards 5", 1, rootName);
+    shell.assertFailure("wayline init --layout packed", 1, rootName);
+
+    // A packed bucket keeps the partitions from format 1 as roots of their own.
+    assertThat(shell.runScript("wayline init --layout packed --shards 5")).endsWith("5 shards");
   }
 
   private void writeObject(String name) throws Exception {
