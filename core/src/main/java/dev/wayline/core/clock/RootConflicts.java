@@ -25,6 +25,9 @@ public final class RootConflicts {
   private final Map<String, Long> queueExpiriesMillis = new ConcurrentHashMap<>();
   private volatile long splitViewEndMillis = Long.MIN_VALUE;
 
+  /** The period in which this server owns nothing and reaches no owner, and its retries. */
+  private Stall refusal = new Stall(0, Long.MIN_VALUE);
+
   private record Stall(long startMillis, long expiryMillis) {}
 
   private record PeerReport(long horizonMillis, long expiryMillis, Map<Long, Long> startsMillis) {}
@@ -44,6 +47,17 @@ public final class RootConflicts {
     localStalls.computeIfPresent(
         rootHash,
         (_, stall) -> new Stall(stall.startMillis, nowMillis + GracePeriods.MAX_GRACE_MILLIS));
+  }
+
+  /** Notes that this server refuses every call, so that a holder's renewal reaches no root. */
+  public synchronized void recordRefusal(long nowMillis) {
+    long startMillis = nowMillis < refusal.expiryMillis ? refusal.startMillis : nowMillis;
+    refusal = new Stall(startMillis, nowMillis + GracePeriods.MAX_GRACE_MILLIS);
+  }
+
+  /** Returns the time since the first refusal, or 0 once the refused calls could be retried. */
+  public synchronized long getRefusalAgeMillis(long nowMillis) {
+    return nowMillis < refusal.expiryMillis ? nowMillis - refusal.startMillis : 0;
   }
 
   public synchronized void endStall(long rootHash) {

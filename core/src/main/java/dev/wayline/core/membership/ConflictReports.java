@@ -174,8 +174,9 @@ final class ConflictReports {
     long ageMillis = clocks.getMinElapsedMillis(nowMillis, peer.processId, remoteMillis);
     long creationMillis = nowMillis - Math.max(ageMillis, writeMillis);
     peer.reportExpiryMillis = nowMillis + GracePeriods.MAX_GRACE_MILLIS + 2 * writeMillis;
+    long horizonMillis = creationMillis - report.getRefusalAgeMs();
     conflicts.putPeerReport(
-        peer.processId, report, creationMillis, creationMillis, peer.reportExpiryMillis);
+        peer.processId, report, creationMillis, horizonMillis, peer.reportExpiryMillis);
     conflicts.recordSplitView(peer.reportExpiryMillis);
     peer.endDiscovery();
   }

@@ -185,6 +185,9 @@ public final class Membership {
     advancePhase();
     if (phase != Phase.REGISTERING && phase != Phase.DISCOVERING) {
       absence.countTick();
+      if (absence.isAwaitingPeers()) {
+        storage.stalls().getConflicts().recordRefusal(loop.getMonotonicMillis());
+      }
       // A fallback owner has closed its port, so holders cannot renew, and no lease may expire.
       boolean isUnavailable =
           absence.isAwaitingPeers() || (phase == Phase.LEFT && view.isOwning(address));

@@ -2,6 +2,7 @@ package dev.wayline.simulation;
 
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
@@ -73,6 +74,34 @@ final class IsolatedServerTest {
     script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
 
     assertThat(hasExpired).isFalse();
+  }
+
+  /** The isolated server then owns nothing for 5 s, which outlasts the others' grace period. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 3_000, 20_000})
+  void holderThatRenewsThroughTheIsolatedServerKeepsItsLeaseAfterAnOutage(int outageMillis) {
+    acquireKeyThroughIsolatedServerBeforeOutage(outageMillis);
+
+    script.scheduler.runUntil(() -> hasExpired, 30_000);
+
+    assertThat(hasExpired).isFalse();
+  }
+
+  @Test
+  void deadHoldersLeaseExpiresAfterAnOutageDuringThePartition() {
+    acquireKeyThroughIsolatedServerBeforeOutage(3_000);
+    isHolderAlive = false;
+
+    assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(TTL_MILLIS + 8_000);
+  }
+
+  private void acquireKeyThroughIsolatedServerBeforeOutage(int outageMillis) {
+    holderAddress = addresses.getLast();
+    acquireKeyAndIsolateServer(holderAddress, addresses.getFirst());
+    script.scheduler.runForMillis(9_000);
+    script.cluster.setStoreRequestFilter((_, _) -> false);
+    script.scheduler.runForMillis(outageMillis);
+    script.cluster.setStoreRequestFilter((_, _) -> true);
   }
 
   @Test
@@ -246,17 +275,20 @@ final class IsolatedServerTest {
   }
 
   private void acquireKeyAndIsolateServer() {
+    acquireKeyAndIsolateServer(addresses.getFirst(), addresses.getFirst());
+  }
+
+  private void acquireKeyAndIsolateServer(String isolatedAddress, String readerAddress) {
     script
         .clients
         .createCall(AcquireRequest.newBuilder().setKey(KEY).setTtlMs(TTL_MILLIS))
         .awaitSuccess();
-    String isolatedAddress = addresses.getFirst();
     Network network = script.cluster.getNetwork();
-    for (String address : addresses.subList(1, addresses.size())) {
+    for (String address : addresses.stream().filter(not(isolatedAddress::equals)).toList()) {
       network.blockLink(new Network.Link(isolatedAddress, address), PARTITION_MILLIS);
       network.blockLink(new Network.Link(address, isolatedAddress), PARTITION_MILLIS);
     }
-    startLeaseReads(isolatedAddress);
+    startLeaseReads(readerAddress);
     script.scheduler.scheduleMillis(TTL_MILLIS / 3, () -> renewLease(KEY, TTL_MILLIS));
   }
 
