@@ -14,3 +14,5 @@ The difference is the MD5 of the fingerprints that [correct a damaged byte](../d
 With eleven busy loops on its core, the new test passes in 635 s. The bound on written bytes ends a conversion that keeps restarting in its sixth run. The 2 minutes allowed about 13 on an idle machine.
 
 **What remains.** With nine of these tests on one core, `concurrentUploadsOfDistinctValuesAllArriveAndAreReadBack` exceeds the 2 minutes for an upload's retries. CI has not shown that.
+
+A second model checked the three replacements. The first one of the `Exchange` test was weaker: it took any gap between messages for a pause, so a server that stalled and then cancelled passed. A thread now measures the JVM's own pauses.

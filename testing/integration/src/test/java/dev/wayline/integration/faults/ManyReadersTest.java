@@ -26,7 +26,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,14 +82,10 @@ class ManyReadersTest extends ClusterFixture {
           RequestBatch.newBuilder()
               .addAllRequests(Collections.nCopies(sentCount, createGetState(KEY)))
               .build());
-      Stopwatch sinceLastMessage = Stopwatch.createUnstarted();
-      Duration longestInterval = Duration.ZERO;
-      try {
+      PauseMonitor pauses = new PauseMonitor();
+      try (pauses) {
         for (int receivedCount = 0; receivedCount < sentCount; ) {
-          List<Response> responses = exchange.read().getResponsesList();
-          longestInterval = Comparators.max(longestInterval, sinceLastMessage.elapsed());
-          sinceLastMessage.reset().start();
-          for (Response response : responses) {
+          for (Response response : exchange.read().getResponsesList()) {
             receivedCount++;
             if (!TestClient.isRetryable(response)) {
               assertThat(response.getGetState().getData().equals(value)).isTrue();
@@ -97,8 +95,8 @@ class ManyReadersTest extends ClusterFixture {
         }
       } catch (StatusException e) {
         assertThat(e.getStatus().getCode()).isIn(Status.Code.CANCELLED, Status.Code.UNAVAILABLE);
-        assertThat(Comparators.max(longestInterval, sinceLastMessage.elapsed()))
-            .as("the longest interval between messages before %s", e)
+        assertThat(pauses.getLongestPause())
+            .as("the longest pause of this JVM before %s", e)
             .isGreaterThanOrEqualTo(MIN_READ_PAUSE);
         exchange = WaylineGrpc.newBlockingV2Stub(channel).withWaitForReady().exchange();
       }
@@ -128,6 +126,32 @@ class ManyReadersTest extends ClusterFixture {
         .getGetClusterStatus()
         .getServers(0)
         .getCountersOrThrow("store_read_bytes");
+  }
+
+  /** Measures the pauses of this JVM, which a server's stall does not affect. */
+  private static final class PauseMonitor implements AutoCloseable {
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+    private final Stopwatch sinceLastTick = Stopwatch.createStarted();
+    private Duration longestPause = Duration.ZERO;
+
+    PauseMonitor() {
+      var _ = executor.scheduleWithFixedDelay(this::recordTick, 0, 20, TimeUnit.MILLISECONDS);
+    }
+
+    private synchronized void recordTick() {
+      longestPause = Comparators.max(longestPause, sinceLastTick.elapsed());
+      sinceLastTick.reset().start();
+    }
+
+    synchronized Duration getLongestPause() {
+      return longestPause;
+    }
+
+    @Override
+    public void close() {
+      executor.shutdownNow();
+      recordTick();
+    }
   }
 
   /** Reads 512 KiB a second until its turn, because a server closes a download after 30 s idle. */
