@@ -22,3 +22,6 @@ By the code, three stale reads of `clocks` at the start can cause that delay aft
 `newServerWithRefusedConnectionsWaitsForARenewalShortlyBeforeTheDeadline` is expected to fail. Waiting for peers that refuse would let stale reads of `clocks` delay expiries after any restart of all servers.
 
 **Tests.** In `PeerDiscoveryTest`, `newServerWithoutContactKeepsLeasesThatItsPeersRenew` and `newServerWithoutContactWaitsForARenewalShortlyBeforeTheDeadline` failed before. Both cases on real servers then lost no lease.
+
+**Open cost.** A tester, a model, killed the peer after the new server had seen it run. A dead holder's key was then 17.5 s late, against 0.3 s before the fix, because the detector stops reading `clocks` once it waits.
+The fix stays, since a lost lease is worse than a late one. There was no time for an attempt. `PeerDiscoveryTest.peersThatStopAfterANewServerHasSeenThemDelayNoExpiry` is expected to fail.

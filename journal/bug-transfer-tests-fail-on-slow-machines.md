@@ -5,7 +5,7 @@ CI showed the failures at a load near 100. A model reproduced a failure of each 
 | Test | Cause | Reproduction | Replacement |
 |---|---|---|---|
 | `ManyReadersTest.slowReadersShareChunksAndBlockNoWrite` | A download stayed unread until its turn, and a server closes one after 30 s without progress | Three copies of the class on one core: `Premature EOF` in all three | The ten verified downloads read 512 KiB a second until their turn. The other 290 read nothing, and the bound on store reads is the same |
-| `ManyReadersTest.exchangeServesMoreReadsThanFitInMemory` | Its reads keep response memory short, so a client that reads nothing for 2 s is disconnected. A pause of the test's JVM is enough | `SIGSTOP` for 4 s: `RST_STREAM` with `CANCEL` | It opens another stream, but only if two messages were at least 1 s apart. It still fails if `SendBuffer` ignores a client's progress |
+| `ManyReadersTest.exchangeServesMoreReadsThanFitInMemory` | Its reads keep response memory short, so a client that reads nothing for 2 s is disconnected. A pause of the test's JVM is enough | `SIGSTOP` for 4 s: `RST_STREAM` with `CANCEL` | It opens another stream, but only after a pause of at least 1 s. Its first version still failed if `SendBuffer` ignores a client's progress |
 | `LargeSegmentTest.largeSegmentOfFormat1IsReplacedByBoundedObjects` | A dequeue had 2 minutes for a fixed amount of work: first the conversion of a 275 MB segment, then the move of its 270,000 tasks to the lanes of their keys, during which it gets `UNAVAILABLE` | One core, shared with nine busy loops: the second wait timed out. The first, as in CI, did so only in a run during which the machine also froze for 88 s | Each 16 MiB that the server writes must take under 2 minutes, and a wait may write at most 3 GiB |
 
 The conversion reads and writes as much as in 0.3.0, and pauses of the server of 3 s and 10.5 s do not restart it. It takes 13.1 to 13.6 s of the server's CPU time, where 0.3.0 took 10.7 to 10.9 s.

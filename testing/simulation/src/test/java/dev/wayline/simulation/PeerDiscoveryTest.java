@@ -125,6 +125,30 @@ final class PeerDiscoveryTest {
     assertThat(measureExpiryDelayMillis(FIRST_ADDRESS)).isLessThan(1_000);
   }
 
+  @Test
+  void peersThatStopAfterANewServerHasSeenThemDelayNoExpiry() {
+    long delayMillis =
+        IntStream.of(0, 5_000, 10_000)
+            .mapToLong(
+                phaseMillis ->
+                    new PeerDiscoveryTest(cluster.getScenario().layout())
+                        .measureExpiryDelayAfterPeersStop(phaseMillis))
+            .max()
+            .orElseThrow();
+
+    assertThat(delayMillis).isLessThan(20_000);
+    KnownIssue.expectFailure(() -> assertThat(delayMillis).isLessThan(4_000));
+  }
+
+  private long measureExpiryDelayAfterPeersStop(int phaseMillis) {
+    stopFirstServer(phaseMillis);
+    startIsolatedServer(ConnectionFault.DROPPED);
+    script.scheduler.runForMillis(4_000);
+    OLD_ADDRESSES.forEach(address -> cluster.getProcess(address).killHost());
+    script.scheduler.runForMillis(3_000);
+    return measureExpiryDelayMillis(FIRST_ADDRESS);
+  }
+
   /** The reads replay the last writes of {@code clocks}, as if their writer were running. */
   @ParameterizedTest
   @ValueSource(strings = {FIRST_ADDRESS, SECOND_ADDRESS})
