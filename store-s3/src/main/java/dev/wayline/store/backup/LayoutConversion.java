@@ -61,7 +61,10 @@ final class LayoutConversion {
   private static final int KEY_CONCURRENCY = 1024;
   private static final int ROOT_CONCURRENCY = 256;
 
-  /** Lost follow-ups are never relayed, so they would block the later rows of their own channel. */
+  /**
+   * Lost follow-ups are never relayed, so they would block the later rows of their own channel.
+   * Channels need feature level 3, which {@link BucketRestore} publishes for every backup.
+   */
   private static final long LOST_CHANNEL = 1;
 
   private final Transfer transfer;
@@ -403,7 +406,6 @@ final class LayoutConversion {
               inlinePayloads(outbox.root, List.of(row)).getFirst().getEntry().toBuilder();
           entry.getOutgoingBuilder().setPartition(0).setInShard(routes.target().isInShard(0));
           if (entry.getPayload().hasObject()) {
-            checkChannelsSupported(outgoing);
             entry.getOutgoingBuilder().setChannel(LOST_CHANNEL);
           }
           addRow(
@@ -413,14 +415,6 @@ final class LayoutConversion {
               outbox.root);
         }
       }
-    }
-  }
-
-  private void checkChannelsSupported(Outgoing lost) {
-    if (format.getFeatureLevel() < FeatureLevel.RELEASE_0_4) {
-      throw new BackupException(
-          "Follow-ups to the queue \"%s\" are lost, and would block others below feature level 3; restore in the original layout, finish the upgrade, and back up again"
-              .formatted(lost.getQueue()));
     }
   }
 

@@ -3,7 +3,6 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
@@ -130,7 +129,7 @@ final class LostObjectBackupTest {
   @Test
   void lostFollowUpInTransitAllowsAChangeOfLayoutBelowFeatureLevel3() {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
-    createFollowUpsInTransit(script);
+    ByteString intact = createFollowUpsInTransit(script);
     StoppedBucket stopped = convertToPacked(StoppedBucket.stopServers(script), 8);
     // The conversion has raised the level of a bucket that has only data of level 2.
     Format format =
@@ -139,13 +138,16 @@ final class LostObjectBackupTest {
         ObjectNames.FORMAT, Envelope.encodeObject(Envelope.Kind.FORMAT, format));
     loseLargeObjects(script, stopped);
     stopped.backUp();
-
-    Throwable failure = catchThrowable(() -> stopped.restore(0));
-
-    if (failure != null) {
-      assertThat(failure).hasMessageContaining("Follow-ups to the queue \"next\" are lost");
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    for (String address : script.cluster.getScenario().getAddresses()) {
+      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
     }
-    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
+
+    Format restored = stopped.restore(0);
+    stopped.startServers(script, restored);
+
+    assertThat(restored.getFeatureLevel()).isEqualTo(FeatureLevel.RELEASE_0_4);
+    assertThat(dequeueBodies(script, "next")).containsExactly(intact);
   }
 
   /** Leaves one follow-up of {@link #LOST_BYTES} and a small one in transit. Returns the latter. */
