@@ -13,3 +13,7 @@ A single endpoint must be recoverable without listings, so it gets no scan: if o
 
 **Test.** `KeyIndexResetTest` fails without the reset of `format`, and in its second loss without the reset of the progress.
 `testing/known-issues/cases/index_rollback_leaves_keys_unlisted.py` is expected to fail: on a single endpoint, a real server omitted 100 of 120 readable keys without `incomplete`.
+
+**Attempt for a single endpoint, undone.** `recover` also ran `KeyIndexReset` whenever its check for lost objects had completed, which shows that listings work. That case then passed on a real server:
+the first listing had 20 keys and `incomplete`, and after 61 s all 120. Without the rollback, listings also had `incomplete` for 61 s, so every recovery would pay that.
+By reading, one damaged key root would keep them incomplete indefinitely, and an index root whose requests fail would fail a `recover` that now skips it. Neither was run, so the change was not shown to be safe.

@@ -10,9 +10,11 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.ObjectSummary;
@@ -207,17 +209,44 @@ final class ColdStartClockTest {
     enqueueDelayedMessage();
     script.cluster.killAllServers();
     script.scheduler.runForMillis(DELAY_MILLIS / 3);
-    byte[] body = requireNonNull(script.cluster.getStore().readObject(ObjectNames.CLOCKS));
-    long wallMillis = Cluster.WALL_ORIGIN_MILLIS + script.scheduler.getMillis();
-    script
-        .cluster
-        .getStore()
-        .restoreObject(
-            new ObjectSummary(ObjectNames.CLOCKS, body.length, "rewritten", wallMillis),
-            Body.of(body),
-            script.scheduler.getMicros());
+    rewriteObject(ObjectNames.CLOCKS);
 
     restartServers(0);
+
+    assertDeliveredOnTime();
+  }
+
+  @Test
+  void firstStartAfterARestoreKeepsAnExistingDelay() {
+    enqueueDelayedMessage();
+
+    restoreBucket(0);
+
+    assertDeliveredOnTime();
+  }
+
+  @Test
+  void firstStartAfterARestoreWithClocksAheadKeepsAnExistingDelay() {
+    enqueueDelayedMessage();
+
+    restoreBucket(HOUR_MILLIS);
+
+    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(2 * DELAY_MILLIS))).hasSize(1);
+    long elapsedMillis = script.scheduler.getMillis() - enqueueMillis;
+    expectFailure(() -> assertThat(elapsedMillis).isGreaterThanOrEqualTo(DELAY_MILLIS * 99L / 100));
+  }
+
+  /** The key's root has a later cluster time than the catalog and the store's clock. */
+  @Test
+  void firstStartAfterARestoreWithTheStoreClockBehindKeepsANewDelay() {
+    startWithStoreClockBehind();
+    script.configureQueue(QueueSettings.newBuilder());
+    script.scheduler.runForMillis(2 * STORE_LAG_MILLIS);
+    script.acquireKeys(List.of("key"));
+    restoreBucket(STORE_LAG_MILLIS);
+    enqueueDelayedMessage();
+
+    readLease();
 
     assertDeliveredOnTime();
   }
@@ -271,6 +300,28 @@ final class ColdStartClockTest {
     setWallOffsets(script.cluster, wallOffsetMillis);
     script.cluster.startAllServers();
     script.scheduler.runForMillis(5_000);
+  }
+
+  private void restoreBucket(long wallOffsetMillis) {
+    StoppedBucket stopped = StoppedBucket.stopServers(script);
+    stopped.backUp();
+    script.cluster.replaceBucket(stopped.restore(0), stopped.restored.objects);
+    // replaceBucket gives every object a modification time of 0.
+    rewriteObject(ObjectNames.getRootName(RootId.CATALOG));
+    rewriteObject(ObjectNames.CLOCKS);
+    restartServers(wallOffsetMillis);
+  }
+
+  private void rewriteObject(String name) {
+    byte[] body = requireNonNull(script.cluster.getStore().readObject(name));
+    long wallMillis = Cluster.WALL_ORIGIN_MILLIS + script.scheduler.getMillis();
+    script
+        .cluster
+        .getStore()
+        .restoreObject(
+            new ObjectSummary(name, body.length, "rewritten", wallMillis),
+            Body.of(body),
+            script.scheduler.getMicros());
   }
 
   private void replaceServersWithNewAddress(long wallOffsetMillis) {
