@@ -55,11 +55,6 @@ public final class RootConflicts {
     refusal = new Stall(startMillis, nowMillis + GracePeriods.MAX_GRACE_MILLIS);
   }
 
-  /** Returns the time since the first refusal, or 0 once the refused calls could be retried. */
-  public synchronized long getRefusalAgeMillis(long nowMillis) {
-    return nowMillis < refusal.expiryMillis ? nowMillis - refusal.startMillis : 0;
-  }
-
   public synchronized void endStall(long rootHash) {
     localStalls.remove(rootHash);
   }
@@ -76,6 +71,9 @@ public final class RootConflicts {
 
   public synchronized ConflictReport.Builder createReport(long nowMillis) {
     ConflictReport.Builder report = ConflictReport.newBuilder().setMonotonicMs(nowMillis);
+    if (nowMillis < refusal.expiryMillis) {
+      report.setRefusalAgeMs(nowMillis - refusal.startMillis);
+    }
     localStalls.forEach(
         (rootHash, stall) ->
             report.addRootsBuilder().setHash(rootHash).setAgeMs(nowMillis - stall.startMillis));

@@ -92,11 +92,13 @@ final class ConflictReports {
   void acceptHeartbeat(Peer peer, Heartbeat heartbeat, Collection<Peer> peers) {
     long nowMillis = storage.loop().getMonotonicMillis();
     long expiryMillis = nowMillis + HEARTBEAT_TTL_MILLIS;
+    // A server that has routes again forwards its holders' retries.
+    long refusalMillis = heartbeat.getHasNoRoute() ? heartbeat.getConflicts().getRefusalAgeMs() : 0;
     conflicts.putPeerReport(
         heartbeat.getProcessId(),
         heartbeat.getConflicts(),
         nowMillis,
-        Long.MAX_VALUE,
+        refusalMillis > 0 ? nowMillis - refusalMillis : Long.MAX_VALUE,
         expiryMillis);
     // A link that works in one direction splits the view too, and only one end sees that itself.
     if (heartbeat.getOwning() && (heartbeat.getHasNoRoute() || hasNoRoute(peer, peers))) {

@@ -56,7 +56,6 @@ final class PeerAdmission {
     long startMillis = storage.loop().getMonotonicMillis();
     ConflictReport.Builder report = storage.stalls().getConflicts().createReport(startMillis);
     report.setPreviousWriteMs(previousWriteMillis);
-    report.setRefusalAgeMs(storage.stalls().getConflicts().getRefusalAgeMillis(startMillis));
     storage
         .store()
         .putObject(

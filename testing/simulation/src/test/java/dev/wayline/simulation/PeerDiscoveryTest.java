@@ -228,6 +228,27 @@ final class PeerDiscoveryTest {
     assertThat(hasExpired).isFalse();
   }
 
+  /** The others reach the first server, so they read none of its stored reports. */
+  @Test
+  void holderKeepsItsLeaseAfterAnOutageWhileItsServerCannotCallItsPeers() {
+    for (String address : OLD_ADDRESSES) {
+      faultsByLink.put(new Link(FIRST_ADDRESS, address), ConnectionFault.DROPPED);
+    }
+    script.scheduler.runForMillis(10_000);
+    for (int index = 0; index < 8; index++) {
+      String key = KEY + index;
+      acquireKey(SECOND_ADDRESS, key, 5_000);
+      readPeriodically(SECOND_ADDRESS, key);
+      renewPeriodically(FIRST_ADDRESS, key, 1_600);
+    }
+    script.scheduler.runForMillis(9_000);
+
+    new OutageRun(script.simulation).injectOutage(OutageRun.Outage.STORE, 3_000);
+    script.scheduler.runForMillis(30_000);
+
+    assertThat(hasExpired).isFalse();
+  }
+
   private void stopFirstServer(int phaseMillis) {
     cluster.getProcess(FIRST_ADDRESS).kill();
     script.scheduler.runForMillis(DOWNTIME_MILLIS + phaseMillis);
