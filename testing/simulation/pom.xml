@@ -10,6 +10,11 @@
   <artifactId>wayline-simulation</artifactId>
   <description>Deterministic simulation of a cluster</description>
 
+  <properties>
+    <!-- The number of test classes that run at once. `./wayline test` scales it to the machine. -->
+    <simulation.forkCount>1</simulation.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.wayline</groupId>
@@ -44,6 +49,12 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${simulation.forkCount}</forkCount>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
