@@ -13,3 +13,5 @@ The first version used only stored reports. The next tester, a model, cut the li
 **Not chosen.** A wait below the grace period would bring back [the stall of a returning server](server-return.md). That was not run.
 
 **Test.** `IsolatedServerTest.holderThatRenewsThroughTheIsolatedServerKeepsItsLeaseAfterAnOutage` failed before, in all six cases, and so did `PeerDiscoveryTest.holderKeepsItsLeaseAfterAnOutageWhileItsServerCannotCallItsPeers`.
+
+**Check.** A tester, a model, saw no holder fenced on real servers, in either layout. While a server that has lost its network regains only the store, the others' expiries were 7.1 to 7.6 s late, against 0.4 s before.
