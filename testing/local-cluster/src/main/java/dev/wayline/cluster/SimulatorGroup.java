@@ -25,6 +25,8 @@ final class SimulatorGroup {
       jvmFlags.add("-XX:MaxDirectMemorySize=1t");
       // While objects are created, G1's pauses exceed the simulated latency.
       jvmFlags.add("-XX:+UseZGC");
+      // ZGC commits its initial heap, by default a 64th of the machine's memory for each process.
+      jvmFlags.add("-Xms64m");
       // Otherwise each process fills a fifth of the machine's memory before it collects. See
       // journal/load-generator.md.
       jvmFlags.add("-XX:ZCollectionIntervalMinor=3");
