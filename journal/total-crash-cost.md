@@ -34,3 +34,5 @@ From the third second, both have a completion p99 under 450 ms. The model has no
 ## Decision
 
 No product code changed: no stall was found, and the cost is about 3 s of a recovery. A slower host is the likeliest cause of the first run, since [a cold start](cold-start.md) has no CPU time in reserve, but that was not shown.
+
+At 404517ef, on the machine of the first run, the recoveries took 24.6, 25.1 and 25.1 s in `packed`, with 27 lapsed leases. `store-outage.json` was unhealthy for 10.8 s in `objects`. Neither run had a violation or an interrupted job.
