@@ -1,9 +1,0 @@
-# `wayline inspect object ""` printed a stack trace
-
-A model found this as a tester.
-
-**Cause.** The store selects an endpoint by the first character of an object's name.
-
-**Fix.** The command refuses an empty name with status 2. It has no cost.
-
-**Test.** `InspectCommandTest.refusesAnEmptyObjectName`.

@@ -1,0 +1,28 @@
+# An exception outside a root's rules can stop the root
+
+- Date: 2027-01-09
+
+A model saw this when it [injected exceptions](../../decisions/simulating-late-requests.md) into the router and the store client, and then restricted the injection to rules. No known input causes such an exception; it takes another defect.
+
+`TaskScope` reloads a root after an exception in its rules. The callbacks of the router and the store client run outside that scope, and so did `Committer`'s handling of a write's result. The event loop logs their exceptions and continues, with the step half done.
+
+| One injected exception | Result in the simulation |
+|---|---|
+| Below `Committer.onCommitted`, during the first enqueue of a queue | All of 20 enqueues fail, in both layouts |
+| Below `Router.submitCall` | In some runs, a call gets no answer by its deadline |
+| Below `StoreRequest.handleResult`, `passBarrier` or `Router.receiveForward` | An enqueue 10 minutes later succeeds |
+
+The first row is fixed: `Committer` now handles a write's result in the root's scope, which loads the root again. That costs nothing in normal operation.
+
+The rest is open. With that guard, exceptions at every clock read below `StoreRequest.handleResult` during one enqueue still fail the next 20, because the results never reach the root. A guard around each callback cannot restore the shared counts of the request scheduler. The general fix is to exit on any uncaught exception of a loop,
+which turns a defect that one request triggers into a crash of every server, and was not built.
+
+**Failed attempt.** `StoreRequest` caught an exception from its handling of a result, and gave its handler a failure with an unknown outcome instead. That changed no count, in either layout:
+
+| Exceptions during one enqueue, below | Of 20 enqueues a minute later, with and without the guard |
+|---|---|
+| `StoreRequest.handleResult` | All succeed. Without that minute, none does |
+| `StoreRequest.deliverResult` | None succeeds. The handler has already begun, so it cannot get a second result |
+| `CommitBarrier.runCheck` | None succeeds. The check counts as running, and has no request that could fail |
+
+`UncaughtExceptionTest` has the first row, and the store client's case as an expected failure. `ServerProcess.continueAfterInjectedExceptions` gives it the real loop's behavior; elsewhere an uncaught exception still fails the run.
