@@ -15,7 +15,8 @@ public final class FeatureLevel {
   public static final int RELEASE_0_2 = 1;
   public static final int RELEASE_0_3 = 2;
   public static final int RELEASE_0_4 = 3;
-  public static final int LATEST = RELEASE_0_4;
+  public static final int RELEASE_0_5 = 4;
+  public static final int LATEST = RELEASE_0_5;
 
   private static final Logger logger = LoggerFactory.getLogger(FeatureLevel.class);
 
