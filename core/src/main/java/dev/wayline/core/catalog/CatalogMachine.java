@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesRequest;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
@@ -171,11 +170,7 @@ public final class CatalogMachine implements StateMachine {
   }
 
   private void runRules(QueueEntry queue, Call call) {
-    // A server of 0.3.0 sends a disabled setting as an omitted one.
-    Command command =
-        root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)
-            ? CatalogRules.keepOmittedSettings(queue, call.getCommand())
-            : call.getCommand();
+    Command command = CatalogRules.keepOmittedSettings(queue, call.getCommand());
     boolean isNew = command.hasRequest() ? root.getDeduplicator().isNew(call) : call.isLive();
     QueueEntry next =
         isNew

@@ -3,7 +3,6 @@ package dev.wayline.core.catalog;
 import dev.wayline.api.Failures;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.async.Pipeline;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.PendingSpan;
@@ -104,9 +103,7 @@ final class QueueAnnouncer {
 
   private void markSpanUnconfirmed(QueueEntry queue) {
     // Every dequeue carries at least version 1.
-    if (queue.getSpan() > 1
-        && queue.getVersion() > 1
-        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+    if (queue.getSpan() > 1 && queue.getVersion() > 1) {
       unconfirmedVersionsByName.put(queue.getName(), queue.getVersion());
     }
   }

@@ -16,7 +16,7 @@ public final class QueueSettingsRules {
         .build();
   }
 
-  /** Release 0.2.0 refuses these fields, in the store and in settings that a client sends back. */
+  /** A disabled setting is stored and reported as an absent one. */
   public static QueueSettings omitDisabled(QueueSettings settings) {
     QueueSettings.Builder enabled = settings.toBuilder();
     if (!settings.getOrderedByKey()) {

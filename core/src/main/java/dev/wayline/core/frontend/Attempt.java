@@ -13,7 +13,6 @@ import dev.wayline.core.admission.Demand;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -29,7 +28,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a public request: the identity and the deadline that all its commands share. */
-final class Attempt implements Cancellable, Validation.FeatureGate {
+final class Attempt implements Cancellable {
   /** The part of a short timeout that is kept for the commit after a wait. */
   private static final int COMMIT_RESERVE_MILLIS = 1000;
 
@@ -42,7 +41,7 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
   private final Storage storage;
   private final Loop loop;
   private final ClusterClock clusterClock;
-  private final FeatureLevel featureLevel;
+
   private final CommandSender sender;
   private final Consumer<Response> callback;
   private final Request request;
@@ -67,7 +66,7 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
     this.storage = storage;
     this.loop = storage.loop();
     this.clusterClock = storage.clusterClock();
-    this.featureLevel = storage.featureLevel();
+
     this.sender = sender;
     this.callback = callback;
     this.requestedTimeoutMillis =
@@ -110,20 +109,6 @@ final class Attempt implements Cancellable, Validation.FeatureGate {
   /** Returns whether the request has an ID that no client library or server generated. */
   boolean hasChosenId() {
     return requestKey != null && requestKey.getTimeMs() == 0;
-  }
-
-  /**
-   * Refuses a request that uses {@code feature} during a rolling upgrade. The failure is transient,
-   * because another server may know the new level already, and may have applied an earlier attempt.
-   */
-  @Override
-  public void requireLevel2(String feature) {
-    if (!featureLevel.isActive(FeatureLevel.RELEASE_0_3)) {
-      throw new InvalidRequestException(
-          FailureCode.UNAVAILABLE,
-          "The use of %s needs feature level %d, and the bucket has level %d; upgrade every server, and retry"
-              .formatted(feature, FeatureLevel.RELEASE_0_3, featureLevel.getActiveLevel()));
-    }
   }
 
   void setWait(int requestedMillis) {

@@ -1,7 +1,6 @@
 package dev.wayline.core.frontend;
 
 import dev.wayline.core.objectstore.Deleter;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -35,8 +34,6 @@ final class BlobHolder implements Cancellable {
 
   private void renewHold(long nonce) {
     timer = storage.loop().schedule(Deleter.HOLD_MILLIS / 4, () -> renewHold(nonce));
-    if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-      sender.sendCommand(root, Command.newBuilder().setHoldBlob(nonce), _ -> {});
-    }
+    sender.sendCommand(root, Command.newBuilder().setHoldBlob(nonce), _ -> {});
   }
 }

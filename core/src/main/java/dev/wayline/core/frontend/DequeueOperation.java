@@ -87,9 +87,11 @@ final class DequeueOperation {
             (index == 0 || count != queue.entry().getPartitionCount())
                 && targetIndex != index
                 && !command.getDequeue().getFollowsRedirects();
-        return isRedirected
-            && redirects.tryRedirect(
-                attempt, queue, index, targetIndex, () -> sendCommand(Runnables.doNothing()));
+        if (isRedirected) {
+          redirects.redirectPoll(
+              attempt, queue, index, targetIndex, () -> sendCommand(Runnables.doNothing()));
+        }
+        return isRedirected;
       }
     };
   }

@@ -39,7 +39,7 @@ final class EnqueueOperation {
     int requestHash =
         attempt.identifyQueueRequest(
             request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    Validation.checkMessages(attempt, "messages", request.getMessagesList());
+    Validation.checkMessages("messages", request.getMessagesList());
     EnqueueCall call = new EnqueueCall(attempt, request, requestHash);
     caller.openQueue(attempt, request.getQueue(), call::routeRequest);
   }
@@ -56,9 +56,8 @@ final class EnqueueOperation {
       this.attempt = attempt;
       this.request = request;
       this.requestHash = requestHash;
-      groups = Validation.checkGroups(attempt, request.getMessagesList()).elementSet();
-      List<Command.UniqueId> uniqueIds =
-          Validation.checkUniqueIds(attempt, request.getMessagesList());
+      groups = Validation.checkGroups(request.getMessagesList()).elementSet();
+      List<Command.UniqueId> uniqueIds = Validation.checkUniqueIds(request.getMessagesList());
       boolean isPinned = request.hasPartition() || !uniqueIds.isEmpty();
       enqueue =
           Command.Enqueue.newBuilder()

@@ -10,7 +10,6 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.lane.Runs;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.FollowUps;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,9 +38,9 @@ final class FollowUpEncoder {
       messagesByQueue.put(Validation.checkQueue(followUp.getQueue()), message.build());
     }
     if (!followUps.isEmpty()) {
-      Validation.checkMessages(attempt, "follow_ups", messagesByQueue.values());
+      Validation.checkMessages("follow_ups", messagesByQueue.values());
     }
-    groups = Validation.checkGroups(attempt, messagesByQueue.values());
+    groups = Validation.checkGroups(messagesByQueue.values());
   }
 
   Set<String> getGroups() {
@@ -63,12 +62,7 @@ final class FollowUpEncoder {
                     .setQueue(queue.entry().getName())
                     .setPartitionCount(queue.entry().getPartitionCount())
                     .setRootPartitionCount(queue.entry().getRootPartitionCount())
-                    .setOrderedByKey(
-                        queue.entry().getSettings().getOrderedByKey()
-                            && attempt
-                                .getStorage()
-                                .featureLevel()
-                                .isActive(FeatureLevel.RELEASE_0_4))
+                    .setOrderedByKey(queue.entry().getSettings().getOrderedByKey())
                     .setMessageCount(messages.size())
                     .setRuns(Runs.serializeMessages(messages)));
           }

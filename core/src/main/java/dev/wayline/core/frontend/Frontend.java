@@ -60,7 +60,7 @@ public final class Frontend {
     this.dequeue = new DequeueOperation(directory, windows, new RedirectRecorder(storage, sender));
     this.groups = new GroupOperations(directory);
     this.complete = new CompleteOperation(directory, state);
-    this.receipts = new ReceiptOperations(directory, storage.featureLevel());
+    this.receipts = new ReceiptOperations(directory);
     this.queues = new QueueAdministration(directory);
   }
 

@@ -15,7 +15,6 @@ import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.group.GroupRules;
 import dev.wayline.core.lane.MessageTraits;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Outcome;
@@ -37,17 +36,12 @@ final class GroupOperations {
     String group = request.getGroup();
     identifyRequest(attempt, group, request.getRequestId(), request.getFirstAttempt());
     FollowUpEncoder encoder = new FollowUpEncoder(attempt, request.getFollowUpsList());
-    int literalFingerprint = computeFingerprint(request);
-    int normalizedFingerprint = computeFingerprint(omitDefaultPriorities(request));
-    // A server of 0.3.0 computes only the literal one.
-    boolean storesNormalized =
-        attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4);
+    // A stored group can have the fingerprint of the request with its default priorities.
     Command.CreateGroup.Builder create =
         Command.CreateGroup.newBuilder()
             .addAllHeldGroups(encoder.getGroups())
-            .setFingerprint(storesNormalized ? normalizedFingerprint : literalFingerprint)
-            .setAlternativeFingerprint(
-                storesNormalized ? literalFingerprint : normalizedFingerprint);
+            .setFingerprint(computeFingerprint(omitDefaultPriorities(request)))
+            .setAlternativeFingerprint(computeFingerprint(request));
     encoder.encodeFollowUps(
         directory,
         followUps ->
@@ -78,7 +72,7 @@ final class GroupOperations {
   }
 
   void getGroup(Attempt attempt, GetGroupRequest request) {
-    Validation.checkGroup(attempt, request.getGroup());
+    Validation.checkGroup(request.getGroup());
     sendToExisting(
         attempt,
         Command.newBuilder().setGroup(request.getGroup()).setGetGroup(EMPTY),
@@ -103,8 +97,7 @@ final class GroupOperations {
 
   private static void identifyRequest(
       Attempt attempt, String group, String requestId, boolean isFirstAttempt) {
-    attempt.identifyRequest(
-        "group/" + Validation.checkGroup(attempt, group), requestId, isFirstAttempt);
+    attempt.identifyRequest("group/" + Validation.checkGroup(group), requestId, isFirstAttempt);
   }
 
   private void sendToExisting(

@@ -37,7 +37,6 @@ final class KeyListing {
     Validation.checkKeyPrefix("prefix", request.getPrefix());
     Validation.checkKeyPrefix("page_token", request.getPageToken());
     Validation.checkRange("page_size", request.getPageSize(), 0, Limits.MAX_KEY_PAGE_SIZE);
-    attempt.requireLevel2("the key listing");
     int pageSize =
         request.getPageSize() == 0 ? Limits.DEFAULT_KEY_PAGE_SIZE : request.getPageSize();
     int reservedCount = Math.max(pageSize, Limits.DEFAULT_KEY_PAGE_SIZE);

@@ -62,7 +62,6 @@ final class MessageEdit {
       }
       ids.add(id);
     }
-    attempt.requireLevel2("message_ids");
   }
 
   void start() {

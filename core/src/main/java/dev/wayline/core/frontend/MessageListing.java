@@ -83,7 +83,6 @@ final class MessageListing {
             ? MessageFilter.State.READY
             : Validation.checkChoice("state", request.getState(), STATES_BY_NAME);
     token = parseToken(request.getPageToken(), queue.digest().high(), state);
-    attempt.requireLevel2("ListMessages");
   }
 
   void start() {

@@ -5,7 +5,6 @@ import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
@@ -70,9 +69,8 @@ final class NextDequeue {
       sendDequeue(dequeue.clone().setAfterRequest(request));
       return;
     }
-    // A partition on 0.3.0 would claim messages before the completion is accepted.
-    if (attempt.isFirstAttempt()
-        && attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+
+    if (attempt.isFirstAttempt()) {
       Command.ConcurrentCompletion.Builder completion =
           Command.ConcurrentCompletion.newBuilder()
               .setSequence(receipt.getSequence())

@@ -3,7 +3,6 @@ package dev.wayline.core.frontend;
 import dev.wayline.core.admission.AdmissionQueue;
 import dev.wayline.core.admission.Demand;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
@@ -67,7 +66,7 @@ final class PartitionWindows {
     } else if (!dequeue.tryRedirect()) {
       Cancellable wait =
           window.waitingCalls.addCall(attempt.createDemand(), () -> window.tryStart(dequeue));
-      if (!window.isReporting && storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+      if (!window.isReporting) {
         scheduleReport(queue, window, storage.loop().getRandom().nextLong());
       }
       attempt.awaitWaitEnd(

@@ -10,7 +10,6 @@ import dev.wayline.core.proto.Command;
 
 /** The public operations on key policies. */
 final class PolicyOperations {
-  private static final String FEATURE = "key policies";
 
   private PolicyOperations() {}
 
@@ -42,7 +41,6 @@ final class PolicyOperations {
   }
 
   static void listPolicies(Attempt attempt) {
-    attempt.requireLevel2(FEATURE);
     attempt.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListKeyPolicies(Command.Empty.getDefaultInstance()),
@@ -56,7 +54,6 @@ final class PolicyOperations {
   private static void identifyRequest(
       Attempt attempt, String prefix, String requestId, boolean isFirstAttempt) {
     attempt.identifyRequest("policy/" + prefix, requestId, isFirstAttempt);
-    attempt.requireLevel2(FEATURE);
   }
 
   /** A forgotten prefix must not expire every key. */

@@ -20,7 +20,6 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.catalog.QueueSettingsRules;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
@@ -49,15 +48,10 @@ final class QueueAdministration {
   void configureQueue(Attempt attempt, ConfigureQueueRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    QueueSettings settings =
-        attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)
-            ? request.getSettings()
-            : QueueSettingsRules.omitDisabled(request.getSettings());
+    QueueSettings settings = request.getSettings();
     Validation.checkRange("partitions", settings.getPartitions(), 0, Limits.MAX_PARTITION_COUNT);
     Validation.checkRange("max_in_flight", settings.getMaxInFlight(), 0, Integer.MAX_VALUE);
-    if (QueueRoutes.hasOnePartition(settings)) {
-      attempt.requireLevel2("ordered_by_key or max_in_flight");
-    }
+
     Validation.checkRange("max_attempts", settings.getMaxAttempts(), 0, Integer.MAX_VALUE);
     Validation.checkRange(
         "max_messages_per_item", settings.getMaxMessagesPerItem(), 0, Integer.MAX_VALUE);

@@ -16,7 +16,6 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Digests;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
@@ -57,10 +56,9 @@ final class ReceiptOperations {
           .build();
 
   private final QueueDirectory directory;
-  private final FeatureLevel featureLevel;
 
-  ReceiptOperations(QueueDirectory directory, FeatureLevel featureLevel) {
-    this.featureLevel = featureLevel;
+  ReceiptOperations(QueueDirectory directory) {
+
     this.directory = directory;
   }
 
@@ -95,8 +93,7 @@ final class ReceiptOperations {
     Validation.checkError(request.getError(), request.getReceiptsCount());
     Command.Settle.Builder nack = Command.Settle.newBuilder().setDurationMs(delayMillis);
     Command.Release.Builder release = Command.Release.newBuilder().setDelayMs(delayMillis);
-    if ((!request.getError().isEmpty() || request.getRefundAttempt())
-        && featureLevel.isActive(FeatureLevel.RELEASE_0_3)) {
+    if (!request.getError().isEmpty() || request.getRefundAttempt()) {
       NackReason.Builder reason =
           NackReason.newBuilder()
               .setError(request.getError())

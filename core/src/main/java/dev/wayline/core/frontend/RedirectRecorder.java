@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
@@ -38,14 +37,12 @@ final class RedirectRecorder {
   }
 
   /**
-   * Returns false, and does nothing, if the partition may be unable to record hints. Otherwise the
-   * poll gets a hint, or {@code sendPoll} runs because it has another record or its wait has ended.
+   * The poll gets a hint, or {@code sendPoll} runs because it has another record or its wait has
+   * ended.
    */
-  boolean tryRedirect(
+  void redirectPoll(
       Attempt attempt, QueueRoutes queue, int index, int targetIndex, Runnable sendPoll) {
-    if (!storage.featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-      return false;
-    }
+
     RootId root = queue.getRoot(index);
     Command.Redirect redirect =
         Command.Redirect.newBuilder()
@@ -68,7 +65,6 @@ final class RedirectRecorder {
               });
     }
     polls.add(poll);
-    return true;
   }
 
   private void sendBatch(QueueRoutes queue, RootId root, List<PendingPoll> batch) {

@@ -156,7 +156,6 @@ final class StateOperations {
 
   static void listVersions(Attempt attempt, ListStateVersionsRequest request) {
     Validation.checkKey(request.getKey());
-    attempt.requireLevel2("state history");
     attempt.sendToKey(
         request.getKey(),
         Command.newBuilder().setListStateVersions(Empty.getDefaultInstance()),
@@ -263,10 +262,8 @@ final class StateOperations {
     attempt.setWait(request.getWaitMs());
     Command.ReadState.Builder read = Command.ReadState.newBuilder();
     if (request.hasVersion()) {
-      attempt.requireLevel2("version");
       read.setVersion(request.getVersion());
     } else if (request.hasAfterVersion()) {
-      attempt.requireLevel2("after_version");
       read.setAfterVersion(request.getAfterVersion());
     }
     return Command.newBuilder().setGetState(read);

@@ -12,7 +12,6 @@ import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
-import dev.wayline.core.proto.MessagePriority;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -21,11 +20,6 @@ import java.util.Map;
 /** Checks request fields against {@link Limits}, and supplies their defaults. */
 final class Validation {
   private Validation() {}
-
-  /** Refuses a request for a feature that the bucket's feature level does not have. */
-  interface FeatureGate {
-    void requireLevel2(String feature);
-  }
 
   static String checkKey(String key) {
     return checkText("key", checkPresent("key", key), Limits.MAX_KEY_BYTES);
@@ -103,7 +97,7 @@ final class Validation {
     checkSize("number of " + field, count, Limits.MAX_BATCH_COUNT);
   }
 
-  static void checkMessages(FeatureGate gate, String field, Collection<NewMessage> messages) {
+  static void checkMessages(String field, Collection<NewMessage> messages) {
     checkBatchCount(field, messages.size());
     long byteCount = 0;
     for (NewMessage message : messages) {
@@ -114,12 +108,9 @@ final class Validation {
               + Utf8.encodedLength(checkText("key", message.getKey(), Limits.MAX_KEY_BYTES));
       if (message.getAttributesCount() > 0) {
         byteCount += checkAttributes(message.getAttributesMap());
-        gate.requireLevel2("attributes");
       }
-      if (!message.getPriority().isEmpty()
-          && checkChoice("priority", message.getPriority(), MessageTraits.PRIORITIES_BY_NAME)
-              != MessagePriority.NORMAL) {
-        gate.requireLevel2("priority");
+      if (!message.getPriority().isEmpty()) {
+        var _ = checkChoice("priority", message.getPriority(), MessageTraits.PRIORITIES_BY_NAME);
       }
     }
     checkSize("byte count of the batch", byteCount, Limits.MAX_BATCH_BYTES);
@@ -150,19 +141,18 @@ final class Validation {
     return byteCount;
   }
 
-  static String checkGroup(FeatureGate gate, String group) {
+  static String checkGroup(String group) {
     checkName("group", checkPresent("group", group));
-    gate.requireLevel2("groups");
     return group;
   }
 
   /** Returns the group of each of {@code messages} that has one. */
-  static Multiset<String> checkGroups(FeatureGate gate, Collection<NewMessage> messages) {
+  static Multiset<String> checkGroups(Collection<NewMessage> messages) {
     Multiset<String> groups = ImmutableMultiset.of();
     for (NewMessage message : messages) {
       if (!message.getGroup().isEmpty()) {
         groups = groups.isEmpty() ? LinkedHashMultiset.create(1) : groups;
-        groups.add(checkGroup(gate, message.getGroup()));
+        groups.add(checkGroup(message.getGroup()));
         checkSize(
             "number of distinct groups", groups.elementSet().size(), Limits.MAX_GROUPS_PER_REQUEST);
       }
@@ -170,7 +160,7 @@ final class Validation {
     return groups;
   }
 
-  static List<Command.UniqueId> checkUniqueIds(FeatureGate gate, List<NewMessage> messages) {
+  static List<Command.UniqueId> checkUniqueIds(List<NewMessage> messages) {
     List<Command.UniqueId> ids = new ArrayList<>(0);
     for (int index = 0; index < messages.size(); index++) {
       NewMessage message = messages.get(index);
@@ -180,7 +170,6 @@ final class Validation {
         Digest digest =
             Digests.hashText(
                 checkName("unique_id", checkPresent("unique_id", message.getUniqueId())));
-        gate.requireLevel2("unique_id");
         ids.add(
             Command.UniqueId.newBuilder()
                 .setMessageIndex(index)

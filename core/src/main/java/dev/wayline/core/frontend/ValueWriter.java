@@ -8,7 +8,6 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -73,9 +72,7 @@ final class ValueWriter implements Service.Upload {
     this.maxInlineBytes =
         Math.min(storage.config().chunkBytes() - 1, Limits.MAX_INLINE_STATE_BYTES);
     this.blob = Blob.newBuilder().setToken(token).setNonce(storage.loop().getRandom().nextLong());
-    if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-      blob.setWriteSequence(writeSequence);
-    }
+    blob.setWriteSequence(writeSequence);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.wayline.core.index;
 
 import dev.wayline.api.v1.KeyPolicy;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.policy.PolicyCache;
@@ -48,7 +47,7 @@ public final class IndexMaintenance {
   public void runTick() {
     storage.loop().schedule(TICK_MILLIS, this::runTick);
     KeyPolicies known = policies.getPolicies();
-    if (known != null && storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+    if (known != null) {
       long nowMillis = storage.loop().getMonotonicMillis();
       startDuePasses(known, nowMillis);
       if (nowMillis >= nextScanCheckMillis) {

@@ -3,7 +3,6 @@ package dev.wayline.core.index;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.ListKeysRequest;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
@@ -47,12 +46,10 @@ public final class KeyIndex implements StateMachine {
     switch (command.getOperationCase()) {
       case INDEX_KEYS -> addNames(call, command.getIndexKeys());
       case START_KEY_EXPIRY -> {
-        // An older server cannot say which keys its tasks have.
-        if (root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-          // A stale version lacks names, and a pass without a due key commits nothing.
-          root.checkFreshness(call);
-          expirer.startPass(command.getStartKeyExpiryBytes());
-        }
+
+        // A stale version lacks names, and a pass without a due key commits nothing.
+        root.checkFreshness(call);
+        expirer.startPass(command.getStartKeyExpiryBytes());
         call.sendReply(Reply.getDefaultInstance());
       }
       case START_KEY_SCAN -> {

@@ -1,7 +1,6 @@
 package dev.wayline.core.index;
 
 import com.google.protobuf.ByteString;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.ClaimId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
@@ -74,9 +73,7 @@ public final class NameLog implements StateMachine {
   /** Must precede the claim. {@code isLogged} is the result of {@link #startAcquisition}. */
   public void finishAcquisition(String key, boolean isLogged, Reply grant) {
     openAcquisitionCount -= isLogged ? 1 : 0;
-    if (!grant.getIsUnindexed()
-        || root.getScope().isClosed()
-        || !root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+    if (!grant.getIsUnindexed() || root.getScope().isClosed()) {
       return;
     }
     if (isLogged) {

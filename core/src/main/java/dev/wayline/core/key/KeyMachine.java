@@ -7,7 +7,6 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
@@ -307,9 +306,7 @@ public final class KeyMachine {
   /** Lets a later creation under the same lease be judged after the records have expired. */
   private Entry recordIfDeletion(Entry entry, Command command) {
     boolean isDeletion = command.hasWriteState() && !command.hasNewState();
-    if (!isDeletion
-        || !entry.getKey().hasLease()
-        || !root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+    if (!isDeletion || !entry.getKey().hasLease()) {
       return entry;
     }
     // The deletion's own record does not exist yet.

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.index.NameRows;
 import dev.wayline.core.objectstore.Digests.Digest;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyFloor;
 import dev.wayline.core.proto.KeyState;
@@ -215,8 +214,7 @@ public final class KeyRow {
   }
 
   private void putShardName(@Nullable Entry nameEntry) {
-    if (!root.getId().isSingleKey()
-        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+    if (!root.getId().isSingleKey()) {
       // KeyState.getNameBytes would replace the cached string, which later calls need.
       ByteString name = ByteString.copyFromUtf8(getState().getName());
       root.getTable().overwritePaged(NameRows.toRowKey(name), nameEntry);

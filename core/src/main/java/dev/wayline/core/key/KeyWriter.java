@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.index.IndexWriter;
 import dev.wayline.core.objectstore.Deleter;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.policy.PolicyRefresher;
 import dev.wayline.core.policy.PolicyRules;
@@ -46,10 +45,7 @@ public final class KeyWriter {
 
   /** Returns whether a listing may lack {@code key}. A shard stores names with their keys. */
   public static boolean isUnindexed(KeyRow key) {
-    return !key.getState().getIsIndexed()
-        && key.exists()
-        && key.getRoot().getId().isSingleKey()
-        && hasLatestLevel(key);
+    return !key.getState().getIsIndexed() && key.exists() && key.getRoot().getId().isSingleKey();
   }
 
   /** Indexes a new key's name during the key's commit, and makes {@code call} wait for both. */
@@ -174,9 +170,7 @@ public final class KeyWriter {
   }
 
   private @Nullable KeyPolicies getValidPolicies(KeyRow key) {
-    return hasLatestLevel(key)
-        ? refresher.getValidPolicies(key.getRoot().getLoop())
-        : KeyPolicies.getDefaultInstance();
+    return refresher.getValidPolicies(key.getRoot().getLoop());
   }
 
   boolean hasPendingTrim(Root root) {
@@ -257,9 +251,5 @@ public final class KeyWriter {
       key.putEntry(
           key.getEntry().toBuilder().setKey(key.getState().toBuilder().setIsIndexed(true)).build());
     }
-  }
-
-  private static boolean hasLatestLevel(KeyRow key) {
-    return key.getRoot().getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3);
   }
 }

@@ -3,7 +3,6 @@ package dev.wayline.core.lane;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.LaneState;
 import dev.wayline.core.proto.MessageFilter;
@@ -103,9 +102,7 @@ final class LaneSet {
         && MessageRules.getReadyWallMillis(entry)
             < partition.getWallMillis() - MAX_NEW_RUN_AGE_MILLIS) {
       lastBackdatedSequence = Math.max(sequence, getLastBackdatedSequence());
-      if (partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-        partition.state.setLastBackdatedSequence(lastBackdatedSequence);
-      }
+      partition.state.setLastBackdatedSequence(lastBackdatedSequence);
     }
     if (kind == LaneKind.DELAYED) {
       dueCounter.onRowChanged(key, MessageRules.countMessages(entry));

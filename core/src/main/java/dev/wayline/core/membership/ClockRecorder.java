@@ -3,7 +3,6 @@ package dev.wayline.core.membership;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Failed;
@@ -74,15 +73,13 @@ public final class ClockRecorder {
     }
     nextWriteMillis = storage.loop().getMonotonicMillis() + INTERVAL_MILLIS;
     ClockReadings readings = storage.processClocks().exportReadings(storage.loop());
-    if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-      updateSavedTime(
-          storage.clusterClock().getTimeMillis(storage.loop()), storage.loop().getWallMillis());
-      readings =
-          readings.toBuilder()
-              .setClusterTimeMs(savedTimeMillis)
-              .setWallOffsetMs(savedWallMillis - savedTimeMillis)
-              .build();
-    }
+    updateSavedTime(
+        storage.clusterClock().getTimeMillis(storage.loop()), storage.loop().getWallMillis());
+    readings =
+        readings.toBuilder()
+            .setClusterTimeMs(savedTimeMillis)
+            .setWallOffsetMs(savedWallMillis - savedTimeMillis)
+            .build();
     storage
         .store()
         .putObject(

@@ -388,8 +388,7 @@ final class HeartbeatExchange {
   private boolean tryMatchFeatureLevel(Heartbeat heartbeat) {
     FeatureLevel level = storage.featureLevel();
     return level.tryActivate(heartbeat.getFeatureLevel())
-        && level.getActiveLevel()
-            <= Math.max(FeatureLevel.RELEASE_0_2, heartbeat.getMaxFeatureLevel());
+        && level.getActiveLevel() <= heartbeat.getMaxFeatureLevel();
   }
 
   private void acceptHeartbeat(Peer peer, Heartbeat heartbeat) {

@@ -21,7 +21,7 @@ public final class FeatureLevel {
   private static final Logger logger = LoggerFactory.getLogger(FeatureLevel.class);
 
   private final int maxLevel;
-  private final AtomicInteger activeLevel = new AtomicInteger(RELEASE_0_2);
+  private final AtomicInteger activeLevel = new AtomicInteger(RELEASE_0_4);
 
   /** {@code maxLevel} is below {@link #LATEST} only where a test imitates an earlier release. */
   public FeatureLevel(int maxLevel) {

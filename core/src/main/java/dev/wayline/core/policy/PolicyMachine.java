@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyPolicies;
@@ -67,11 +66,9 @@ public final class PolicyMachine implements StateMachine {
   }
 
   private void saveClock() {
-    if (root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
-      root.getTable()
-          .putResident(
-              CLOCK_KEY, Entry.newBuilder().setRetentionClockMs(retentionClockMillis).build());
-    }
+    root.getTable()
+        .putResident(
+            CLOCK_KEY, Entry.newBuilder().setRetentionClockMs(retentionClockMillis).build());
   }
 
   private void changePolicies(Call call) {
@@ -148,10 +145,7 @@ public final class PolicyMachine implements StateMachine {
 
   private KeyPolicies getPolicies() {
     KeyPolicies stored = getEntry(POLICIES_KEY).getKeyPolicies();
-    // An owner of 0.3.0 would number the next change from the stored version.
-    if (!root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
-      return stored;
-    }
+
     // Keys may have a version that the catalog lost before the last recovery.
     return stored.toBuilder()
         .setVersion(Math.max(stored.getVersion(), root.getNumberFloor()))

@@ -2,7 +2,6 @@ package dev.wayline.core.policy;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Backoff;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -15,7 +14,6 @@ import dev.wayline.core.runtime.CommandSender;
 /** Keeps a server's {@link PolicyCache} current, by one long poll on the catalog. */
 public final class PolicyWatcher {
   private static final int POLL_MILLIS = 20_000;
-  private static final long LEVEL_CHECK_MILLIS = 200;
 
   /** A reading of the clock costs a write, and its upper bound gains 6 s in this time. */
   private static final long REFRESH_MILLIS = 300_000;
@@ -47,11 +45,7 @@ public final class PolicyWatcher {
 
   private void sendNextCommand() {
     Loop loop = storage.loop();
-    if (!storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
-      cache.updatePolicies(KeyPolicies.getDefaultInstance());
-      timer = loop.schedule(LEVEL_CHECK_MILLIS, this::sendNextCommand);
-      return;
-    }
+
     hasOpenCommand = true;
     KeyPolicies known = cache.getPolicies();
     if (known == null || !cache.hasReadingAfter(loop.getMonotonicMillis() - REFRESH_MILLIS)) {

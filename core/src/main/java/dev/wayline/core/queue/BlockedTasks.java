@@ -18,7 +18,6 @@ import dev.wayline.core.lane.RowRange;
 import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.objectstore.Digests;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.BlockedKey;
 import dev.wayline.core.proto.Entry;
@@ -284,8 +283,7 @@ final class BlockedTasks {
   }
 
   boolean usesPriorities() {
-    return !partition.getQueue().getSettings().getOrderedByKey()
-        && partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4);
+    return !partition.getQueue().getSettings().getOrderedByKey();
   }
 
   /** Removes the next task of the first woken key of {@code priority}, and locks the key for it. */

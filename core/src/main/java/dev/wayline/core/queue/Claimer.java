@@ -7,7 +7,6 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.lane.Lane;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.TakenMessage;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
@@ -252,14 +251,11 @@ final class Claimer {
   private void postponeUnreadable(Entry delivery, Failure failure) {
     if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
       speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
-    } else if (root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+    } else {
       speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
       partition.state.setUnavailableUntilWallMs(
           partition.getWallMillis() + UNREADABLE_DELAY_MILLIS);
       partition.markChanged();
-    } else {
-      // The next owner could not tell a delay from a consumer's, and would answer as empty.
-      speculations.withdrawDelivery(delivery, /* delayMillis= */ 0);
     }
   }
 
@@ -306,7 +302,7 @@ final class Claimer {
     Outcome receiptOptions =
         Outcome.newBuilder()
             .setSkipsNext(shouldSkipNext(candidates))
-            .setHasQueueDigests(root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4))
+            .setHasQueueDigests(true)
             .build();
     reply.setReceiptOptions(receiptOptions);
     List<Entry> claimedRows = new ArrayList<>(candidates.size());

@@ -8,7 +8,6 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Reply;
@@ -193,16 +192,13 @@ final class ConsumerQueue implements Claimer.Listener {
   @Override
   public boolean hasSpareConsumers() {
     return partition.getQueue().getPartitionCount() > 1
-        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)
         && !waiters.isEmpty()
         && waiters.size() > backlog.countDeliverable() + claimer.countPending();
   }
 
   void dequeueMessages(Call call) {
     Command.Dequeue dequeue = call.getCommand().getDequeue();
-    if (dequeue.getIsWithdrawal()) {
-      speculations.withdrawRecordedClaim(call);
-    } else if (dequeue.hasConcurrentCompletion()) {
+    if (dequeue.hasConcurrentCompletion()) {
       speculations.awaitCompletion(call, () -> queueOrAnswerCall(call));
     } else {
       queueOrAnswerCall(call);

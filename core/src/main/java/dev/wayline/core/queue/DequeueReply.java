@@ -12,7 +12,6 @@ import dev.wayline.core.lane.MessageContent;
 import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
@@ -289,8 +288,7 @@ final class DequeueReply {
 
   /** Lets the partition's next owner refund the deliveries, unless a retry may still send them. */
   private void storeUnsent() {
-    if (partition.unsent.hasOpenReply(getRequestHash())
-        || !partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+    if (partition.unsent.hasOpenReply(getRequestHash())) {
       return;
     }
     for (Entry entry : entries) {

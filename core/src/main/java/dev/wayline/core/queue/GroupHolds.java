@@ -3,7 +3,6 @@ package dev.wayline.core.queue;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.group.GroupRules;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.GroupPhase;
@@ -115,10 +114,7 @@ public final class GroupHolds {
           : GroupRules.decideAdmission(GroupPhase.CLOSED);
     }
     replaceHolds(partition, task, heldGroups);
-    // A server of 0.3.0 lets a request share the holds of an earlier one.
-    return partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)
-        ? Outcome.newBuilder().setMessageCount(newGroups.size()).build()
-        : Outcomes.ACCEPTED;
+    return Outcome.newBuilder().setMessageCount(newGroups.size()).build();
   }
 
   private static Outcome releaseHolds(Partition partition, Command.HoldGroups request) {

@@ -2,7 +2,6 @@ package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.lane.TakenMessage;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.ClaimId;
 import dev.wayline.core.proto.Command;
@@ -105,9 +104,7 @@ final class KeyAcquirer {
 
   /** Keeps an unclaimed lease for the task's next dequeue, if a new one would cost a write. */
   void retainLease(Command.Dequeue dequeue, TakenMessage task, KeyReply grant) {
-    if (grant.localKey() != null
-        || grant.reply().getToken() == 0
-        || !root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+    if (grant.localKey() != null || grant.reply().getToken() == 0) {
       abandonKey(task, grant);
       return;
     }

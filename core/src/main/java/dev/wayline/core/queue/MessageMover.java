@@ -8,7 +8,6 @@ import dev.wayline.core.lane.LaneCursor;
 import dev.wayline.core.lane.LaneKind;
 import dev.wayline.core.lane.Lanes;
 import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Entry;
@@ -63,8 +62,7 @@ final class MessageMover {
     if (partition.getQueue().getSettings().getOrderedByKey()) {
       return partition.isRetired() && run.getHasTasks() && !run.hasMove();
     }
-    return isEnabled()
-        && MoveRules.isSplitOnArrival(partition.getRoutes(), run, partition.getLimits());
+    return MoveRules.isSplitOnArrival(partition.getRoutes(), run, partition.getLimits());
   }
 
   /** Stores the part of a new run that belongs here, and sends the rest away. */
@@ -100,9 +98,7 @@ final class MessageMover {
 
   /** Starts or resumes the spreading of stored runs, if the partition count calls for it. */
   void startIfNeeded() {
-    if (!isEnabled()) {
-      return;
-    }
+
     int count = partition.getQueue().getPartitionCount();
     boolean hasGrown =
         MoveRules.needsSpreading(partition.getRoutes(), partition.state.getSpreadCount());
@@ -118,10 +114,6 @@ final class MessageMover {
       isSpreading = true;
       root.afterCommit(this::readNextRuns);
     }
-  }
-
-  private boolean isEnabled() {
-    return root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3);
   }
 
   private boolean hasOutboxSpace() {

@@ -3,7 +3,6 @@ package dev.wayline.core.queue;
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
@@ -71,8 +70,7 @@ final class MessageSearch {
               (long) ROUND_MILLIS_PER_PARTITION * partition.getQueue().getSpan(), this::startRound);
           callbacks.forEach(callback -> callback.accept(reply));
         };
-    if (partition.getIndex() == 0
-        || !partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+    if (partition.getIndex() == 0) {
       queryAllPartitions(/* mayRepeat= */ true, finish);
     } else {
       sendQuery(0, Command.GetCounts.newBuilder().setCoversQueue(true), finish);

@@ -13,7 +13,6 @@ import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
@@ -183,9 +182,7 @@ final class Outbox {
       return SHARED_CHANNEL;
     }
     long channel = routes.digest().high();
-    boolean needsChannel =
-        (isOrdered || routes.entry().getSettings().getOrderedByKey())
-            && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4);
+    boolean needsChannel = (isOrdered || routes.entry().getSettings().getOrderedByKey());
     // New rows must not overtake those that are in the queue's channel.
     return needsChannel
             || relayQueues.containsKey(new Destination(routes.getRoot(partitionIndex), channel))

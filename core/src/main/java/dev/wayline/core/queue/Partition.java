@@ -9,7 +9,6 @@ import dev.wayline.core.lane.LaneContext;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.objectstore.Digests.Digest;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
@@ -123,9 +122,7 @@ final class Partition extends LaneContext implements HostPartition {
     if (queue.getVersion() <= getQueue().getVersion()) {
       return false;
     }
-    if (queue.getSettings().getOrderedByKey()
-        && !getQueue().getSettings().getOrderedByKey()
-        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+    if (queue.getSettings().getOrderedByKey() && !getQueue().getSettings().getOrderedByKey()) {
       state.setLastUnorderedSequence(state.getLastSequence());
     }
     routes = routes.withEntry(queue);
@@ -140,8 +137,7 @@ final class Partition extends LaneContext implements HostPartition {
 
   void updatePendingSpan(PendingSpan pending) {
     if (pending.getVersion()
-            > Math.max(getQueue().getVersion(), state.getPendingSpan().getVersion())
-        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+        > Math.max(getQueue().getVersion(), state.getPendingSpan().getVersion())) {
       state.setPendingSpan(pending);
       markChanged();
     }

@@ -3,7 +3,6 @@ package dev.wayline.core.queue;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.runtime.Root;
@@ -123,8 +122,7 @@ final class Prefetcher {
                   openCount--;
                   backlog.returnDelivery(task);
                 });
-    if (task.getKey().isEmpty()
-        || !root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
+    if (task.getKey().isEmpty()) {
       returnTask.run();
     } else if (!keys.tryLoadLocalKey(task.getKey(), returnTask)) {
       Command.Dequeue dequeue = expectedDequeue;

@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.DataObject;
@@ -104,8 +103,7 @@ final class RunAppender {
           .setDueWallMs(move.getDueWallMs());
     }
     Entry entry = Entry.newBuilder().setPayload(first.toPayload(data)).setRun(run).build();
-    if (ObjectRepair.needsFingerprint(entry)
-        && partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_4)) {
+    if (ObjectRepair.needsFingerprint(entry)) {
       entry =
           entry.toBuilder()
               .setPayload(ObjectRepair.addFingerprint(entry.getPayload(), data))

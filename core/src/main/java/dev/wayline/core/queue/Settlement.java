@@ -10,7 +10,6 @@ import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.MessageRules;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
@@ -260,8 +259,7 @@ final class Settlement {
         partition.getQueue().getSettings(),
         root.getClockMillis(),
         partition.getWallMillis(),
-        partition.unsent.containsDelivery(delivery)
-            && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_3));
+        partition.unsent.containsDelivery(delivery));
   }
 
   private void applyTransition(Entry delivery, Transition transition) {

@@ -6,10 +6,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
 import java.util.HashMap;
@@ -67,22 +64,6 @@ final class SpeculativeDequeues {
     if (dequeue != null) {
       dequeue.run();
     }
-  }
-
-  /** Withdraws what a 0.3.0 owner claimed for a fenced completion. Only 0.3.0 asks for this. */
-  void withdrawRecordedClaim(Call call) {
-    Outcome outcome = root.getDeduplicator().applyOnce(call, () -> Outcomes.ACCEPTED);
-    if (outcome == null) {
-      return;
-    }
-    for (ClaimRules.DeliveryId id : ClaimRules.decodeDeliveries(outcome)) {
-      Entry delivery = partition.findInFlight(id.sequence(), id.attempt());
-      if (delivery != null) {
-        partition.unsent.recordClaim(delivery);
-        withdrawDelivery(delivery, /* delayMillis= */ 0);
-      }
-    }
-    root.confirmReply(call, Reply.getDefaultInstance());
   }
 
   /** Ends a delivery that no reply has contained, and frees its key. */

@@ -12,7 +12,6 @@ import dev.wayline.core.membership.Owner;
 import dev.wayline.core.membership.SlotLoads;
 import dev.wayline.core.membership.View;
 import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -313,14 +312,13 @@ public final class Router implements CommandSender {
       forwardings.add(this);
       Forward forward =
           call.toForward(millis -> storage.processClocks().getMinRemoteMillis(processId, millis));
-      PeerRequest.Builder request = PeerRequest.newBuilder().setForward(forward);
-      int level = storage.featureLevel().getActiveLevel();
-      if (level >= FeatureLevel.RELEASE_0_3) {
-        request.setQualifiedReceiver(
-            QualifiedReceiver.newBuilder().setProcessId(processId).setFeatureLevel(level));
-      } else {
-        request.setProcessId(processId);
-      }
+      PeerRequest.Builder request =
+          PeerRequest.newBuilder()
+              .setForward(forward)
+              .setQualifiedReceiver(
+                  QualifiedReceiver.newBuilder()
+                      .setProcessId(processId)
+                      .setFeatureLevel(storage.featureLevel().getActiveLevel()));
       peerCall = transport.call(peerAddress, request.build(), this);
       call.startDeadlineTimer();
       call.markInFlight();

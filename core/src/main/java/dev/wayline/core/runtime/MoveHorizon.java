@@ -1,7 +1,6 @@
 package dev.wayline.core.runtime;
 
 import dev.wayline.core.clock.GracePeriods;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.RootVersion;
 
 /**
@@ -35,8 +34,6 @@ final class MoveHorizon {
         Math.min(
             versionMillis - MIN_LAG_MILLIS,
             Math.max(horizonMillis + stepMillis, deadlineMillis - MIN_LAG_MILLIS));
-    if (version.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
-      version.setMoveHorizonLagMs(versionMillis - MIN_LAG_MILLIS - horizonMillis);
-    }
+    version.setMoveHorizonLagMs(versionMillis - MIN_LAG_MILLIS - horizonMillis);
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.TaskScope;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -102,9 +101,7 @@ public final class RootContent {
             .setResident(table.resident.toStored())
             .setPaged(table.paged.toStored());
     records.addToVersion(version);
-    if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3)) {
-      version.setFeatureLevel(storage.featureLevel().getActiveLevel());
-    }
+    version.setFeatureLevel(storage.featureLevel().getActiveLevel());
     return new NextVersion(version, unreferenced);
   }
 

@@ -178,9 +178,9 @@ final class BucketInvariants implements Persistence {
       }
       setReferences(name, references);
       verifySpaceMap(name, rows);
-      if (version.getFeatureLevel() < FeatureLevel.RELEASE_0_4) {
-        Release03Schema.verifyFields(version);
-        rows.forEach(row -> Release03Schema.verifyFields(row.getEntry()));
+      if (version.getFeatureLevel() < FeatureLevel.RELEASE_0_5) {
+        Release04Schema.verifyFields(version);
+        rows.forEach(row -> Release04Schema.verifyFields(row.getEntry()));
       }
       verify(
           featureLevelsByRoot.merge(name, version.getFeatureLevel(), Math::max)

@@ -94,6 +94,12 @@ final class Cluster {
     addresses.forEach(address -> setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_3));
   }
 
+  /** Gives the bucket and the servers, which must not have started, feature level 3. */
+  void useRelease04() {
+    initializeBucket(format.toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_4).build());
+    addresses.forEach(address -> setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_4));
+  }
+
   /** Chooses the release that later processes at {@code address} run. */
   void setMaxFeatureLevel(String address, int level) {
     maxFeatureLevelsByAddress.put(address, level);

@@ -13,7 +13,6 @@ import dev.wayline.api.v1.PutKeyPolicyRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.StateVersion;
 import dev.wayline.checker.KeyExpectations;
-import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,45 +29,37 @@ final class KeyOperator {
 
   private final VirtualScheduler scheduler;
   private final RandomSource random;
-  private final Cluster cluster;
   private final Clients clients;
   private final Workload workload;
   private KeyPolicy weakestPolicy = KeyPolicy.getDefaultInstance();
-  private boolean hasLatestLevel;
 
   KeyOperator(Simulation simulation, Workload workload) {
     this.scheduler = simulation.scheduler;
     this.random = scheduler.getRandom();
-    this.cluster = simulation.cluster;
     this.clients = simulation.clients;
     this.workload = workload;
   }
 
   /** Precedes the start of the workload. Half of the runs have no such client. */
-  void start(boolean isUpgrade) {
-    hasLatestLevel = !isUpgrade;
+  void start() {
     boolean isActive = random.nextBoolean();
     if (isActive) {
       workload.setNewKeyFraction(random.drawElement(List.of(0.0, 0.3, 0.9)));
       weakestPolicy =
           KeyPolicy.newBuilder()
               .setPrefix(POLICY_PREFIX)
-              .setHistoryCount(isUpgrade ? 0 : random.nextInt(4))
+              .setHistoryCount(random.nextInt(4))
               .setRetentionMs(random.nextBoolean() ? 0 : random.drawLogUniform(1_000, 10_000))
               .build();
     }
-    // In `objects`, the scan after an upgrade depends on the store's listings, which can be wrong.
-    boolean mayLackKeys = isUpgrade && cluster.getScenario().layout() == Layout.OBJECTS;
+
     clients
         .getRecorder()
-        .setKeyExpectations(
-            new KeyExpectations(mayLackKeys ? List.of() : workload.getAllKeys(), weakestPolicy));
-    if (isActive && !isUpgrade) {
+        .setKeyExpectations(new KeyExpectations(workload.getAllKeys(), weakestPolicy));
+    if (isActive) {
       clients.createCall(drawPolicy(POLICY_PREFIX)).awaitSuccess();
       // Every server has the policy before the first fault.
       scheduler.runForMillis(5_000);
-    }
-    if (isActive) {
       workload.scheduleStep(() -> listPage(drawListing()));
       workload.scheduleStep(this::sendNextCall);
     }
@@ -78,9 +69,7 @@ final class KeyOperator {
    * Lets the checker see all names and histories, and waits for the keys without tasks to expire.
    */
   void auditKeys() {
-    if (!hasLatestLevel) {
-      return;
-    }
+
     for (String key : workload.getKeys()) {
       var versions =
           clients.createCall(ListStateVersionsRequest.newBuilder().setKey(key)).awaitSuccess();
@@ -99,9 +88,7 @@ final class KeyOperator {
 
   /** Waits until only keys in {@code protectedKeys} remain. */
   void awaitExpiry(Set<String> protectedKeys) {
-    if (!hasLatestLevel) {
-      return;
-    }
+
     long deadlineMillis = scheduler.getMillis() + EXPIRY_TIMEOUT_MILLIS;
     List<String> keys = listAllKeys(clients, POLICY_PREFIX);
     if (weakestPolicy.getRetentionMs() > 0) {
@@ -145,7 +132,6 @@ final class KeyOperator {
         .createCall(request)
         .start(
             response -> {
-              hasLatestLevel |= response.hasListKeys();
               String token = checkPage(response).getNextPageToken();
               boolean continues = !token.isEmpty() && random.nextBoolean();
               workload.scheduleStep(

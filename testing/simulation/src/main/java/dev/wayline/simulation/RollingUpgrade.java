@@ -3,11 +3,11 @@ package dev.wayline.simulation;
 import dev.wayline.core.objectstore.FeatureLevel;
 
 /**
- * Starts a run at an earlier feature level, and upgrades each server while the workload and the
- * faults continue. An old server is this release with a lower maximum level.
+ * Starts a run at the feature level of release 0.4.0, and upgrades each server while the workload
+ * and the faults continue. An old server is this release with a lower maximum level.
  */
 final class RollingUpgrade {
-  private static final int SEED_INTERVAL = 8;
+  private static final int SEED_INTERVAL = 4;
   private static final int MAX_UPGRADE_MILLIS = 20_000;
   private static final int ACTIVATION_MILLIS = 50_000;
 
@@ -18,10 +18,6 @@ final class RollingUpgrade {
 
   static boolean isUpgradeSeed(long seed) {
     return seed % SEED_INTERVAL == 3 && seed % RollbackRun.SEED_INTERVAL != 0;
-  }
-
-  static boolean isUpgradeFromLevel2Seed(long seed) {
-    return seed % SEED_INTERVAL == 7 && seed % RollbackRun.SEED_INTERVAL != 0;
   }
 
   static boolean isFencedWitnessReport(VirtualScheduler scheduler, String message) {
@@ -40,10 +36,6 @@ final class RollingUpgrade {
       scheduler.scheduleMillis(
           random.nextInt(MAX_UPGRADE_MILLIS),
           () -> {
-            if (address.equals(pausedAddress)
-                && cluster.getMaxFeatureLevel(address) < FeatureLevel.RELEASE_0_3) {
-              scheduler.setFencedProcess(cluster.getProcess(address));
-            }
             cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
             if (address.equals(pausedAddress)) {
               cluster.getProcess(address).pauseForMillis(LONG_PAUSE_MILLIS);

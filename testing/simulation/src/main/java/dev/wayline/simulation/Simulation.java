@@ -6,7 +6,6 @@ import com.google.common.base.Throwables;
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Multiset;
 import dev.wayline.core.metrics.Counters.Counter;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import java.util.Arrays;
 import java.util.List;
@@ -67,14 +66,12 @@ final class Simulation {
   static Result runSeed(long seed, @Nullable Consumer<String> traceSink) {
     RandomSource random = new RandomSource(seed);
     boolean isUpgrade = RollingUpgrade.isUpgradeSeed(seed);
-    boolean isUpgradeFromLevel2 = RollingUpgrade.isUpgradeFromLevel2Seed(seed);
+
     Simulation simulation =
         new Simulation(
             new VirtualScheduler(random, traceSink, null),
             Scenario.draw(random),
-            isUpgrade
-                ? Cluster::usePreviousRelease
-                : isUpgradeFromLevel2 ? Cluster::useRelease03 : _ -> {});
+            isUpgrade ? Cluster::useRelease04 : _ -> {});
     RuntimeException failure = null;
     try {
       if (seed % RollbackRun.SEED_INTERVAL == 0) {
@@ -84,7 +81,7 @@ final class Simulation {
                     random, simulation.cluster.getScenario().withSufficientMemory(), traceSink))
             .runScenario();
       } else {
-        simulation.runRandomWorkload(isUpgrade || isUpgradeFromLevel2);
+        simulation.runRandomWorkload(isUpgrade);
       }
     } catch (RuntimeException e) {
       failure = e;
@@ -97,9 +94,7 @@ final class Simulation {
     Workload workload = new Workload(scheduler, clients);
     FaultInjector faults = new FaultInjector(scheduler, cluster, workload);
     KeyOperator keyOperator = new KeyOperator(this, workload);
-    keyOperator.start(
-        cluster.getMaxFeatureLevel(cluster.getScenario().getAddresses().getFirst())
-            < FeatureLevel.RELEASE_0_3);
+    keyOperator.start();
     workload.start();
     // A hand-over that is later than its completion's reply makes a partition refuse its `next`.
     cluster
@@ -147,8 +142,8 @@ final class Simulation {
     drainAndReadKeys(workload.getKeys(), workload.getQueues());
     keyOperator.awaitExpiry(Set.of());
     finishAudit(workload.getKeys(), workload.getQueues());
-    // Last, because servers may report corruption from here on. It needs the newest feature level.
-    if (!isUpgrade && random.drawBoolean(0.1)) {
+    // Last, because servers may report corruption from here on.
+    if (random.drawBoolean(0.1)) {
       Clients lateClients = new Clients(scheduler, cluster);
       var _ = new DamagedValueRun(scheduler, cluster, lateClients).tryDamageAndReplace();
       lateClients.checkFinalHistory();

@@ -146,7 +146,7 @@ final class BackupTest {
       workload = new Workload(scheduler, simulation.clients);
       prepareBucket.accept(simulation.clients);
       keyOperator = new KeyOperator(simulation, workload);
-      keyOperator.start(false);
+      keyOperator.start();
       workload.start();
       scheduler.runForMillis(random.nextInt(5_000, 30_000));
       copyObjects(simulation.cluster, bucket.staleObjects);

@@ -12,13 +12,13 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /**
- * The field numbers of each message in a root or row of release 0.3.0, which refuses any other. The
+ * The field numbers of each message in a root or row of release 0.4.0, which refuses any other. The
  * simulated servers of that release run the present code, and would accept it.
  */
-final class Release03Schema {
+final class Release04Schema {
   private static final ImmutableSetMultimap<String, Integer> NUMBERS_BY_TYPE = readFieldNumbers();
 
-  private Release03Schema() {}
+  private Release04Schema() {}
 
   static void verifyFields(Message message) {
     String type = message.getDescriptorForType().getFullName();
@@ -28,7 +28,7 @@ final class Release03Schema {
             (field, value) -> {
               verify(
                   NUMBERS_BY_TYPE.containsEntry(type, field.getNumber()),
-                  "%s was stored below feature level 3",
+                  "%s was stored below feature level 4",
                   field.getFullName());
               for (Object element : value instanceof List<?> list ? list : List.of(value)) {
                 if (element instanceof Message nested) {
@@ -43,7 +43,7 @@ final class Release03Schema {
     try {
       for (String line :
           Resources.readLines(
-              Resources.getResource(Release03Schema.class, "fields-0.3.0.txt"), UTF_8)) {
+              Resources.getResource(Release04Schema.class, "fields-0.4.0.txt"), UTF_8)) {
         List<String> words = Splitter.on(' ').splitToList(line);
         words.stream()
             .skip(1)

@@ -11,12 +11,12 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** {@link BucketInvariants} checks each commit against the {@link Release03Schema}. */
-final class Release03SchemaTest {
+/** {@link BucketInvariants} checks each commit against the {@link Release04Schema}. */
+final class Release04SchemaTest {
   @ParameterizedTest
   @EnumSource(Layout.class)
   void backlogThatGainsPartitionsStoresNoNewField(Layout layout) {
-    ScriptedCluster script = new ScriptedCluster(layout, Cluster::useRelease03);
+    ScriptedCluster script = new ScriptedCluster(layout, Cluster::useRelease04);
     List<ByteString> bodies = new ArrayList<>();
     for (int count = 0; count < 10; count++) {
       bodies.addAll(script.enqueueMessages(Collections.nCopies(500, "")));
