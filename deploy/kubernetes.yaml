@@ -38,7 +38,7 @@ spec:
             matchLabels: {app: wayline}
       containers:
         - name: server
-          image: registry.example.com/wayline:0.4.0
+          image: registry.example.com/wayline:0.5.0
           ports:
             - {name: api, containerPort: 7400}
           env:
