@@ -9,6 +9,11 @@ from ..load.queues import count_messages
 from .model import REMOVING_OPERATIONS, Grant, Model, Violation
 
 WALL_CLOCK_TOLERANCE_SECONDS = 0.05
+# What a server stores with a dead letter whose last attempt had no error.
+DEAD_LETTER_ERRORS = [
+    "the delivery expired: its consumer was killed, hung or disconnected, or its lease was revoked",
+    "the consumer returned the message without an error text",
+]
 
 
 def check_message_origin(model: Model) -> Iterator[Violation]:
@@ -179,6 +184,8 @@ def check_last_errors(model: Model) -> Iterator[Violation]:
         expected = [None]
         for nack in nacks:
             expected = [nack.request["error"], *([] if nack.is_applied else expected)]
+        if delivery.fields.get("uncounted_attempts") and model.get_calls("redrive"):
+            expected += DEAD_LETTER_ERRORS
         if (error := delivery.fields.get("last_error")) not in expected:
             yield Violation(f"last_error {error} is not in {expected}", [*nacks, delivery.call])
 

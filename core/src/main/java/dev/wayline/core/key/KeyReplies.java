@@ -204,9 +204,11 @@ public final class KeyReplies {
   }
 
   private static State.Builder describeState(KeyState key) {
-    return State.newBuilder()
-        .setVersion(key.getVersion())
-        .setSize(key.getValue().getSize())
-        .setSha256(Digests.formatHex(key.getValue().getSha256()));
+    State.Builder state =
+        State.newBuilder()
+            .setVersion(key.getVersion())
+            .setSize(key.getValue().getSize())
+            .setSha256(Digests.formatHex(key.getValue().getSha256()));
+    return KeyRules.isProgressOfHolder(key) ? state.setIsProgress(true) : state;
   }
 }

@@ -231,7 +231,8 @@ public final class KeyRules {
       return refuseCommand(entry, FailureCode.INVALID_ARGUMENT);
     }
     Entry written =
-        withNextVersion(entry, command.hasNewState() ? command.getNewState() : null, floor);
+        markProgress(
+            withNextVersion(entry, command.hasNewState() ? command.getNewState() : null, floor));
     long writeSequence =
         Math.max(isUnordered ? 1 : write.getSequence(), key.getLease().getWriteSequence());
     return acceptVersion(
@@ -280,6 +281,7 @@ public final class KeyRules {
   private static Entry withNextVersion(Entry entry, @Nullable NewState state, long floor) {
     KeyState.Builder key =
         entry.getKey().toBuilder().setVersion(Math.max(entry.getKey().getVersion(), floor) + 1);
+    key.clearProgressTask();
     if (state == null) {
       return entry.toBuilder().setKey(key.clearValue()).clearPayload().build();
     }
@@ -287,6 +289,20 @@ public final class KeyRules {
         .setKey(key.setValue(state.getValue()))
         .setPayload(Payloads.createInline(state.getData()))
         .build();
+  }
+
+  private static Entry markProgress(Entry entry) {
+    KeyState key = entry.getKey();
+    return key.hasValue() && key.getLease().hasTask()
+        ? entry.toBuilder()
+            .setKey(key.toBuilder().setProgressTask(key.getLease().getTask()))
+            .build()
+        : entry;
+  }
+
+  /** Returns whether the task that holds {@code key} wrote its value, in any attempt. */
+  static boolean isProgressOfHolder(KeyState key) {
+    return key.hasProgressTask() && key.getProgressTask().equals(key.getLease().getTask());
   }
 
   private static Entry withLease(Entry entry, Lease.Builder lease) {

@@ -145,7 +145,8 @@ final class DequeueReply {
         Delivery.newBuilder()
             .setMessageId(MessageIds.formatId(partition.getIndex(), message, sequence))
             .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt.build()))
-            .setAttempt(message.getAttempt() - message.getUnsentAttempts());
+            .setAttempt(message.getAttempt() - message.getUnsentAttempts())
+            .setUncountedAttempts(message.getUncountedAttempts() - message.getUnsentAttempts());
     if (!receipt.getGroup().isEmpty()) {
       delivery.setGroup(receipt.getGroup());
     }

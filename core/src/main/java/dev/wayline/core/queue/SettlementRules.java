@@ -27,6 +27,10 @@ final class SettlementRules {
   /** Lets the key of an expired lease send its result before it is asked. */
   static final int EXPIRY_MARGIN_MILLIS = 100;
 
+  static final String EXPIRY_ERROR =
+      "the delivery expired: its consumer was killed, hung or disconnected, or its lease was revoked";
+  static final String MISSING_ERROR = "the consumer returned the message without an error text";
+
   private SettlementRules() {}
 
   /**
@@ -64,6 +68,7 @@ final class SettlementRules {
         messages.stream()
             .map(message -> countAttempt(message, reason, context.isUnsent))
             .map(message -> MessageRules.endDelivery(message, context.settings, dueWallMillis))
+            .map(message -> explainDeadLetter(message, reason))
             .toList());
   }
 
@@ -76,7 +81,7 @@ final class SettlementRules {
     return MessageRules.isTask(delivery)
         ? new Probe(
             MessageRules.extendDelivery(delivery, context.clockMillis + PROBE_TIMEOUT_MILLIS))
-        : nackDelivery(delivery, 0, NackReason.getDefaultInstance(), context);
+        : nackDelivery(delivery, 0, TaskRules.EXPIRY, context);
   }
 
   static Transition applyResult(Entry task, Command.HandOver handOver, Context context) {
@@ -100,7 +105,17 @@ final class SettlementRules {
     }
     return reply.hasHandOver()
         ? applyResult(task, reply.getHandOver(), context)
-        : nackDelivery(task, 0, NackReason.getDefaultInstance(), context);
+        : nackDelivery(task, 0, TaskRules.EXPIRY, context);
+  }
+
+  /** An earlier attempt's error would mislead whoever reads the dead letter. */
+  private static Entry explainDeadLetter(Entry entry, NackReason reason) {
+    QueuedMessage message = entry.getMessage();
+    if (message.getStatus() != QueuedMessage.Status.DEAD || !reason.getError().isEmpty()) {
+      return entry;
+    }
+    String error = reason.getIsExpiry() ? EXPIRY_ERROR : MISSING_ERROR;
+    return entry.toBuilder().setMessage(message.toBuilder().setLastError(error)).build();
   }
 
   private static Entry countAttempt(Entry entry, NackReason reason, boolean isUnsent) {

@@ -8,6 +8,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.NackReason;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.TaskResult;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The decisions of the task protocol, as pure functions. */
 public final class TaskRules {
+  public static final NackReason EXPIRY = NackReason.newBuilder().setIsExpiry(true).build();
+
+  private static final Command EXPIRY_COMMAND =
+      Command.newBuilder().setRelease(Command.Release.newBuilder().setReason(EXPIRY)).build();
+
   private TaskRules() {}
 
   /** What a key tells a task's partition. */
@@ -65,8 +71,7 @@ public final class TaskRules {
   static Command.HandOver createResult(KeyState key, @Nullable Command command) {
     Holder holder =
         Holder.newBuilder().setToken(key.getToken()).setTask(key.getLease().getTask()).build();
-    return createResult(
-        key.getName(), holder, requireNonNullElse(command, Command.getDefaultInstance()));
+    return createResult(key.getName(), holder, requireNonNullElse(command, EXPIRY_COMMAND));
   }
 
   /** Describes the end of the lease of {@code holder} on {@code key} by {@code cause}. */

@@ -109,11 +109,12 @@ final class DeliveryRacesTest {
     task = claimAndNack(task, refund, SENT);
     task = claimAndNack(task, none, SENT);
     assertThat(task.getMessage().getStatus()).isEqualTo(QueuedMessage.Status.QUEUED);
+    assertThat(task.getMessage().getLastError()).isEqualTo("stopped");
 
     QueuedMessage dead = claimAndNack(task, none, SENT).getMessage();
     assertThat(dead.getStatus()).isEqualTo(QueuedMessage.Status.DEAD);
     assertThat(dead.getAttempt() - dead.getUnsentAttempts()).isEqualTo(3);
-    assertThat(dead.getLastError()).isEqualTo("stopped");
+    assertThat(dead.getLastError()).isEqualTo(SettlementRules.MISSING_ERROR);
   }
 
   @Test

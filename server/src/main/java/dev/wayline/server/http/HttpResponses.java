@@ -60,7 +60,8 @@ final class HttpResponses {
   static void markDirectRefusal(HttpResponse response, boolean keepAlive) {
     if (response.status().equals(getStatus(FailureCode.UNAVAILABLE))
         || response.status().equals(getStatus(FailureCode.OVERLOADED))
-        || response.status().equals(getStatus(FailureCode.UNAUTHENTICATED))) {
+        || response.status().equals(getStatus(FailureCode.UNAUTHENTICATED))
+        || response.status().equals(getStatus(FailureCode.PERMISSION_DENIED))) {
       String persistence = keepAlive ? "keep-alive" : "close";
       response.headers().set(HttpHeaderNames.CONNECTION, persistence + ", wayline-direct");
     }
