@@ -12,7 +12,7 @@ WALL_CLOCK_TOLERANCE_SECONDS = 0.05
 # What a server stores with a dead letter whose last attempt had no error.
 DEAD_LETTER_ERRORS = [
     "the delivery expired: its consumer was killed, hung or disconnected, or its lease was revoked",
-    "the consumer returned the message without an error text",
+    "the attempt ended without an error text from its consumer",
 ]
 
 

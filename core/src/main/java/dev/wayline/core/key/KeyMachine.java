@@ -7,6 +7,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
@@ -278,7 +279,8 @@ public final class KeyMachine {
                       KeyRules.applyCommand(
                           key.getEntry(), command, root.getClockMillis(), root.getNumberFloor());
                   if (!Outcomes.isRefusal(change.outcome())) {
-                    replaceEntry(key, recordIfDeletion(change.entry(), command), command);
+                    Entry next = recordIfProgress(change.entry(), key, command);
+                    replaceEntry(key, recordIfDeletion(next, command), command);
                   }
                   return change.outcome();
                 });
@@ -301,6 +303,13 @@ public final class KeyMachine {
     } else {
       getIdleTimeGuard().confirmReply(key, call, createReply(key, command, outcome));
     }
+  }
+
+  private Entry recordIfProgress(Entry next, KeyRow key, Command command) {
+    return command.hasWriteState()
+            && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)
+        ? KeyRules.recordProgress(next, key.getState().getLease())
+        : next;
   }
 
   /** Lets a later creation under the same lease be judged after the records have expired. */

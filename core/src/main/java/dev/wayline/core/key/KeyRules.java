@@ -231,8 +231,7 @@ public final class KeyRules {
       return refuseCommand(entry, FailureCode.INVALID_ARGUMENT);
     }
     Entry written =
-        markProgress(
-            withNextVersion(entry, command.hasNewState() ? command.getNewState() : null, floor));
+        withNextVersion(entry, command.hasNewState() ? command.getNewState() : null, floor);
     long writeSequence =
         Math.max(isUnordered ? 1 : write.getSequence(), key.getLease().getWriteSequence());
     return acceptVersion(
@@ -291,11 +290,11 @@ public final class KeyRules {
         .build();
   }
 
-  private static Entry markProgress(Entry entry) {
-    KeyState key = entry.getKey();
-    return key.hasValue() && key.getLease().hasTask()
+  /** Returns {@code entry}, whose value {@code writer} has just written, with that lease's task. */
+  static Entry recordProgress(Entry entry, Lease writer) {
+    return entry.getKey().hasValue() && writer.hasTask()
         ? entry.toBuilder()
-            .setKey(key.toBuilder().setProgressTask(key.getLease().getTask()))
+            .setKey(entry.getKey().toBuilder().setProgressTask(writer.getTask()))
             .build()
         : entry;
   }

@@ -29,7 +29,7 @@ final class SettlementRules {
 
   static final String EXPIRY_ERROR =
       "the delivery expired: its consumer was killed, hung or disconnected, or its lease was revoked";
-  static final String MISSING_ERROR = "the consumer returned the message without an error text";
+  static final String MISSING_ERROR = "the attempt ended without an error text from its consumer";
 
   private SettlementRules() {}
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
@@ -81,7 +82,10 @@ public final class TaskResults {
   }
 
   void addResult(RowKey keyRow, KeyState key, @Nullable Command command) {
-    Command.HandOver handOver = TaskRules.createResult(key, command);
+    boolean recordsExpiry =
+        command == null && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5);
+    Command.HandOver handOver =
+        TaskRules.createResult(key, recordsExpiry ? TaskRules.EXPIRY_COMMAND : command);
     TaskResult result = handOver.getResult();
     if (getPartitionRoot(result).equals(root.getId())
         && FanOutLimit.tryAdmitFollowUps(root.getStorage(), handOver.getFollowUps())) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class TaskRules {
   public static final NackReason EXPIRY = NackReason.newBuilder().setIsExpiry(true).build();
 
-  private static final Command EXPIRY_COMMAND =
+  static final Command EXPIRY_COMMAND =
       Command.newBuilder().setRelease(Command.Release.newBuilder().setReason(EXPIRY)).build();
 
   private TaskRules() {}
@@ -71,7 +71,8 @@ public final class TaskRules {
   static Command.HandOver createResult(KeyState key, @Nullable Command command) {
     Holder holder =
         Holder.newBuilder().setToken(key.getToken()).setTask(key.getLease().getTask()).build();
-    return createResult(key.getName(), holder, requireNonNullElse(command, EXPIRY_COMMAND));
+    return createResult(
+        key.getName(), holder, requireNonNullElse(command, Command.getDefaultInstance()));
   }
 
   /** Describes the end of the lease of {@code holder} on {@code key} by {@code cause}. */
