@@ -181,7 +181,7 @@ def count_refunds(nacks: Iterable[Call]) -> int:
 def check_last_errors(model: Model) -> Iterator[Violation]:
     for delivery in itertools.chain.from_iterable(model.deliveries_by_body.values()):
         nacks = [nack for nack in list_earlier_nacks(model, delivery) if "error" in nack.request]
-        expected = [None]
+        expected: list[str | None] = [None]
         for nack in nacks:
             expected = [nack.request["error"], *([] if nack.is_applied else expected)]
         if delivery.fields.get("uncounted_attempts") and model.get_calls("redrive"):
