@@ -10,11 +10,6 @@
   <artifactId>wayline-integration</artifactId>
   <description>Tests on real processes</description>
 
-  <properties>
-    <!-- The number of test classes that run at once. `./wayline test` scales it to the machine. -->
-    <integration.forkCount>1</integration.forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.wayline</groupId>
@@ -35,7 +30,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${integration.forkCount}</forkCount>
           <systemPropertyVariables>
             <wayline.version>${project.version}</wayline.version>
           </systemPropertyVariables>

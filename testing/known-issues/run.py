@@ -15,6 +15,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from xml.etree import ElementTree
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
@@ -40,7 +41,8 @@ def reserve_ports() -> Iterator[int]:
             return
 
 
-def run_case(case: Path, arguments: list[str]) -> bool:
+def run_case(case: Path, arguments: list[str]) -> str:
+    """Returns `passed`, `xfailed` or `FAILED`."""
     start_time = time.monotonic()
     with reserve_ports() as first_port:
         result = subprocess.run(
@@ -62,13 +64,23 @@ def run_case(case: Path, arguments: list[str]) -> bool:
         output.rpartition("\n")[2][:300] if verdict else output,
         flush=True,
     )
-    return verdict is not None
+    return verdict or "FAILED"
+
+
+def write_report(path: Path, cases: list[Path], verdicts: list[str]) -> None:
+    suite = ElementTree.Element("testsuite")
+    for case, verdict in zip(cases, verdicts, strict=True):
+        element = ElementTree.SubElement(suite, "testcase", classname="cases", name=case.stem)
+        if verdict != "passed":
+            ElementTree.SubElement(element, "skipped" if verdict == "xfailed" else "failure")
+    ElementTree.ElementTree(suite).write(path)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", metavar="PATTERN", nargs="?", default="*")
     parser.add_argument("--control", action="store_true", help="omit each trigger; all must pass")
+    parser.add_argument("--report", type=Path, help="write a JUnit XML report to this file")
     options = parser.parse_args()
     cases = sorted((DIRECTORY / "cases").glob(f"{options.pattern}.py"))
     if not cases:
@@ -76,9 +88,11 @@ def main() -> None:
     # Builds once, before the cases start.
     subprocess.run([REPOSITORY / "wayline", "--help"], stdout=subprocess.DEVNULL, check=True)
     arguments = ["--control"] if options.control else []
-    with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 8)) as executor:
-        results = list(executor.map(lambda case: run_case(case, arguments), cases))
-    sys.exit(not all(results))
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 8)) as executor:
+        verdicts = list(executor.map(lambda case: run_case(case, arguments), cases))
+    if options.report:
+        write_report(options.report, cases, verdicts)
+    sys.exit("FAILED" in verdicts)
 
 
 if __name__ == "__main__":

@@ -10,11 +10,6 @@
   <artifactId>wayline-simulation</artifactId>
   <description>Deterministic simulation of a cluster</description>
 
-  <properties>
-    <!-- The number of test classes that run at once. `./wayline test` scales it to the machine. -->
-    <simulation.forkCount>1</simulation.forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.wayline</groupId>
@@ -50,14 +45,7 @@
   <build>
     <plugins>
       <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${simulation.forkCount}</forkCount>
-        </configuration>
-      </plugin>
-      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <configuration>
           <includeScope>runtime</includeScope>
           <outputFile>${project.build.directory}/classpath</outputFile>

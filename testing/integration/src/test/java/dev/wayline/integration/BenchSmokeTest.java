@@ -13,11 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 /** Runs the small workloads: store faults, crashed and paused workers, and killed servers. */
+@Execution(ExecutionMode.CONCURRENT)
 class BenchSmokeTest {
   /** A busy test machine may delay the generator, which says nothing about the answers. */
   private static final int EXIT_BEHIND_SCHEDULE = 3;

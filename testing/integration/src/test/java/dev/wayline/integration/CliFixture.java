@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Gives a test class a cluster, and each of its tests a shell in an empty directory. */
 abstract class CliFixture {
-  /** A subclass whose tests are concurrent also runs beside the other subclasses. */
+  /** The subclasses run concurrently. */
   private static final Map<Class<?>, LocalCluster> CLUSTERS_BY_CLASS = new ConcurrentHashMap<>();
 
   final LocalCluster cluster = requireNonNull(CLUSTERS_BY_CLASS.get(getClass()));

@@ -12,10 +12,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs the shell examples of README.md and docs/. CONTRIBUTING.md has the convention. */
+@Execution(ExecutionMode.CONCURRENT)
 class DocumentationTest {
   private static final Pattern RUNNABLE_BLOCK =
       Pattern.compile(

@@ -20,11 +20,14 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The job cycle on real S3-compatible servers. */
 @Timeout(600)
+@Execution(ExecutionMode.CONCURRENT)
 final class RealStoreCycleTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 

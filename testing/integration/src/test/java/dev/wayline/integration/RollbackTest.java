@@ -20,9 +20,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** MinIO loses acknowledged writes under a running server. */
 @Timeout(600)
+@Execution(ExecutionMode.CONCURRENT)
 final class RollbackTest {
   private static final String PREFIX_DIRECTORY = "data/" + StoreProcess.BUCKET + "/test";
 

@@ -29,12 +29,15 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Causes each symptom of docs/operations.md, and runs its commands as they are written. A test's
  * display name is the symptom's heading. The commands' arguments come from earlier commands'
  * output.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RunbookTest {
   private static final Pattern BLOCK = Pattern.compile("(?s)```sh no-run\n(.*?)```");
 

@@ -27,11 +27,13 @@ import dev.wayline.store.backup.ReferenceCheck;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.slf4j.LoggerFactory;
 
 /** Backs up and converts a bucket in which {@code wayline recover} has marked lost objects. */
+@Isolated("It reads the events of a logger that other tests also use")
 final class LostObjectBackupTest {
   private static final int LOST_BYTES = 200_000;
 
