@@ -2,13 +2,23 @@ package dev.wayline.core;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The deterministic simulation is only valid while the core gets everything through its ports. */
@@ -47,12 +57,48 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    slices().matching("dev.wayline.core.(*)..").should().beFreeOfCycles().check(CLASSES);
+    slices().matching("dev.wayline.core.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
   void classesHaveNoCycles() {
     slices().assignedFrom(new SourceFiles()).should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void onlyMigrationReadsWhatEarlierReleasesStored() {
+    DescribedPredicate<JavaMethodCall> readsOldField =
+        DescribedPredicate.describe(
+            "a field of a release before 0.4.0",
+            call ->
+                call.getName()
+                    .matches(
+                        "(get|has)(V1.*|StorageVersion|LegacyAddresses.*)|getKeyLock|withFormatVersion"));
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("..migration..", "..proto..")
+        .should()
+        .callMethodWhere(readsOldField)
+        .check(CLASSES);
+  }
+
+  /** The compiler inlines constants, so this reads the sources of every module of the server. */
+  @Test
+  void onlyMigrationChecksForAReleaseBeforeTheOldestLevel() throws IOException {
+    Pattern check =
+        Pattern.compile(
+            "RELEASE_0_[1-3]|(isActive\\(|[<>=]=?)\\s*FeatureLevel\\.(RELEASE_0_4|OLDEST)|(isActive\\(|Level\\(\\)\\s*[<>=]=?)\\s*\\d");
+    for (String module : List.of("core", "store-s3", "server", "cli")) {
+      try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          if (!file.toString().contains("/migration/")) {
+            assertThat(check.matcher(Files.readString(file)).results().map(MatchResult::group))
+                .as("%s", file)
+                .isEmpty();
+          }
+        }
+      }
+    }
   }
 
   /** Makes a slice of each source file that is not generated. */

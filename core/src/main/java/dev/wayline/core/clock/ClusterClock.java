@@ -30,12 +30,9 @@ public final class ClusterClock {
    *
    * @param roundTripMillis how long a peer's heartbeat may have waited; only within this lead can
    *     the wall clock be more accurate
-   * @param mayHaveOldPeers whether release 0.2.0 may still run, whose delays follow the wall clock
    */
-  public void adoptWallTime(
-      Loop loop, long wallMillis, long roundTripMillis, boolean mayHaveOldPeers) {
+  public void adoptWallTime(Loop loop, long wallMillis, long roundTripMillis) {
     if (!isSet()
-        || mayHaveOldPeers
         || wallMillis - getTimeMillis(loop) <= Math.min(roundTripMillis, MAX_WALL_LEAD_MILLIS)) {
       advanceTo(loop, Math.max(1, wallMillis));
     }

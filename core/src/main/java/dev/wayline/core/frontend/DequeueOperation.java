@@ -7,7 +7,6 @@ import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 
 /** The public operation that delivers messages. */
 final class DequeueOperation {
@@ -15,7 +14,6 @@ final class DequeueOperation {
   private final PartitionCaller caller;
   private final PartitionWindows windows;
   private final RedirectRecorder redirects;
-  private final NamedPartitions namedPartitions = new NamedPartitions();
 
   DequeueOperation(QueueDirectory directory, PartitionWindows windows, RedirectRecorder redirects) {
     this.redirects = redirects;
@@ -42,18 +40,12 @@ final class DequeueOperation {
         attempt,
         request.getQueue(),
         queue -> {
-          IntConsumer submit =
-              index ->
-                  windows.submitDequeue(
-                      attempt,
-                      queue,
-                      index,
-                      createPoll(attempt, queue, index, command, requestHash));
-          if (request.hasPartition()) {
-            namedPartitions.resolveIndex(attempt, queue, selector, submit);
-          } else {
-            submit.accept(queue.selectHomeIndex(requestHash));
-          }
+          int index =
+              request.hasPartition()
+                  ? queue.selectIndex(queue.getMaxCount(), selector, "")
+                  : queue.selectHomeIndex(requestHash);
+          windows.submitDequeue(
+              attempt, queue, index, createPoll(attempt, queue, index, command, requestHash));
         });
   }
 

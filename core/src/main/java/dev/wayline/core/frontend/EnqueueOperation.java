@@ -27,7 +27,6 @@ final class EnqueueOperation {
   private final PartitionCaller caller;
   private final QueueDirectory directory;
   private final PartitionWindows windows;
-  private final NamedPartitions namedPartitions = new NamedPartitions();
 
   EnqueueOperation(QueueDirectory directory, PartitionWindows windows) {
     this.caller = new PartitionCaller(directory);
@@ -76,11 +75,8 @@ final class EnqueueOperation {
         return;
       }
       if (request.hasPartition()) {
-        namedPartitions.resolveIndex(
-            attempt,
-            queue,
-            request.getPartition(),
-            index -> reserveId(queue, index, this::sendResponse));
+        int index = queue.selectIndex(queue.getMaxCount(), request.getPartition(), "");
+        reserveId(queue, index, this::sendResponse);
         return;
       }
       int statedCount = request.getPartitionCount();

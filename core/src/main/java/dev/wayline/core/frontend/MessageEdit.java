@@ -65,7 +65,7 @@ final class MessageEdit {
   }
 
   void start() {
-    RequestIdCheck.checkPartitions(attempt, directory, queue.entry().getName(), _ -> recordSpan());
+    RequestIdCheck.checkPartitions(attempt, directory, queue.entry().getName(), this::recordSpan);
   }
 
   private void recordSpan() {

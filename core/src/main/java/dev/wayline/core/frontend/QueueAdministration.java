@@ -77,7 +77,6 @@ final class QueueAdministration {
             runPartitionSteps(
                 attempt,
                 catalogReply,
-                /* maxSpan= */ Integer.MAX_VALUE,
                 Command.newBuilder().setUpdateQueue(EMPTY),
                 (_, _) -> attempt.sendResponse(describeConfiguration(settings, catalogReply))),
         failure -> attempt.sendFailure(Outcomes.toUnknown(failure)));
@@ -130,7 +129,6 @@ final class QueueAdministration {
     runPartitionSteps(
         attempt,
         catalogReply,
-        /* maxSpan= */ Integer.MAX_VALUE,
         Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
         (queue, replies) -> {
           GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
@@ -239,13 +237,12 @@ final class QueueAdministration {
         attempt,
         directory,
         catalogCommand.getQueue().getName(),
-        maxSpan -> runSteps(attempt, catalogCommand, maxSpan, partitionCommand, createResponse));
+        () -> runSteps(attempt, catalogCommand, partitionCommand, createResponse));
   }
 
   private void runSteps(
       Attempt attempt,
       Command.Builder catalogCommand,
-      int maxSpan,
       Command.Builder partitionCommand,
       BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
     attempt.sendCommand(
@@ -256,7 +253,6 @@ final class QueueAdministration {
                 runPartitionSteps(
                     attempt,
                     reply,
-                    maxSpan,
                     partitionCommand,
                     (queue, replies) ->
                         attempt.sendResponse(createResponse.apply(queue, replies)))));
@@ -265,11 +261,10 @@ final class QueueAdministration {
   private void runPartitionSteps(
       Attempt attempt,
       Reply catalogReply,
-      int maxSpan,
       Command.Builder command,
       BiConsumer<QueueRoutes, List<Reply>> onReplies) {
     QueueEntry entry = catalogReply.getQueues(0);
-    // A record of format 1 has no span. That queue's partitions are its initial ones.
+    // A record without a span is from when the queue had its initial partitions.
     int span =
         catalogReply.getOutcome().hasSpan()
             ? catalogReply.getOutcome().getSpan()
@@ -279,7 +274,7 @@ final class QueueAdministration {
     sendToPartitions(
         attempt,
         queue,
-        Math.min(span, maxSpan),
+        span,
         command,
         0,
         replies -> followMoves(attempt, queue, command, replies, respond));

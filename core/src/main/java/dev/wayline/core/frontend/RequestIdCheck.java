@@ -11,7 +11,6 @@ import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.Reply;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Detects a request ID that a different request has used on another root of the same queue. */
@@ -91,15 +90,14 @@ final class RequestIdCheck {
   /**
    * Refuses a request on a whole queue, before it changes any root, if one partition has recorded
    * its ID for a different request. Afterwards such a conflict could only be reported as unknown.
-   * Otherwise reports the most partitions that the request may cover.
    */
   static void checkPartitions(
-      Attempt attempt, QueueDirectory directory, String queueName, IntConsumer onPassed) {
+      Attempt attempt, QueueDirectory directory, String queueName, Runnable onPassed) {
     PartitionCaller.findQueue(
         attempt, directory, queueName, queue -> findRecords(attempt, queue, onPassed));
   }
 
-  private static void findRecords(Attempt attempt, QueueRoutes queue, IntConsumer onPassed) {
+  private static void findRecords(Attempt attempt, QueueRoutes queue, Runnable onPassed) {
     Join.<Integer, Reply>runAll(
         IntStream.range(0, queue.entry().getSpan()).boxed().toList(),
         (index, onReply, _) ->
@@ -109,23 +107,17 @@ final class RequestIdCheck {
                 queue.getPartition(index),
                 Command.newBuilder()
                     .setUpdateQueue(Empty.getDefaultInstance())
-                    .setFindsRecord(true)
-                    .setFindV1Record(true),
+                    .setFindsRecord(true),
                 onReply),
-        replies -> finishCheck(attempt, queue, replies, onPassed),
+        replies -> finishCheck(attempt, replies, onPassed),
         attempt::sendFailure);
   }
 
-  private static void finishCheck(
-      Attempt attempt, QueueRoutes queue, List<Reply> replies, IntConsumer onPassed) {
+  private static void finishCheck(Attempt attempt, List<Reply> replies, Runnable onPassed) {
     Reply failed = Iterables.find(replies, Reply::hasFailure, null);
     // A request that an earlier attempt has applied in part must not be refused.
     if (failed == null || Iterables.any(replies, Reply::getHasRecord)) {
-      // Release 0.1.0 recorded no span in the catalog. Its partitions are the queue's initial ones.
-      onPassed.accept(
-          Iterables.any(replies, Reply::getHasV1Record)
-              ? queue.entry().getInitialPartitionCount()
-              : Integer.MAX_VALUE);
+      onPassed.run();
     } else {
       attempt.sendFailure(failed.getFailure());
     }

@@ -31,13 +31,13 @@ public final class KeyIndex implements StateMachine {
   private final Root root;
   private final SourceRegistry sources;
   private final KeyExpirer expirer;
-  private final KeyScanner scanner;
+  private final NameScan scanner;
 
-  public KeyIndex(Root root, CommandSender sender, PolicyCache policies) {
+  public KeyIndex(Root root, CommandSender sender, PolicyCache policies, NameScan.Factory scans) {
     this.root = root;
     sources = new SourceRegistry(root, sender);
     expirer = new KeyExpirer(root, sender, policies);
-    scanner = new KeyScanner(root, sender, this::addName);
+    scanner = scans.createScan(this::addName);
   }
 
   @Override
@@ -46,7 +46,6 @@ public final class KeyIndex implements StateMachine {
     switch (command.getOperationCase()) {
       case INDEX_KEYS -> addNames(call, command.getIndexKeys());
       case START_KEY_EXPIRY -> {
-
         // A stale version lacks names, and a pass without a due key commits nothing.
         root.checkFreshness(call);
         expirer.startPass(command.getStartKeyExpiryBytes());

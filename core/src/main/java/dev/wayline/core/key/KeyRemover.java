@@ -54,7 +54,6 @@ record KeyRemover(
     }
   }
 
-  /** A sender of release 0.3.0 does not search for tasks, and never gets beyond this reply. */
   private void reportDueKey(KeyRow key, Call call) {
     Reply.Builder reply = createHint(key).toBuilder();
     if (call.getCommand().getExpireKey().getSetsMark()) {

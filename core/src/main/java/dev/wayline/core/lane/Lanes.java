@@ -252,10 +252,6 @@ public final class Lanes {
     cursor.lane.replaceFirst(first, null);
   }
 
-  public boolean isFresh(LaneCursor cursor) {
-    return Iterables.any(laneSets, lanes -> cursor.equals(lanes.fresh));
-  }
-
   /** Returns whether the lane of new messages with the normal priority is empty. */
   public boolean isFreshLaneEmpty() {
     return getFreshCursor().lane.getMessageCount() == 0;
@@ -271,32 +267,6 @@ public final class Lanes {
     removeFirst(cursor, first);
     addEntry(first, LaneKind.RETRIED);
     corruptedTailKeys.remove(getLaneSet(first).priority);
-  }
-
-  /** Returns false if the lanes of new messages are known to have only tasks that are not due. */
-  public boolean mayHaveDueFreshMessages() {
-    return Iterables.any(
-        laneSets, lanes -> countEarly(lanes.fresh.lane) < lanes.fresh.lane.getMessageCount());
-  }
-
-  private long countEarly(Lane lane) {
-    return lane.listHead().stream()
-        .filter(
-            entry ->
-                MessageTraits.getTraits(entry).getNotBeforeWallMs() > partition.getWallMillis())
-        .mapToLong(MessageRules::countMessages)
-        .sum();
-  }
-
-  /** Moves a cursor's {@code first} run, which must be due, to the lane of new messages. */
-  public void moveToFreshLane(LaneCursor cursor, Entry first) {
-    removeFirst(cursor, first);
-    Entry.Builder ready = first.toBuilder();
-    ready
-        .getRunBuilder()
-        .clearDueWallMs()
-        .setEnqueuedWallMs(MessageRules.getReadyWallMillis(first));
-    addEntry(ready.build());
   }
 
   /** Delays a cursor's first run, which must not block the rows behind it. */

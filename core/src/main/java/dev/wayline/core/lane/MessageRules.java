@@ -120,7 +120,7 @@ public final class MessageRules {
   /** Returns an entry for each message of a new run, whose payload has the bytes {@code data}. */
   public static List<Entry> splitRun(Entry entry, ByteString data) {
     Run run = entry.getRun();
-    // A server of 0.3.0 forwards a delay in this field.
+    // A run that was stored in an ordered queue has its delay in this field.
     long dueWallMillis = Math.max(run.getDueWallMs(), run.getTraits().getNotBeforeWallMs());
     long readyWallMillis = Math.max(run.getEnqueuedWallMs(), dueWallMillis);
     Traits traits = run.getTraits().toBuilder().clearNotBeforeWallMs().build();

@@ -1,9 +1,9 @@
 package dev.wayline.core.membership;
 
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.migration.stored.Format1Members;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
@@ -38,15 +38,10 @@ final class MemberRegistry {
   private final Predicate<Member> isAbandoned;
   private final IntConsumer onFeatureLevel;
   private final Consumer<String> onRefused;
-  private final UnindexedWriterFence fence;
-  private boolean isRegistered;
-  private int featureLevel = 1;
 
-  /**
-   * Whether the list was last read in format 1. A paused server of release 0.1.0 may then resume,
-   * and it would keep replacing a list that it cannot read or that lacks its address.
-   */
-  private boolean isFormat1;
+  private boolean isRegistered;
+  private int featureLevel;
+  private Format1Members listFormat = Format1Members.NONE;
 
   MemberRegistry(
       Storage storage,
@@ -61,7 +56,6 @@ final class MemberRegistry {
     this.isAbandoned = isAbandoned;
     this.onFeatureLevel = onFeatureLevel;
     this.onRefused = onRefused;
-    this.fence = new UnindexedWriterFence(storage);
   }
 
   /** Returns whether a CAS has proved that every earlier server's address was reported. */
@@ -83,7 +77,7 @@ final class MemberRegistry {
   }
 
   private boolean acceptRead(GetResult result, int readCount, int conflictCount) {
-    isFormat1 = false;
+    listFormat = Format1Members.NONE;
     if (result instanceof NotFound) {
       updateMembers(Members.getDefaultInstance(), new IfAbsent(), conflictCount);
       return true;
@@ -94,7 +88,7 @@ final class MemberRegistry {
     Members listed;
     try {
       listed = Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser());
-      isFormat1 = Envelope.decodeObject(found.body()).formatVersion() == 1;
+      listFormat = Format1Members.detectFormat(found.body());
     } catch (CorruptObjectException e) {
       if (readCount < MAX_READ_COUNT) {
         return false;
@@ -119,8 +113,6 @@ final class MemberRegistry {
       if (!isAbandoned.test(member)) {
         members.put(member.getAddress(), member);
         onMember.acceptMember(member, mayBeStale);
-      } else {
-        fence.onMemberAbandoned(member);
       }
     }
     boolean isListed = self.equals(members.put(self.getAddress(), self));
@@ -135,9 +127,7 @@ final class MemberRegistry {
             .clearMembers()
             .addAllMembers(members.values())
             .setFeatureLevel(Math.max(featureLevel, commonLevel));
-    if (!isFormat1) {
-      updated.clearLegacyAddresses();
-    }
+    listFormat.removeMarkers(updated);
     if (updated.build().equals(listed)) {
       scheduleRefresh();
     } else {
@@ -148,12 +138,12 @@ final class MemberRegistry {
 
   private void writeMembers(
       Members previous, Members members, Precondition precondition, int conflictCount) {
-    ByteString body = Envelope.encodeObject(Envelope.Kind.MEMBERS, members);
+
     storage
         .store()
         .putObject(
             ObjectNames.MEMBERS,
-            isFormat1 ? Envelope.withFormatVersion(body, 1) : body,
+            listFormat.encodeMembers(members),
             precondition,
             Priority.URGENT,
             (result, _) -> {
@@ -180,7 +170,7 @@ final class MemberRegistry {
 
   private void raiseFeatureLevel(int storedLevel) {
     featureLevel = Ints.max(featureLevel, storedLevel, storage.featureLevel().getActiveLevel());
-    fence.onFeatureLevelAgreed(featureLevel);
+
     onFeatureLevel.accept(featureLevel);
   }
 

@@ -4,7 +4,6 @@ import static dev.wayline.core.membership.LatencyMonitor.TICK_MILLIS;
 
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.objectstore.Digests;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -60,7 +59,7 @@ public final class Membership {
   /** Whether this server, which has left, commits its own open calls while no other owns roots. */
   private boolean isFallbackOwner;
 
-  /** Whether the member list has had another process at this server's address. */
+  /** Whether the member list has had another process at this address, or an earlier release. */
   private boolean hasPredecessor;
 
   private long viewNumber;
@@ -125,8 +124,9 @@ public final class Membership {
             self,
             (member, mayBeStale) -> {
               hasPredecessor |=
-                  member.getAddress().equals(address)
-                      && member.getProcessId() != self.getProcessId();
+                  (member.getAddress().equals(address)
+                          && member.getProcessId() != self.getProcessId())
+                      || member.getMaxFeatureLevel() < self.getMaxFeatureLevel();
               heartbeats.addMember(member, mayBeStale);
             },
             heartbeats::isAbandoned,
@@ -238,7 +238,8 @@ public final class Membership {
             ObjectNames.getProcessName(storage.processClocks().getLocalProcessId());
         if (clockRecorder.getSavedTimeMillis() > 0) {
           storeClock.startRead(processName);
-        } else if (mayHaveUnsavedTime()) {
+        } else if (hasPredecessor) {
+          // A new bucket has no cluster time.
           storeClock.startCatalogRead(processName);
         }
       }
@@ -250,16 +251,9 @@ public final class Membership {
     }
   }
 
-  /** A new bucket has no cluster time, and the delays of level 1 may follow the wall clock. */
-  private boolean mayHaveUnsavedTime() {
-    int level = storage.featureLevel().getActiveLevel();
-    return level == FeatureLevel.RELEASE_0_3
-        || (level > FeatureLevel.RELEASE_0_3 && hasPredecessor);
-  }
-
   private void startServing() {
     phase = Phase.SERVING;
-    boolean mayHaveOldPeers = !storage.featureLevel().isActive(FeatureLevel.RELEASE_0_3);
+
     long savedMillis = clockRecorder.getSavedTimeMillis();
     long wallMillis = loop.getWallMillis();
     if (savedMillis > 0 && !storage.clusterClock().isSet()) {
@@ -275,9 +269,7 @@ public final class Membership {
             .mapToLong(peer -> peer.roundTripMillis)
             .min()
             .orElse(0);
-    storage
-        .clusterClock()
-        .adoptWallTime(loop, Math.max(savedMillis, wallMillis), roundTripMillis, mayHaveOldPeers);
+    storage.clusterClock().adoptWallTime(loop, Math.max(savedMillis, wallMillis), roundTripMillis);
   }
 
   private void detectStall() {
@@ -376,7 +368,6 @@ public final class Membership {
               .setOwnersDigest(ownersDigest)
               .setTableVersion(planner.getTable().getVersion())
               .setUptimeMs(tickCount * TICK_MILLIS)
-              .setHasRecentGrant(true)
               .setHasRecentCommit(storeMonitor.hasRecentCommit())
               .setHealth(latencyMonitor.getHealth())
               .setSlotLoads(slotLoads.getReport())

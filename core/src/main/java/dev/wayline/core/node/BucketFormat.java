@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BucketFormat {
   private static final Logger logger = LoggerFactory.getLogger(BucketFormat.class);
-  private static final int STORAGE_VERSION = 2;
 
   /** A 404 may be stale. */
   private static final long NOT_FOUND_TIMEOUT_MILLIS = 30_000;
@@ -54,17 +53,12 @@ public final class BucketFormat {
     this.onRefused = onRefused;
   }
 
-  /** Returns whether release 0.1.0 wrote {@code format}, and may still be serving its bucket. */
-  public static boolean isLegacy(Format format) {
-    return format.getStorageVersion() < STORAGE_VERSION;
-  }
-
   public static Format buildFormat(long bucketId, Layout layout, int shardCount) {
     return Format.newBuilder()
         .setBucketId(bucketId)
         .setLayout(layout.toString())
         .setShardCount(layout == Layout.PACKED ? shardCount : 0)
-        .setStorageVersion(STORAGE_VERSION)
+        .setStorageVersion(Envelope.FORMAT_VERSION)
         .setFeatureLevel(FeatureLevel.LATEST)
         .setHasCompleteKeyIndex(true)
         .build();
@@ -96,15 +90,11 @@ public final class BucketFormat {
   }
 
   /**
-   * Replaces the format that was last read with one that release 0.1.0 refuses, and reports the
-   * format that is stored. After a stale read, that can be the earlier one again.
+   * Replaces the format that was last read, and reports the format that is stored. After a stale
+   * read, that can be the earlier one again.
    */
   void replaceFormat(Format format, Consumer<Format> onFormat) {
-    writeFormat(
-        format.toBuilder().setStorageVersion(STORAGE_VERSION).build(),
-        new IfMatch(tag),
-        onFormat,
-        () -> readFormat(onFormat));
+    writeFormat(format, new IfMatch(tag), onFormat, () -> readFormat(onFormat));
   }
 
   /**

@@ -2,7 +2,7 @@ package dev.wayline.core.node;
 
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.metrics.Counters;
-import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.migration.stored.OldFormats;
 import dev.wayline.core.objectstore.StoreClient;
 import dev.wayline.core.objectstore.StoreGuard;
 import dev.wayline.core.port.Loop;
@@ -74,7 +74,7 @@ public final class BucketRecovery {
           alarm.raiseAlarm(
               nextGeneration,
               generation -> {
-                if (BucketFormat.isLegacy(format)) {
+                if (OldFormats.isFormat1(format)) {
                   onRefused.accept(LEGACY_MESSAGE);
                 } else {
                   fence.fenceServers(() -> onClosed.accept(format, generation));
@@ -84,11 +84,12 @@ public final class BucketRecovery {
   }
 
   private void raiseGeneration(Format format, int generation, Consumer<Format> onRecovered) {
+    // The servers are fenced, so an old bucket needs no other migration.
     Format.Builder recovered =
-        format.toBuilder().setBucketId(newBucketId).setGeneration(generation);
-    if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
-      recovered.setNumberOffset(computeNumberOffset(loop.getWallMillis()));
-    }
+        OldFormats.migrateFormat(format).toBuilder()
+            .setBucketId(newBucketId)
+            .setGeneration(generation);
+    recovered.setNumberOffset(computeNumberOffset(loop.getWallMillis()));
     bucket.replaceFormat(
         recovered.build(),
         stored -> {

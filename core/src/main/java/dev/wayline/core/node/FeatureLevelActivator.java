@@ -13,8 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Activates the feature level on which the member list has agreed, by storing it in {@code format}.
- * Release 0.2.0 resets the level of a damaged member list, but it cannot read such a format, so it
- * neither lowers that level nor starts.
+ * A server resets the level of a damaged member list, but never that of the format.
  */
 final class FeatureLevelActivator {
   private static final Logger logger = LoggerFactory.getLogger(FeatureLevelActivator.class);

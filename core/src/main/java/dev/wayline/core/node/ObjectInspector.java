@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
+import dev.wayline.core.migration.stored.Format1Roots;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
@@ -95,7 +96,7 @@ public final class ObjectInspector {
 
   /** Returns the locations of a version's segments and request records. */
   public static List<Payload> listStructure(RootVersion version) {
-    List<Payload> payloads = new ArrayList<>(version.getV1SegmentsList());
+    List<Payload> payloads = new ArrayList<>(Format1Roots.listSegments(version));
     for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
       tree.getLayersList().stream()
           .flatMap(layer -> layer.getSegmentsList().stream())

@@ -1,6 +1,7 @@
 package dev.wayline.core.node;
 
 import dev.wayline.core.async.Join;
+import dev.wayline.core.migration.stored.OldFormats;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
@@ -52,7 +53,7 @@ final class RollbackGuard {
   void watchBucket(Format firstRead, Consumer<Format> onOpen) {
     Consumer<Format> onFormat =
         format -> {
-          if (BucketFormat.isLegacy(format)) {
+          if (OldFormats.needsMigration(format)) {
             onRefused.accept(REPLACED_MESSAGE);
           } else if (format.getBucketId() == firstRead.getBucketId()) {
             confirmAlarm(format, onOpen);

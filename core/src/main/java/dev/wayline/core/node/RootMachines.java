@@ -10,6 +10,9 @@ import dev.wayline.core.index.KeyIndex;
 import dev.wayline.core.index.NameLog;
 import dev.wayline.core.index.TaskKeyFinder;
 import dev.wayline.core.key.KeyWriter;
+import dev.wayline.core.migration.Format1Upgrade;
+import dev.wayline.core.migration.KeyScanner;
+import dev.wayline.core.migration.stored.Format1Roots;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.policy.PolicyMachine;
@@ -54,10 +57,10 @@ final class RootMachines implements MachineFactory {
   @Override
   public void upgradeRoot(
       Root root, RootVersion version, Runnable onDone, Consumer<Failure> onFailure) {
-    if (version.getV1SegmentsCount() + version.getV1EntriesCount() == 0) {
-      onDone.run();
-    } else {
+    if (Format1Roots.isFormat1(version)) {
       new Format1Upgrade(root, sender).start(version, onDone, onFailure);
+    } else {
+      onDone.run();
     }
   }
 
@@ -85,7 +88,9 @@ final class RootMachines implements MachineFactory {
       keyMetadata =
           switch (root.getId().kind()) {
             case CATALOG -> new PolicyMachine(root);
-            case SHARD, INDEX -> new KeyIndex(root, sender, policies);
+            case SHARD, INDEX ->
+                new KeyIndex(
+                    root, sender, policies, addName -> new KeyScanner(root, sender, addName));
             case QUEUE -> new NameLog(root, sender);
             default -> UNSUPPORTED;
           };

@@ -141,7 +141,6 @@ public final class WaylineNode implements Node {
                   onRefused);
           new BucketOpener(
                   storages.getLast(),
-                  control.peers(),
                   new BucketFormat(controlLoop, control.store(), onRefused),
                   format -> {
                     // The guard waits, and leases count only the time from this read on.

@@ -12,16 +12,19 @@ import org.slf4j.LoggerFactory;
  * forwards carry their writer's level, which is therefore active wherever they are read.
  */
 public final class FeatureLevel {
-  public static final int RELEASE_0_2 = 1;
-  public static final int RELEASE_0_3 = 2;
+
   public static final int RELEASE_0_4 = 3;
   public static final int RELEASE_0_5 = 4;
+
+  /** Every bucket has this level before a server uses it, so no code needs to check for it. */
+  public static final int OLDEST = RELEASE_0_4;
+
   public static final int LATEST = RELEASE_0_5;
 
   private static final Logger logger = LoggerFactory.getLogger(FeatureLevel.class);
 
   private final int maxLevel;
-  private final AtomicInteger activeLevel = new AtomicInteger(RELEASE_0_4);
+  private final AtomicInteger activeLevel = new AtomicInteger(OLDEST);
 
   /** {@code maxLevel} is below {@link #LATEST} only where a test imitates an earlier release. */
   public FeatureLevel(int maxLevel) {

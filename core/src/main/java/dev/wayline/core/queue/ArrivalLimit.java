@@ -121,7 +121,7 @@ final class ArrivalLimit {
   }
 
   private int countSequencedTasks(List<NewRun> runs) {
-    return backlog.order.isEnabled()
+    return partition.isOrdered()
         ? runs.stream().filter(NewRun::getHasTasks).mapToInt(NewRun::getMessageCount).sum()
         : 0;
   }

@@ -12,6 +12,7 @@ import dev.wayline.core.lane.MessageTraits;
 import dev.wayline.core.lane.PriorityRules;
 import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.lane.TakenMessage;
+import dev.wayline.core.migration.stored.KeyLocks;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.BlockedKey;
 import dev.wayline.core.proto.Entry;
@@ -19,6 +20,7 @@ import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKind;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +45,7 @@ final class Backlog {
   private static final int MAX_RETURNED_BODY_BYTES = 4096;
 
   final BlockedTasks blocked;
-  final KeyOrder order;
+  final KeyLocks locks;
   final FreshLaneConverter converter;
   final InFlightLimit limit;
   private final Partition partition;
@@ -71,8 +73,15 @@ final class Backlog {
     lanes = new Lanes(partition, listener);
     blocked =
         new BlockedTasks(partition, keys, listener, cursor -> lanes.postponeUnreadable(cursor));
-    order = new KeyOrder(partition, blocked);
-    converter = new FreshLaneConverter(partition, order, () -> lanes);
+    locks =
+        new KeyLocks(
+            partition.table,
+            partition.root.getMemory(),
+            partition.getRowPrefix(RowKind.KEY_LOCK),
+            partition::isOrdered,
+            blocked::lockKey,
+            blocked::unlockKey);
+    converter = new FreshLaneConverter(partition, () -> lanes);
     limit = new InFlightLimit(partition, () -> countReady() > 0, listener::onMessagesReady);
   }
 
@@ -149,7 +158,7 @@ final class Backlog {
   void requeueReturnedMessages() {
     for (TakenMessage returned : returnedMessages.listValues()) {
       Entry delivery = partition.findDelivery(returned.getSequence());
-      if (delivery != null && order.needsLock(delivery)) {
+      if (delivery != null && locks.needsLock(delivery)) {
         // The task would leave a resident lock, which frees no memory.
         continue;
       }
@@ -231,37 +240,20 @@ final class Backlog {
     return limit.isEnabled() ? Math.min(countFreeQuota(), countReady()) : countReady();
   }
 
-  /** Counts the ready messages that a failed read or the limit of key locks holds back. */
-  private long countWithheld() {
-    return lanes.countPaused() + countBehindLockLimit();
-  }
-
   /** Returns whether any message is held back, other than a corrupted one. */
   boolean hasWithheldMessages() {
-    return countFreeQuota() > 0
-        && (lanes.hasWithheldMessages()
-            || mayHaveCancelledPredecessors()
-            || (order.isFull() && lanes.mayHaveDueFreshMessages()));
+    return countFreeQuota() > 0 && (lanes.hasWithheldMessages() || mayHaveCancelledPredecessors());
   }
 
   /**
    * Returns whether an ordered task may wait only until the {@link CancelCleaner} removes another.
    */
   private boolean mayHaveCancelledPredecessors() {
-    if (lanes.sequencer.getSuccessorCount() == 0 && order.getLockCount() == 0) {
+    if (lanes.sequencer.getSuccessorCount() == 0 && locks.getLockCount() == 0) {
       return false;
     }
     long count = partition.groups.countCancelledMessages();
     return count > 0 && count > partition.countCancelledDeliveries();
-  }
-
-  private long countBehindLockLimit() {
-    return order.isFull()
-        ? lanes.listCursors().stream()
-            .filter(lanes::isFresh)
-            .mapToLong(cursor -> cursor.lane.getMessageCount())
-            .sum()
-        : 0;
   }
 
   /** Estimates the number of ready messages that only {@code max_in_flight} holds back. */
@@ -303,13 +295,15 @@ final class Backlog {
   }
 
   private @Nullable Entry peekReady(LaneCursor cursor) {
-    Entry first = converter.ownsCursor(cursor) ? null : lanes.peekReady(cursor);
-    return first != null && order.isFull() && lanes.isFresh(cursor) ? null : first;
+    return converter.ownsCursor(cursor) ? null : lanes.peekReady(cursor);
   }
 
   private long countReady() {
     long count =
-        returnedMessages.size() + blocked.getWokenKeyCount() + lanes.countReady() - countWithheld();
+        returnedMessages.size()
+            + blocked.getWokenKeyCount()
+            + lanes.countReady()
+            - lanes.countPaused();
     return count == 0
             && (lanes.sequencer.hasWork()
                 || Iterables.any(lanes.listCursors(), cursor -> peekReady(cursor) != null))
@@ -457,13 +451,13 @@ final class Backlog {
       partition.groups.countEvent(message, TallyEvent.BECAME_DEAD);
     }
     lanes.addEntry(message);
-    order.storeLock(message);
+    locks.storeLock(message);
     unlockUnlessOrdered(message);
   }
 
   /** Lets the key's next task proceed, unless that must wait for {@code task} to leave its lane. */
   void unlockUnlessOrdered(Entry task) {
-    if (!order.hasLock(task)) {
+    if (!locks.hasLock(task)) {
       blocked.unlockKey(task);
     }
   }
@@ -480,7 +474,7 @@ final class Backlog {
         MessageRules.countMessages(entry)
             - (remainder == null ? 0 : MessageRules.countMessages(remainder)));
     replaceRow(row, remainder);
-    order.releaseLock(entry);
+    locks.releaseLock(entry);
     lanes.sequencer.endHead(entry);
   }
 
@@ -550,12 +544,7 @@ final class Backlog {
     if (first == null) {
       return false;
     }
-    // The run must wait for a free lock, and the tasks that would free one can be behind it.
-    if (first.hasRun() && order.isFull()) {
-      lanes.moveToFreshLane(cursor, first);
-      partition.root.requestCommit();
-      return true;
-    }
+
     String commonKey = first.getRun().getCommonKey();
     if (!commonKey.isEmpty() && blocked.isBusy(commonKey)) {
       lanes.removeFirst(cursor, first);
@@ -565,10 +554,13 @@ final class Backlog {
     List<TakenMessage> messages =
         lanes.takeMessages(cursor, first, commonKey.isEmpty() ? selection.countSpace() : 1);
     for (TakenMessage taken : messages) {
-      TakenMessage message = first.hasRun() ? order.applyLockLimit(taken) : taken;
+      TakenMessage message =
+          partition.isOrdered()
+              ? taken.withContent(locks.exemptIfUnordered(taken.entry()), taken.body())
+              : taken;
       String key = message.getKey();
       if (!key.isEmpty()
-          && !order.tryRemoveLock(message.entry())
+          && !locks.tryRemoveLock(message.entry())
           && (blocked.isBusy(key) || tryLookAhead())) {
         blockEntry(key, message.entry());
         continue;
@@ -583,9 +575,9 @@ final class Backlog {
 
   private void selectOrDelay(TakenMessage message, Selection selection) {
     Entry entry = message.entry();
-    if (order.isEarly(entry)) {
+    if (converter.isEarly(entry)) {
       MessageRules.splitIfBatch(entry)
-          .forEach(early -> requeueMessage(KeyOrder.toDelayedMessage(early)));
+          .forEach(early -> requeueMessage(FreshLaneConverter.toDelayedMessage(early)));
       partition.root.requestCommit();
     } else {
       partition.replaceDelivery(null, entry);

@@ -134,7 +134,7 @@ final class DequeueReply {
             .setGroup(message.getTraits().getGroup())
             .setToken(message.getToken())
             .setSkipsNext(skipsNext);
-    if (receiptOptions.getV1ValuesCount() == 0) {
+    if (!receiptOptions.getOmitsGeneration()) {
       receipt.setGeneration(partition.root.getFormat().getGeneration());
       receipt.setNumberOffset(partition.root.getFormat().getNumberOffset());
     }

@@ -7,13 +7,14 @@ import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.runtime.Call;
 import java.util.function.Supplier;
 
 /**
  * Gives the {@link dev.wayline.core.lane.KeySequencer} the runs that an ordered queue has from
- * before its setting or feature level 3. Nothing may overtake them, so until the fresh lane is
- * empty, new tasks enter it too and consumers take nothing from it.
+ * before it used the sequencer. Nothing may overtake them, so until the fresh lane is empty, new
+ * tasks enter it too and consumers take nothing from it.
  */
 final class FreshLaneConverter {
   private static final long STEP_MILLIS = 20;
@@ -22,25 +23,24 @@ final class FreshLaneConverter {
   private static final long MIN_UNFLUSHED_LIMIT_BYTES = 512 << 10;
 
   private final Partition partition;
-  private final KeyOrder order;
+
   private final Supplier<Lanes> lanes;
   private boolean isRunning;
   private boolean hasConverted;
   private long lastConversionMillis;
 
-  FreshLaneConverter(Partition partition, KeyOrder order, Supplier<Lanes> lanes) {
+  FreshLaneConverter(Partition partition, Supplier<Lanes> lanes) {
     this.partition = partition;
-    this.order = order;
+
     this.lanes = lanes;
   }
 
   /** Returns whether runs remain to be converted. A retired partition only drains. */
   boolean isActive() {
-    return order.isEnabled()
+    return partition.isOrdered()
         && !partition.state.getUsesSequencer()
         && partition.getIndex() == 0
-        && !lanes.get().isFreshLaneEmpty()
-        && order.isSequencerSupported();
+        && !lanes.get().isFreshLaneEmpty();
   }
 
   boolean isRunning() {
@@ -58,13 +58,48 @@ final class FreshLaneConverter {
 
   /** Returns whether new tasks go directly to the sequencer, and switches to that if possible. */
   boolean tryUseSequencer() {
-    if (!order.isEnabled()) {
+    if (!partition.isOrdered()) {
       return false;
     }
-    if (order.isSequencerSupported() && lanes.get().isFreshLaneEmpty()) {
+    if (lanes.get().isFreshLaneEmpty()) {
       partition.state.setUsesSequencer(true).clearConvertsFreshLane();
     }
     return partition.state.getUsesSequencer();
+  }
+
+  /** Makes a new run of tasks enter the lane of all others, whatever its priority and delay. */
+  Entry toOrderedRun(Entry entry) {
+    boolean defersPriority = isActive();
+    Entry.Builder ordered = entry.toBuilder();
+    ordered
+        .getRunBuilder()
+        .clearDueWallMs()
+        .setDefersPriority(defersPriority)
+        .getTraitsBuilder()
+        .setPriority(
+            defersPriority ? entry.getRun().getTraits().getPriority() : MessagePriority.NORMAL)
+        .setNotBeforeWallMs(
+            Math.max(
+                entry.getRun().getDueWallMs(), entry.getRun().getTraits().getNotBeforeWallMs()));
+    return ordered.build();
+  }
+
+  /** Returns whether {@code message} comes from such a run, and must now wait for its delay. */
+  boolean isEarly(Entry message) {
+    long dueWallMillis = message.getMessage().getTraits().getNotBeforeWallMs();
+    return dueWallMillis != 0 && dueWallMillis > partition.getWallMillis();
+  }
+
+  static Entry toDelayedMessage(Entry early) {
+    Entry.Builder delayed = early.toBuilder();
+    long dueWallMillis = early.getMessage().getTraits().getNotBeforeWallMs();
+    delayed
+        .getMessageBuilder()
+        .setDueWallMs(dueWallMillis)
+        .setReadyWallMs(dueWallMillis)
+        .getTraitsBuilder()
+        .clearNotBeforeWallMs();
+    return delayed.build();
   }
 
   void startIfNeeded() {
@@ -134,7 +169,7 @@ final class FreshLaneConverter {
     int rowCount = 0;
     for (TakenMessage taken : lanes.get().takeMessages(cursor, run, ROWS_PER_STEP)) {
       for (Entry message : MessageRules.splitIfBatch(taken.entry())) {
-        lanes.get().addSingleMessage(isDelayed(run) ? KeyOrder.toDelayedMessage(message) : message);
+        lanes.get().addSingleMessage(isDelayed(run) ? toDelayedMessage(message) : message);
         rowCount++;
       }
     }

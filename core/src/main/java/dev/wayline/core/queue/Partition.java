@@ -117,6 +117,10 @@ final class Partition extends LaneContext implements HostPartition {
     return reference.getIndex();
   }
 
+  boolean isOrdered() {
+    return getQueue().getSettings().getOrderedByKey();
+  }
+
   /** Returns whether {@code queue} was newer than the known entry. */
   boolean updateQueue(QueueEntry queue) {
     if (queue.getVersion() <= getQueue().getVersion()) {

@@ -105,7 +105,7 @@ final class PartitionMachine {
     if (entry.hasBlockedKey()) {
       backlog.loadBlockedKey(entry.getBlockedKey());
     } else if (entry.hasKeyLock()) {
-      backlog.order.loadLock(entry);
+      backlog.locks.loadLock(entry);
     } else {
       backlog.loadDelivery(entry);
     }
@@ -253,7 +253,7 @@ final class PartitionMachine {
         // An eviction discards the state of a partition that has no catalog entry.
         && (getQueue().getVersion() > 0 || !partition.state.hasPendingSpan())
         && partition.getDeliveryCount()
-                + backlog.order.getLockCount()
+                + backlog.locks.getLockCount()
                 + backlog.blocked.getMessageCount()
                 + consumers.getWaiterCount()
             == 0
@@ -330,8 +330,8 @@ final class PartitionMachine {
   }
 
   private void clearDisabledOrder() {
-    if (!backlog.order.isEnabled()) {
-      backlog.order.releaseAllLocks();
+    if (!partition.isOrdered()) {
+      backlog.locks.releaseAllLocks();
       partition.state.clearUsesSequencer().clearConvertsFreshLane();
     }
   }
@@ -493,7 +493,7 @@ final class PartitionMachine {
         count += MessageRules.countMessages(message);
       }
     }
-    backlog.order.releaseAllLocks();
+    backlog.locks.releaseAllLocks();
     partition.groups.countPurge(partition.listDeliveries());
     cleaner.startIfNeeded();
     return count;

@@ -112,8 +112,8 @@ final class RunAppender {
     boolean hasTasks = Iterables.any(openRuns, located -> located.run.getHasTasks());
     boolean isSplit = Iterables.any(openRuns, located -> mover.isSplitOnArrival(located.run));
     boolean usesSequencer = backlog.converter.tryUseSequencer();
-    if (backlog.order.isEnabled() && hasTasks && !isSplit && !usesSequencer) {
-      entry = KeyOrder.toOrderedRun(entry, /* defersPriority= */ backlog.converter.isActive());
+    if (partition.isOrdered() && hasTasks && !isSplit && !usesSequencer) {
+      entry = backlog.converter.toOrderedRun(entry);
     }
     partition.groups.countEvent(entry, TallyEvent.ARRIVED);
     if (partition.groups.isCancelled(entry)) {

@@ -4,6 +4,7 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.migration.stored.Format1Records;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
@@ -11,7 +12,6 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.table.RequestRecords;
-import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -121,11 +121,7 @@ public final class Deduplicator {
   /** Answers an {@code update_queue}, which may look for a request ID or reserve it. */
   public void checkRequestId(Call call, Reply.Builder reply) {
     Command command = call.getCommand();
-    if (command.getFindV1Record()) {
-      reply
-          .setHasV1Record(records.hasFormat1Record(command.getRequest()))
-          .setHasAnyV1Record(records.hasAnyFormat1Record());
-    }
+
     Outcome recorded = command.getFindsRecord() ? records.findOutcome(command.getRequest()) : null;
     if (recorded != null && replayOutcome(call, recorded) == null) {
       return;
@@ -136,11 +132,14 @@ public final class Deduplicator {
     }
   }
 
-  private @Nullable Outcome replayOutcome(Call call, Outcome recorded) {
+  private @Nullable Outcome replayOutcome(Call call, Outcome stored) {
+    Command command = call.getCommand();
+    Outcome recorded =
+        Format1Records.upgradeOutcome(
+            stored, records.findCommandFingerprint(command.getRequest()), command);
     if (recorded.getRefusal() == FailureCode.REQUEST_ID_CONFLICT
         || (recorded.hasConditionFingerprint()
-            && recorded.getConditionFingerprint() != computeConditionFingerprint(call.getCommand()))
-        || conflictsWithFormat1Record(call.getCommand(), recorded)) {
+            && recorded.getConditionFingerprint() != computeConditionFingerprint(command))) {
       String message =
           "The request_id was used for a different request on "
               + call.describeSubject()
@@ -149,14 +148,7 @@ public final class Deduplicator {
           call, Outcomes.createFailureReply(FailureCode.REQUEST_ID_CONFLICT, message));
       return null;
     }
-    return Outcomes.upgradeOutcome(recorded, call.getCommand());
-  }
-
-  private boolean conflictsWithFormat1Record(Command command, Outcome recorded) {
-    OptionalInt fingerprint = records.findFormat1Fingerprint(command.getRequest());
-    return fingerprint.isPresent()
-        && Format1Fingerprints.isOtherRequest(
-            command, fingerprint.getAsInt(), Outcomes.upgradeOutcome(recorded, command));
+    return recorded;
   }
 
   private @Nullable Failure findTimeFailure(Call call) {

@@ -4,10 +4,8 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseResponse;
-import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
-import java.util.List;
 
 /** Creates the outcomes that request records hold, and the failures that every root shares. */
 public final class Outcomes {
@@ -33,25 +31,6 @@ public final class Outcomes {
 
   public static Reply createFailureReply(FailureCode code, String message) {
     return Reply.newBuilder().setFailure(Failures.create(code, message)).build();
-  }
-
-  /** Names the values of a format 1 record, whose meaning depends on the operation. */
-  static Outcome upgradeOutcome(Outcome outcome, Command command) {
-    List<Long> values = outcome.getV1ValuesList();
-    if (values.isEmpty()) {
-      return outcome;
-    }
-    Outcome.Builder named = Outcome.newBuilder();
-    switch (command.getOperationCase()) {
-      case ACQUIRE -> named.setToken(values.getFirst());
-      case WRITE_STATE, COMPLETE -> named.setVersion(values.getFirst());
-      case ENQUEUE -> named.setFirstSequence(values.getFirst());
-      case PURGE, REDRIVE -> named.setMessageCount(values.getFirst());
-      // The values stay, because they show that the receipts had no generation.
-      case DEQUEUE -> named.addAllDeliveries(values).addAllV1Values(values);
-      default -> named.addAllFencedReceiptIndexes(values);
-    }
-    return named.build();
   }
 
   /** Restates {@code failure} for a request that may have been applied, wholly or in part. */

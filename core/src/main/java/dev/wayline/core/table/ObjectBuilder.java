@@ -2,7 +2,6 @@ package dev.wayline.core.table;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectRepair;
 import dev.wayline.core.objectstore.PayloadReader;
 import dev.wayline.core.objectstore.Payloads;
@@ -19,29 +18,26 @@ import java.util.List;
 final class ObjectBuilder {
   final DataObject object;
   private final int blockBytes;
-  private final boolean storesFingerprints;
+
   private final List<ByteString> parts = new ArrayList<>();
   private final SegmentFetcher.Parts decoded = new SegmentFetcher.Parts();
   private int nextOffset = Envelope.HEADER_BYTES;
   private int payloadEnd;
 
-  ObjectBuilder(DataObject object, int blockBytes, int featureLevel) {
+  ObjectBuilder(DataObject object, int blockBytes) {
     this.object = object;
     this.blockBytes = blockBytes;
-    this.storesFingerprints = featureLevel >= FeatureLevel.RELEASE_0_4;
   }
 
   Payload appendPayload(ByteString data, boolean needsFingerprint) {
     Payload location = appendBytes(data);
     payloadEnd = nextOffset;
-    return storesFingerprints && needsFingerprint
-        ? ObjectRepair.addFingerprint(location, data)
-        : location;
+    return needsFingerprint ? ObjectRepair.addFingerprint(location, data) : location;
   }
 
   Payload appendRecords(ByteString data) {
     Payload location = appendBytes(data);
-    return storesFingerprints ? ObjectRepair.addFingerprint(location, data) : location;
+    return ObjectRepair.addFingerprint(location, data);
   }
 
   private Payload appendBytes(ByteString data) {
@@ -72,9 +68,7 @@ final class ObjectBuilder {
           .addLastKeys(block.getRow(block.getRowCount() - 1).getKey().toByteString())
           .addLengths(block.getSize())
           .addCrc32C(location.getCrc32C());
-      if (storesFingerprints) {
-        index.addFingerprints(ObjectRepair.computeFingerprint(block.toByteString()));
-      }
+      index.addFingerprints(ObjectRepair.computeFingerprint(block.toByteString()));
     }
     SegmentIndex stored = index.build();
     ByteString encodedIndex = stored.toByteString();
@@ -83,8 +77,7 @@ final class ObjectBuilder {
             .setFirstKey(blocks.getFirst().getRow(0).getKey().toByteString())
             .setBlockBytes(nextOffset - startOffset)
             .setIndex(appendBytes(encodedIndex))
-            .setIndexFingerprint(
-                storesFingerprints ? ObjectRepair.computeFingerprint(encodedIndex) : 0)
+            .setIndexFingerprint(ObjectRepair.computeFingerprint(encodedIndex))
             .build();
     decoded.indexes().put(Address.ofIndex(segment), new BlockIndex(segment, stored));
     layer

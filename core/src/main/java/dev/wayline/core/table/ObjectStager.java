@@ -85,10 +85,7 @@ public final class ObjectStager {
   }
 
   ObjectBuilder createBuilder(int size) {
-    return new ObjectBuilder(
-        createObject(size),
-        storage.config().limits().blockBytes(),
-        storage.featureLevel().getActiveLevel());
+    return new ObjectBuilder(createObject(size), storage.config().limits().blockBytes());
   }
 
   /** Writes a segment object, and reports whether it has been adopted. */

@@ -73,8 +73,8 @@ final class RecordPeriod {
     return maxRequestTimeMillis;
   }
 
-  boolean isFormat1() {
-    return !hasPublicFingerprints;
+  boolean hasPublicFingerprints() {
+    return hasPublicFingerprints;
   }
 
   boolean isFull(long clockMillis) {

@@ -67,16 +67,11 @@ public final class RequestRecords {
     return null;
   }
 
-  public boolean hasFormat1Record(RequestKey request) {
-    return periods.stream()
-        .anyMatch(period -> period.isFormat1() && period.findOutcome(request) != null);
-  }
-
-  /** Returns empty unless {@link #findOutcome} reads a record of format 1. */
-  public OptionalInt findFormat1Fingerprint(RequestKey request) {
+  /** Returns empty unless {@link #findOutcome} reads a record without a public fingerprint. */
+  public OptionalInt findCommandFingerprint(RequestKey request) {
     for (RecordPeriod period : periods) {
-      if (!period.isFormat1()) {
-        break; // Those of format 1 are the oldest.
+      if (period.hasPublicFingerprints()) {
+        break; // The others are the oldest.
       }
       OptionalInt fingerprint = period.findFingerprint(request);
       if (fingerprint.isPresent()) {
@@ -84,10 +79,6 @@ public final class RequestRecords {
       }
     }
     return OptionalInt.empty();
-  }
-
-  public boolean hasAnyFormat1Record() {
-    return !periods.isEmpty() && periods.getFirst().isFormat1();
   }
 
   public void addRecord(RequestKey request, Outcome outcome, long clockMillis) {

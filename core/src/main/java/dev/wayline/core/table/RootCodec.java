@@ -51,13 +51,9 @@ public final class RootCodec {
   private RootCodec() {}
 
   public static ByteString encodeRoot(RootVersion.Builder version) {
-    if (version.getFeatureLevel() < FeatureLevel.RELEASE_0_3) {
-      return Envelope.encodeObject(Envelope.Kind.ROOT, version.build());
-    }
-    if (version.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
-      version.setFingerprint(0);
-    }
-    RootVersion message = version.setMetadataCrc32C(0).build();
+    // A restore and a recovery also rewrite roots that have no fingerprint yet.
+    version.setFeatureLevel(Math.max(version.getFeatureLevel(), FeatureLevel.OLDEST));
+    RootVersion message = version.setFingerprint(0).setMetadataCrc32C(0).build();
     return Envelope.encodeObject(
         Envelope.Kind.ROOT, List.of(), message, body -> storeChecksums(body, message));
   }
@@ -94,9 +90,7 @@ public final class RootCodec {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (version.hasFingerprint()) {
-      ObjectRepair.storeFingerprint(body);
-    }
+    ObjectRepair.storeFingerprint(body);
   }
 
   private static int getChecksumOffset(byte[] body, RootVersionOrBuilder version) {
@@ -126,7 +120,7 @@ public final class RootCodec {
       while (Row.tryEnterMessage(input, StoredTree.ROWS_FIELD_NUMBER)) {
         int rowEnd = getLimitOffset(input);
         if (tryEnterKeyEntry(input)) {
-          visitValues(input, version.getFeatureLevel() >= FeatureLevel.RELEASE_0_4, omitValue);
+          visitValues(input, version.hasFingerprint(), omitValue);
         }
         input.popLimit(treeEnd);
         input.skipRawBytes(rowEnd - input.getTotalBytesRead());

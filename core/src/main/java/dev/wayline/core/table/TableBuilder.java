@@ -30,7 +30,6 @@ public final class TableBuilder {
   private static final int MAX_KEPT_PAYLOAD_BYTES = 128;
   private static final int MAX_INLINE_BYTES = 32 << 10;
 
-  private final int featureLevel;
   private final RandomGenerator random;
   private final BiConsumer<DataObject, ByteString> objectWriter;
   private final TreeBuilder resident = new TreeBuilder();
@@ -76,9 +75,8 @@ public final class TableBuilder {
     }
   }
 
-  public TableBuilder(
-      int featureLevel, RandomGenerator random, BiConsumer<DataObject, ByteString> objectWriter) {
-    this.featureLevel = featureLevel;
+  public TableBuilder(RandomGenerator random, BiConsumer<DataObject, ByteString> objectWriter) {
+
     this.random = random;
     this.objectWriter = objectWriter;
   }
@@ -176,7 +174,7 @@ public final class TableBuilder {
   }
 
   private ObjectBuilder createBuilder(int size) {
-    return new ObjectBuilder(createDataObject(size), BLOCK_BYTES, featureLevel);
+    return new ObjectBuilder(createDataObject(size), BLOCK_BYTES);
   }
 
   private DataObject createDataObject(int size) {

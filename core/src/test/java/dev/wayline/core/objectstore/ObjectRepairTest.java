@@ -18,10 +18,10 @@ class ObjectRepairTest {
   private static final byte[] UNDETECTED_DAMAGE = {(byte) 0xf1, 0x76, (byte) 0xec, 0x05, 0x01};
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.RELEASE_0_3, FeatureLevel.RELEASE_0_4})
-  void correctsAnyByteExceptTheFormatVersion(int featureLevel) {
-    ByteString body = encodeRoot(featureLevel);
-    String tag = featureLevel < FeatureLevel.RELEASE_0_4 ? Digests.computeMd5Hex(body) : "opaque";
+  @ValueSource(booleans = {false, true})
+  void correctsAnyByteExceptTheFormatVersion(boolean hasFingerprint) {
+    ByteString body = encodeRoot(hasFingerprint);
+    String tag = hasFingerprint ? "opaque" : Digests.computeMd5Hex(body);
     for (int offset = 0; offset < body.size(); offset++) {
       for (byte mask : new byte[] {0x01, 0x5a, (byte) 0x80, (byte) 0xff}) {
         ByteString damaged = damageBytes(body, offset, mask);
@@ -35,15 +35,14 @@ class ObjectRepairTest {
 
   @Test
   void correctsNothingWithoutAnIndependentHash() {
-    Found found =
-        new Found(damageBytes(encodeRoot(FeatureLevel.RELEASE_0_3), 16, (byte) 1), "opaque");
+    Found found = new Found(damageBytes(encodeRoot(false), 16, (byte) 1), "opaque");
 
     assertThat(ObjectRepair.repairIfDamaged("root", found)).isEqualTo(found);
   }
 
   @Test
   void rejectsDamageWithTheChecksumOfOneDamagedByte() throws CorruptObjectException {
-    ByteString body = encodeRoot(FeatureLevel.LATEST);
+    ByteString body = encodeRoot(true);
     ByteString undetected = damageBytes(body, 17, UNDETECTED_DAMAGE);
     Envelope.decodeObject(undetected);
     Found found = new Found(damageBytes(undetected, 15, (byte) 1), Digests.computeMd5Hex(body));
@@ -66,9 +65,11 @@ class ObjectRepairTest {
         .isInstanceOf(CorruptObjectException.class);
   }
 
-  private static ByteString encodeRoot(int featureLevel) {
-    return RootCodec.encodeRoot(
-        RootVersion.newBuilder().setSequence(9).setCommitId(7).setFeatureLevel(featureLevel));
+  private static ByteString encodeRoot(boolean hasFingerprint) {
+    RootVersion.Builder root = RootVersion.newBuilder().setSequence(9).setCommitId(7);
+    return hasFingerprint
+        ? RootCodec.encodeRoot(root)
+        : Envelope.encodeObject(Envelope.Kind.ROOT, root.build());
   }
 
   private static ByteString damageBytes(ByteString data, int offset, byte... masks) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
@@ -46,12 +45,10 @@ class RootCodecTest {
     }
   }
 
-  /**
-   * Release 0.3.0 counts a staged value as metadata, and must find the checksum that it expects.
-   */
+  /** Release 0.3.0 counted a staged value as metadata. */
   @Test
-  void keepsTheChecksumOfFeatureLevel2() throws CorruptObjectException {
-    RootVersion.Builder root = createRoot(false, false).setFeatureLevel(FeatureLevel.RELEASE_0_3);
+  void salvagesARootOfFeatureLevel2() {
+    RootVersion.Builder root = createRoot(false, false).setFeatureLevel(2);
     Entry.Builder entry = Entry.newBuilder();
     entry
         .getKeyBuilder()
@@ -62,7 +59,8 @@ class RootCodecTest {
         .addRows(
             ByteString.copyFrom(new byte[] {0, 1, RowKind.KEY.code})
                 .concat(entry.build().toByteString()));
-    byte[] body = RootCodec.encodeRoot(root).toByteArray();
+    byte[] body =
+        Envelope.encodeObject(Envelope.Kind.ROOT, root.setMetadataCrc32C(0).build()).toByteArray();
 
     CRC32C expected = new CRC32C();
     for (int offset = Envelope.HEADER_BYTES; offset < body.length - Integer.BYTES; offset++) {
@@ -70,11 +68,13 @@ class RootCodecTest {
         expected.update(body[offset]);
       }
     }
-    assertThat(
-            Envelope.decodeObject(
-                    ByteString.copyFrom(body), Envelope.Kind.ROOT, RootVersion.parser())
-                .getMetadataCrc32C())
-        .isEqualTo((int) expected.getValue());
+    root.setMetadataCrc32C((int) expected.getValue());
+    body = Envelope.encodeObject(Envelope.Kind.ROOT, root.build()).toByteArray();
+    body[Bytes.indexOf(body, FREE_VALUE.toByteArray())] ^= 1;
+
+    assertThat(RootCodec.salvageRoot(ByteString.copyFrom(body)))
+        .extracting(RootVersion::getPaged)
+        .isEqualTo(createRoot(false, true).getPaged());
   }
 
   @Test
@@ -83,16 +83,6 @@ class RootCodecTest {
 
     assertThat(RootCodec.salvageRoot(Envelope.withFormatVersion(body, Envelope.FORMAT_VERSION + 1)))
         .isNull();
-  }
-
-  @Test
-  void addsNoFieldThatThePreviousReleaseWouldRefuse() throws CorruptObjectException {
-    ByteString body = RootCodec.encodeRoot(createRoot(false, false).clearFeatureLevel());
-
-    assertThat(
-            Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser())
-                .hasMetadataCrc32C())
-        .isFalse();
   }
 
   private static boolean isInValue(byte[] body, int offset, ByteString value) {

@@ -2,7 +2,6 @@ package dev.wayline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
 import java.util.SplittableRandom;
@@ -13,8 +12,7 @@ final class TableBuilderTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1 << 20})
   void refusesTwoRowsWithOneKey(int bufferBytes) {
-    TableBuilder builder =
-        new TableBuilder(FeatureLevel.LATEST, new SplittableRandom(1), (_, _) -> {});
+    TableBuilder builder = new TableBuilder(new SplittableRandom(1), (_, _) -> {});
     for (long number : new long[] {1, 2, 1}) {
       builder.addRow(
           new Row(RowKind.OUTGOING.toKey().withLong(number), Entry.getDefaultInstance()), true);

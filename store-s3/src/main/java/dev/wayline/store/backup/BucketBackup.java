@@ -9,7 +9,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.index.NameRows;
-import dev.wayline.core.node.BucketFormat;
+import dev.wayline.core.migration.stored.OldFormats;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -76,7 +76,7 @@ public final class BucketBackup {
    * @throws BackupException with the reason why it cannot be completed
    */
   public void runBackup(Format format, Duration detectionTime) throws InterruptedException {
-    if (BucketFormat.isLegacy(format) || format.getFeatureLevel() > FeatureLevel.LATEST) {
+    if (OldFormats.isFormat1(format) || format.getFeatureLevel() > FeatureLevel.LATEST) {
       throw new BackupException(
           "The bucket was last served by release 0.1.0, or by a newer release than this one");
     }
@@ -139,7 +139,7 @@ public final class BucketBackup {
     Set<String> names = new TreeSet<>();
     IntStream.range(0, format.getShardCount())
         .forEach(index -> names.add(ObjectNames.getRootName(RootId.forShard(index))));
-    if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_3) {
+    if (OldFormats.hasKeyIndex(format)) {
       NameRows.listRoots(format).forEach(root -> names.add(ObjectNames.getRootName(root)));
     }
     StoredRoot catalog = StoredRoot.decodeRoot(roots.confirmRoot(catalogName), source);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import dev.wayline.core.migration.stored.OldFormats;
 import dev.wayline.core.node.BucketFormat;
 import dev.wayline.core.node.BucketRecovery;
 import dev.wayline.core.objectstore.Envelope;
@@ -65,8 +66,7 @@ public final class BucketRestore {
   public Format runRestore(int shardCount, int minGeneration) {
     Format original = backup.getFormat();
     boolean rebuildsIndex =
-        shardCount != original.getShardCount()
-            && original.getFeatureLevel() >= FeatureLevel.RELEASE_0_3;
+        shardCount != original.getShardCount() && OldFormats.hasKeyIndex(original);
     Format format =
         BucketFormat.buildFormat(0, shardCount == 0 ? Layout.OBJECTS : Layout.PACKED, shardCount)
             .toBuilder()
@@ -103,9 +103,8 @@ public final class BucketRestore {
     }
     // Older levels lack the last two fields, without which retries and tokens could repeat.
     Format.Builder restored =
-        claim.getFormat().toBuilder()
+        OldFormats.migrateFormat(claim.getFormat()).toBuilder()
             .setGeneration(generation)
-            .setFeatureLevel(Math.max(format.getFeatureLevel(), FeatureLevel.RELEASE_0_4))
             .setRequestHorizonMs(horizonMillis)
             .setNumberOffset(BucketRecovery.computeNumberOffset(wallClock.millis()));
     return publishFormat(claim, restored.build());

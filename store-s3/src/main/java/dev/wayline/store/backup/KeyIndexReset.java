@@ -2,8 +2,8 @@ package dev.wayline.store.backup;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.index.NameRows;
+import dev.wayline.core.migration.stored.OldFormats;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
@@ -26,7 +26,7 @@ public final class KeyIndexReset {
 
   /** Does nothing if the bucket has no index roots. */
   public static void resetIndex(FutureStore futureStore, Format format) {
-    if (format.getShardCount() > 0 || format.getFeatureLevel() < FeatureLevel.RELEASE_0_3) {
+    if (format.getShardCount() > 0 || !OldFormats.hasKeyIndex(format)) {
       return;
     }
     BlockingStore store = new BlockingStore(futureStore);

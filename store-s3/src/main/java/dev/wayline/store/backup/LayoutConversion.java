@@ -17,7 +17,6 @@ import dev.wayline.core.key.HistoryRules;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
@@ -373,8 +372,7 @@ final class LayoutConversion {
   private PartitionState replaceQueue(PartitionState state, QueueEntry queue) {
     PartitionState.Builder replaced = state.toBuilder().setQueue(queue);
     if (queue.getSettings().getOrderedByKey()
-        && !state.getQueue().getSettings().getOrderedByKey()
-        && format.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+        && !state.getQueue().getSettings().getOrderedByKey()) {
       replaced.setLastUnorderedSequence(state.getLastSequence());
     }
     return replaced.build();

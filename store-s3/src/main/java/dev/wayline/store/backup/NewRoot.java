@@ -1,7 +1,6 @@
 package dev.wayline.store.backup;
 
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
@@ -20,7 +19,7 @@ final class NewRoot {
   private final Format format;
   private final Transfer transfer;
   private final TableBuilder table;
-  private int featureLevel;
+
   private long sequence;
   private long retainedRowCount;
   private double expirySumMillis;
@@ -29,10 +28,9 @@ final class NewRoot {
     this.id = id;
     this.format = format;
     this.transfer = transfer;
-    this.featureLevel = format.getFeatureLevel();
+
     this.table =
         new TableBuilder(
-            format.getFeatureLevel(),
             new SplittableRandom(),
             (object, body) -> transfer.writeObject(ObjectNames.getDataName(id, object), body));
   }
@@ -45,10 +43,7 @@ final class NewRoot {
     // The claims in tasks' leases must be older than the partition's next owner.
     sequence = Math.max(sequence, origin.getSequence());
     Entry.Builder entry = row.getEntry().toBuilder();
-    if (entry.getOutgoing().getChannel() != 0) {
-      // Channels need this level, which BucketRestore publishes also for an older backup.
-      featureLevel = Math.max(featureLevel, FeatureLevel.RELEASE_0_4);
-    }
+
     if (entry.getDeadlineMs() != 0) {
       // This root's logical clock starts at 0.
       entry.setDeadlineMs(Math.max(1, entry.getDeadlineMs() - origin.getClockMs()));
@@ -73,7 +68,7 @@ final class NewRoot {
           true);
     }
     RootVersion.Builder version =
-        table.buildVersion(id).setSequence(sequence + 1).setFeatureLevel(featureLevel);
+        table.buildVersion(id).setSequence(sequence + 1).setFeatureLevel(format.getFeatureLevel());
     horizon.stampVersion(version);
     if (id.isSingleKey()) {
       RestoreClock.stampVersion(version, format.getBucketId());

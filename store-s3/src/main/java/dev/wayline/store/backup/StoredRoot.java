@@ -3,6 +3,7 @@ package dev.wayline.store.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.migration.stored.Format1Roots;
 import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -18,7 +19,6 @@ import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.SegmentRef;
 import dev.wayline.core.proto.StoredTree;
-import dev.wayline.core.proto.V1Segment;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.StoredRows;
 import dev.wayline.core.table.TreeIterator;
@@ -27,7 +27,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +51,7 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
   }
 
   boolean isFormat1() {
-    return version.getV1SegmentsCount() + version.getV1EntriesCount() > 0;
+    return Format1Roots.isFormat1(version);
   }
 
   /** Estimates the memory of a scan, which holds one decoded segment of each layer. */
@@ -78,24 +77,9 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
 
   /** Returns the entries of a root of format 1, which its server also kept in memory. */
   List<Entry> readFormat1Entries() {
-    List<Entry> stored = new ArrayList<>();
-    Map<Payload, ByteString> segments = readPayloads(version.getV1SegmentsList());
-    for (Payload segment : version.getV1SegmentsList()) {
-      stored.addAll(
-          Envelope.parseVerified(
-                  segments.getOrDefault(segment, segment.getData()), V1Segment.parser())
-              .getEntriesList());
-    }
-    stored.addAll(version.getV1EntriesList());
-    Map<List<Number>, Entry> entries = new LinkedHashMap<>();
-    for (Entry entry : stored) {
-      entries.put(
-          List.of(entry.getV1Kind(), entry.getV1High(), entry.getV1Low()),
-          entry.toBuilder().clearV1Kind().clearV1High().clearV1Low().build());
-    }
-    return entries.values().stream()
-        .filter(entry -> entry.getValueCase() != Entry.ValueCase.VALUE_NOT_SET)
-        .toList();
+    Map<Payload, ByteString> segments = readPayloads(Format1Roots.listSegments(version));
+    return Format1Roots.mergeEntries(
+        version, segment -> segments.getOrDefault(segment, segment.getData()));
   }
 
   /**

@@ -82,22 +82,15 @@ final class Cluster {
         new ObjectSummary(ObjectNames.FORMAT, body.length, "0", 0), Body.of(body), 0);
   }
 
-  /** Gives the bucket and the servers, which must not have started, feature level 1. */
-  void usePreviousRelease() {
-    initializeBucket(format.toBuilder().clearFeatureLevel().clearHasCompleteKeyIndex().build());
-    addresses.forEach(address -> setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_2));
-  }
-
-  /** Gives the bucket and the servers, which must not have started, feature level 2. */
-  void useRelease03() {
-    initializeBucket(format.toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_3).build());
-    addresses.forEach(address -> setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_3));
-  }
-
   /** Gives the bucket and the servers, which must not have started, feature level 3. */
   void useRelease04() {
     initializeBucket(format.toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_4).build());
     addresses.forEach(address -> setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_4));
+  }
+
+  /** Makes every later process run this release. */
+  void useLatestRelease() {
+    maxFeatureLevelsByAddress.clear();
   }
 
   /** Chooses the release that later processes at {@code address} run. */

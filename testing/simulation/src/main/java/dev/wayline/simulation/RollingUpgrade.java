@@ -20,13 +20,6 @@ final class RollingUpgrade {
     return seed % SEED_INTERVAL == 3 && seed % RollbackRun.SEED_INTERVAL != 0;
   }
 
-  static boolean isFencedWitnessReport(VirtualScheduler scheduler, String message) {
-    ServerProcess fenced = scheduler.getFencedProcess();
-    return fenced != null
-        && fenced.getLoops().stream().anyMatch(fenced::isRunning)
-        && message.matches("The stored object ./witness/.*");
-  }
-
   /** Returns the time after which the new level is active, unless faults delay it. */
   static long startUpgrades(VirtualScheduler scheduler, Cluster cluster) {
     RandomSource random = scheduler.getRandom();

@@ -40,7 +40,7 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
     boolean isExpected =
         cause == null
             ? (FaultInjector.hasFrequentDamage(scheduler) && isCorruptionReport(event))
-                || RollingUpgrade.isFencedWitnessReport(scheduler, event.getFormattedMessage())
+                || isFencedWitnessReport(scheduler, event.getFormattedMessage())
                 || RollbackRun.isExpectedAlarm(scheduler, event.getMessage())
             : cause instanceof TaskFaults.InjectedException;
     if (event.getLevel().equals(Level.ERROR) && !isExpected) {
@@ -51,6 +51,13 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
             throw new VerifyException("A server logged " + event, cause);
           });
     }
+  }
+
+  private static boolean isFencedWitnessReport(VirtualScheduler scheduler, String message) {
+    ServerProcess fenced = scheduler.getFencedProcess();
+    return fenced != null
+        && fenced.getLoops().stream().anyMatch(fenced::isRunning)
+        && message.matches("The stored object ./witness/.*");
   }
 
   private static boolean isCorruptionReport(ILoggingEvent event) {

@@ -51,7 +51,7 @@ final class VirtualScheduler implements Scheduler {
     return fencedProcess;
   }
 
-  /** Names the server of feature level 1 that is paused for a whole upgrade. */
+  /** Names the server of feature level 1 that is paused during a migration. */
   void setFencedProcess(ServerProcess process) {
     fencedProcess = process;
   }

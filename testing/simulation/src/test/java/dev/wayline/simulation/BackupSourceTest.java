@@ -67,22 +67,18 @@ final class BackupSourceTest {
 
   @Test
   void backupOfABucketWithoutAnIndexWaitsForItsListings() {
-    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS, Cluster::usePreviousRelease);
-    new ScriptedKeys(scripted).writeState("key", 100);
-    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    StoppedBucket stopped = new OldBucket("keys-level1", Layout.OBJECTS);
     // Each listing lags until it has once omitted a name.
     AtomicBoolean isCurrent = new AtomicBoolean();
     stopped.bucket.listingFilter = name -> !name.contains("/key/") || isCurrent.getAndSet(true);
 
-    assertRestoresAll(stopped, "/key/", 1);
+    assertRestoresAll(stopped, "/key/", 121);
   }
 
   @Test
   void backupOfABucketWithoutAnIndexHasAKeyThatCurrentListingsOmit() {
-    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS, Cluster::usePreviousRelease);
-    new ScriptedKeys(scripted).writeState("key", 100);
-    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
-    String name = ObjectNames.getRootName(RootId.forKey(stopped.getFormat(), "key"));
+    StoppedBucket stopped = new OldBucket("keys-level1", Layout.OBJECTS);
+    String name = ObjectNames.getRootName(RootId.forKey(stopped.getFormat(), "held/0000"));
     stopped.bucket.listingFilter = listed -> !listed.equals(name);
 
     stopped.backUp();

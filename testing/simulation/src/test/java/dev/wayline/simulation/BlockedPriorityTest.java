@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The priorities of tasks that wait for one key. */
 final class BlockedPriorityTest {
@@ -119,11 +118,9 @@ final class BlockedPriorityTest {
     assertThat(dequeueKeys(script, 2)).containsExactly(KEY, "");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void returnedLowTaskDoesNotDelayAHighTaskOfItsKey(boolean isRelease03) {
-    ScriptedCluster script =
-        new ScriptedCluster(Layout.OBJECTS, isRelease03 ? Cluster::useRelease03 : _ -> {});
+  @Test
+  void returnedLowTaskDoesNotDelayAHighTaskOfItsKey() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     String keyRoot = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), KEY));
     script.cluster.setStoreRequestFilter(
         (_, request) -> !request.isWrite() || !request.names().contains(keyRoot));
@@ -140,9 +137,7 @@ final class BlockedPriorityTest {
     List<ByteString> bodies = script.startConsumer();
     script.measureMillisUntil(() -> bodies.size() == 7);
 
-    // Below feature level 3, the tasks of one key keep their order.
-    List<ByteString> expectedBodies = isRelease03 ? taskBodies : List.of(taskBodies.getLast());
-    assertThat(bodies.subList(0, expectedBodies.size())).isEqualTo(expectedBodies);
+    assertThat(bodies.getFirst()).isEqualTo(taskBodies.getLast());
   }
 
   @ParameterizedTest

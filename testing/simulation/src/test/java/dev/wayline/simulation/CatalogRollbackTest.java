@@ -11,7 +11,6 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
@@ -227,23 +226,6 @@ final class CatalogRollbackTest {
 
   private void recoverAllPartitions(Map<String, ByteString> snapshot) {
     recoverRoots(snapshot, IntStream.range(0, 4).mapToObj(this::getPartitionName).toList());
-  }
-
-  /** A catalog on 0.3.0 numbers its next change from the stored version, which is 1 here. */
-  @Test
-  void keyGetsOnlyAStoredPolicyVersionDuringAnUpgrade() {
-    script = new ScriptedCluster(script.cluster.getScenario().layout(), Cluster::useRelease03);
-    putHistoryCount(1);
-    loseCatalogChanges(() -> {});
-
-    // A write takes the version only from policies that its server has confirmed.
-    for (int index = 0; index < 10; index++) {
-      writeState();
-    }
-
-    String rootName = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), "key"));
-    ByteString root = ByteString.copyFrom(script.cluster.getStore().readObject(rootName));
-    assertThat(ObjectInspector.describeObject(root)).contains("policy_version: 1\n");
   }
 
   private Map<String, ByteString> takeSnapshot() {

@@ -12,7 +12,6 @@ import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
@@ -32,6 +31,7 @@ final class ColdStartClockTest {
   private static final String NEW_ADDRESS = "new:1";
 
   private ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  private int delayMillis = DELAY_MILLIS;
   private long enqueueMillis;
 
   @Test
@@ -46,9 +46,10 @@ final class ColdStartClockTest {
   /** Release 0.3.0 does not save the cluster time in {@code clocks}. */
   @Test
   void upgradeWithClocksAheadKeepsAnExistingDelay() {
-    script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease04);
     enqueueDelayedMessage();
-    upgradeServers();
+    script.cluster.killAllServers();
+    OldBucket.downgradeBucket(script.cluster, 2);
 
     restartServers(HOUR_MILLIS);
 
@@ -90,17 +91,19 @@ final class ColdStartClockTest {
   @ParameterizedTest
   @ValueSource(longs = {-STORE_LAG_MILLIS, 0, STORE_LAG_MILLIS})
   void downtimeOfAnUpgradeCounts(long wallOffsetMillis) {
+    // The migration adds 20 s to the downtime.
+    delayMillis = DELAY_MILLIS + 20_000;
     script =
         new ScriptedCluster(
             Layout.OBJECTS,
             cluster -> {
-              cluster.useRelease03();
+              cluster.useRelease04();
               setWallOffsets(cluster, wallOffsetMillis);
             });
     enqueueDelayedMessage();
     script.cluster.killAllServers();
     script.scheduler.runForMillis(DELAY_MILLIS / 2);
-    upgradeServers();
+    OldBucket.downgradeBucket(script.cluster, 2);
 
     restartServers(wallOffsetMillis);
 
@@ -110,11 +113,11 @@ final class ColdStartClockTest {
   /** Other roots can have a cluster time that has drifted since the catalog's last write. */
   @Test
   void driftSinceAnOldCatalogIsKeptAtAnUpgrade() {
-    script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease04);
     script.enqueueMessage("");
     script.cluster.killAllServers();
     script.scheduler.runForMillis(24 * HOUR_MILLIS);
-    upgradeServers();
+    OldBucket.downgradeBucket(script.cluster, 2);
 
     restartServers(STORE_LAG_MILLIS);
 
@@ -268,12 +271,6 @@ final class ColdStartClockTest {
     script.scheduler.runForMillis(5_000);
   }
 
-  private void upgradeServers() {
-    for (String address : script.cluster.getScenario().getAddresses()) {
-      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
-    }
-  }
-
   private void dropListings() {
     script.cluster.setStoreRequestFilter(
         (_, request) -> !(request instanceof StoreRequest.ListPage));
@@ -291,7 +288,7 @@ final class ColdStartClockTest {
 
   private void enqueueDelayedMessage() {
     enqueueMillis = script.scheduler.getMillis();
-    NewMessage message = script.createMessage("").toBuilder().setDelayMs(DELAY_MILLIS).build();
+    NewMessage message = script.createMessage("").toBuilder().setDelayMs(delayMillis).build();
     script.createEnqueue(QUEUE, List.of(message)).awaitSuccess();
   }
 
@@ -336,6 +333,6 @@ final class ColdStartClockTest {
   private void assertDeliveredOnTime() {
     assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(2 * DELAY_MILLIS))).hasSize(1);
     assertThat(script.scheduler.getMillis() - enqueueMillis)
-        .isBetween(DELAY_MILLIS * 99L / 100, DELAY_MILLIS + 3_000L);
+        .isBetween(delayMillis * 99L / 100, delayMillis + 3_000L);
   }
 }

@@ -94,7 +94,7 @@ final class DamagedMessageTest {
   @ValueSource(booleans = {false, true})
   void nextOwnerWaitsForARetryWhoseBodyWasUnavailable(boolean isUpgrading) {
     if (isUpgrading) {
-      script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+      script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease04);
     }
     failReadOfRetry();
     script.cluster.killAllServers();

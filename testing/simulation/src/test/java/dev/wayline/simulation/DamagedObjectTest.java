@@ -22,6 +22,7 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
@@ -44,36 +45,60 @@ final class DamagedObjectTest {
 
   @Test
   void damagedBlockLeavesTheSegmentsOtherKeysUsable() {
+    ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+
     // A block of 32 KiB has fewer than 250 of these keys.
-    assertThat(readKeysOfDamagedBlock(new ScriptedCluster(Layout.PACKED), 2))
+    assertThat(readKeysOfDamagedBlock(script, writeKeysOfFirstShard(script), 2))
         .hasSizeBetween(1, 250)
         .containsOnly(FailureCode.DATA_CORRUPTED);
   }
 
   @Test
   void oneDamagedByteOfABlockIsCorrected() {
-    assertThat(readKeysOfDamagedBlock(new ScriptedCluster(Layout.PACKED), 1)).isEmpty();
+    ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+
+    assertThat(readKeysOfDamagedBlock(script, writeKeysOfFirstShard(script), 1)).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({"false, 2", "true, 1"})
   void keysOfABlockWithUncorrectableDamageCanBeRead(boolean isRelease03, int damagedByteCount) {
-    List<FailureCode> codes =
-        readKeysOfDamagedBlock(createCluster(Layout.PACKED, isRelease03), damagedByteCount);
+    ScriptedCluster script = createCluster(Layout.PACKED, isRelease03);
+    List<String> keys = isRelease03 ? listKeysOfFirstShard(script) : writeKeysOfFirstShard(script);
+    List<FailureCode> codes = readKeysOfDamagedBlock(script, keys, damagedByteCount);
 
     assertThat(codes).isSubsetOf(FailureCode.DATA_CORRUPTED);
     KnownIssue.expectFailure(() -> assertThat(codes).isEmpty());
   }
 
   @ParameterizedTest
-  @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
-  void oneDamagedByteOfARootIsCorrected(Layout layout, boolean hasNoFingerprint) {
-    ScriptedCluster script =
-        hasNoFingerprint
-            ? new ScriptedCluster(layout, Cluster::usePreviousRelease)
-            : new ScriptedCluster(layout);
+  @EnumSource
+  void oneDamagedByteOfARootIsCorrected(Layout layout) {
+    assertThat(acquireKeyOfDamagedRoot(new ScriptedCluster(layout), 1).getAcquire().getToken())
+        .isEqualTo(2);
+  }
 
-    assertThat(acquireKeyOfDamagedRoot(script, 1).getAcquire().getToken()).isEqualTo(2);
+  @ParameterizedTest
+  @EnumSource
+  void oneDamagedByteOfARootWithoutAFingerprintIsCorrected(Layout layout) {
+    OldBucket bucket = new OldBucket("keys-level1", layout);
+    String name = ObjectNames.getRootName(RootId.forKey(bucket.getFormat(), MARKER));
+    ScriptedCluster script =
+        bucket.openBucket(
+            old -> {
+              Cluster cluster = old.cluster;
+              byte[] body = cluster.getStore().readObject(name);
+              String tag = Digests.computeMd5Hex(ByteString.copyFrom(body));
+              cluster
+                  .getStore()
+                  .restoreObject(new ObjectSummary(name, body.length, tag, 0), Body.of(body), 0);
+              cluster.getStore().corruptObject(name, Bytes.indexOf(body, MARKER.getBytes(UTF_8)));
+            });
+
+    var acquire = AcquireRequest.newBuilder().setKey(MARKER).setWaitMs(5_000);
+    assertThat(
+            script.sendUnrecorded(Request.newBuilder().setAcquire(acquire)).getAcquire().getToken())
+        .isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -120,7 +145,9 @@ final class DamagedObjectTest {
   @ParameterizedTest
   @EnumSource
   void oneDamagedByteOfRequestRecordsIsCorrected(Layout layout) throws CorruptObjectException {
-    Response response = writeKeyOfDamagedRecords(new ScriptedCluster(layout), 1);
+    ScriptedCluster script = new ScriptedCluster(layout);
+    writeRecords(script);
+    Response response = writeKeyOfDamagedRecords(script, 1);
 
     assertThat(response.getPutState().getVersion()).as("%s", response).isEqualTo(4_001);
   }
@@ -129,21 +156,27 @@ final class DamagedObjectTest {
   @CsvSource({"false, 2", "true, 1"})
   void keyWithUncorrectableRequestRecordsCanBeWritten(boolean isRelease03, int damagedByteCount)
       throws CorruptObjectException {
-    Response response =
-        writeKeyOfDamagedRecords(createCluster(Layout.OBJECTS, isRelease03), damagedByteCount);
+    ScriptedCluster script = createCluster(Layout.OBJECTS, isRelease03);
+    if (!isRelease03) {
+      writeRecords(script);
+    }
+    Response response = writeKeyOfDamagedRecords(script, damagedByteCount);
 
     assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.DATA_CORRUPTED);
     KnownIssue.expectFailure(() -> assertThat(response.hasPutState()).isTrue());
   }
 
-  private static Response writeKeyOfDamagedRecords(ScriptedCluster script, int damagedByteCount)
-      throws CorruptObjectException {
+  private static void writeRecords(ScriptedCluster script) {
     var acquire = AcquireRequest.newBuilder().setKey("key").setTtlMs(600_000);
     var _ = script.sendUnrecorded(Request.newBuilder().setAcquire(acquire));
     var write = PutStateRequest.newBuilder().setKey("key").setToken(1);
     for (int index = 0; index < 4_000; index++) {
       var _ = script.sendUnrecorded(Request.newBuilder().setPutState(write.setSequence(index + 1)));
     }
+  }
+
+  private static Response writeKeyOfDamagedRecords(ScriptedCluster script, int damagedByteCount)
+      throws CorruptObjectException {
     script.cluster.killAllServers();
     script.scheduler.runForMillis(5_000);
     RootId root = RootId.forKey(script.cluster.getFormat(), "key");
@@ -165,7 +198,8 @@ final class DamagedObjectTest {
     script.cluster.startAllServers();
     script.scheduler.runForMillis(10_000);
 
-    return script.sendUnrecorded(Request.newBuilder().setPutState(write.setSequence(4_001)));
+    var write = PutStateRequest.newBuilder().setKey("key").setToken(1).setSequence(4_001);
+    return script.sendUnrecorded(Request.newBuilder().setPutState(write));
   }
 
   @ParameterizedTest
@@ -202,11 +236,13 @@ final class DamagedObjectTest {
   void messagesOfARunWithUncorrectableDamageAreDelivered(
       boolean isRelease03, int damagedByteCount) {
     ScriptedCluster script = createCluster(Layout.OBJECTS, isRelease03);
-    var enqueue = EnqueueRequest.newBuilder().setQueue(ScriptedCluster.QUEUE);
-    enqueue.addMessagesBuilder().setBody(createValue(MARKER, 200_000));
-    enqueue.addMessagesBuilder().setBody(createValue("", 200_000));
-    var _ = script.sendUnrecorded(Request.newBuilder().setEnqueue(enqueue));
-    script.scheduler.runForMillis(10_000);
+    if (!isRelease03) {
+      var enqueue = EnqueueRequest.newBuilder().setQueue(ScriptedCluster.QUEUE);
+      enqueue.addMessagesBuilder().setBody(createValue(MARKER, 200_000));
+      enqueue.addMessagesBuilder().setBody(createValue("", 200_000));
+      var _ = script.sendUnrecorded(Request.newBuilder().setEnqueue(enqueue));
+      script.scheduler.runForMillis(10_000);
+    }
     damageObjects(
         script, (object, offset) -> damageBytes(script, object, offset, damagedByteCount));
 
@@ -217,11 +253,11 @@ final class DamagedObjectTest {
     KnownIssue.expectFailure(() -> assertThat(response.getDequeue().getMessagesCount()).isOne());
   }
 
-  /** Returns a cluster whose corruption reports do not fail the test. */
+  /** Its corruption reports do not fail the test. The old bucket has the test's data already. */
   private static ScriptedCluster createCluster(Layout layout, boolean isRelease03) {
     ScriptedCluster script =
         isRelease03
-            ? new ScriptedCluster(layout, Cluster::useRelease03)
+            ? new OldBucket("no-fingerprints", layout).openBucket()
             : new ScriptedCluster(layout);
     FaultInjector.expectCorruptionReports(script.scheduler);
     return script;
@@ -244,21 +280,23 @@ final class DamagedObjectTest {
 
   /** Returns the codes of the reads that fail. */
   private static List<FailureCode> readKeysOfDamagedBlock(
-      ScriptedCluster script, int damagedByteCount) {
-    List<String> keys = writeKeysOfFirstShard(script);
+      ScriptedCluster script, List<String> keys, int damagedByteCount) {
     damageObjects(
         script, (object, offset) -> damageBytes(script, object, offset, damagedByteCount));
     return listReadFailures(script, keys);
   }
 
-  private static List<String> writeKeysOfFirstShard(ScriptedCluster script) {
+  private static List<String> listKeysOfFirstShard(ScriptedCluster script) {
     RootId shard = RootId.forShard(0);
-    List<String> keys =
-        IntStream.iterate(0, index -> index + 1)
-            .mapToObj(index -> "key" + index)
-            .filter(key -> RootId.forKey(script.cluster.getFormat(), key).equals(shard))
-            .limit(1_500)
-            .toList();
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "key" + index)
+        .filter(key -> RootId.forKey(script.cluster.getFormat(), key).equals(shard))
+        .limit(1_500)
+        .toList();
+  }
+
+  private static List<String> writeKeysOfFirstShard(ScriptedCluster script) {
+    List<String> keys = listKeysOfFirstShard(script);
     script.acquireKeys(keys);
     for (String key : keys) {
       ByteString value = createValue(key.equals(keys.getFirst()) ? MARKER : "", 100);

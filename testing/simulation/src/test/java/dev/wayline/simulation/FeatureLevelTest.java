@@ -3,13 +3,7 @@ package dev.wayline.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
 import dev.wayline.api.v1.AcquireRequest;
-import dev.wayline.api.v1.DeleteMessagesRequest;
-import dev.wayline.api.v1.EnqueueRequest;
-import dev.wayline.api.v1.ListMessagesRequest;
-import dev.wayline.api.v1.NewMessage;
-import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
@@ -28,7 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A rolling upgrade from feature level 1 to 2. */
+/** A rolling upgrade from feature level 3 to 4, and a server that is paused during a migration. */
 final class FeatureLevelTest {
   private final Simulation simulation = Simulations.createSimulation(3);
   private final VirtualScheduler scheduler = simulation.scheduler;
@@ -37,7 +31,7 @@ final class FeatureLevelTest {
   @BeforeEach
   void startOldRelease() {
     cluster.killAllServers();
-    cluster.usePreviousRelease();
+    cluster.useRelease04();
     cluster.startAllServers();
     scheduler.runForMillis(20_000);
     simulation
@@ -49,36 +43,19 @@ final class FeatureLevelTest {
   @Test
   void levelIsStoredOnlyAfterTheLastUpgrade() throws Exception {
     for (ServerProcess process : cluster.getProcesses()) {
-      assertThat(renewAndReadLevels()).containsExactly(1, 0, 0);
+      assertThat(renewAndReadLevels()).containsExactly(3, 3, 3);
       upgradeServer(process);
     }
 
-    assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
-  }
-
-  @Test
-  void newMessageFieldsAndOperationsWaitForTheLevel() {
-    List<Message.Builder> requests =
-        List.of(
-            createEnqueue(NewMessage.newBuilder().setPriority("high")),
-            createEnqueue(NewMessage.newBuilder().putAttributes("name", "value")),
-            ListMessagesRequest.newBuilder().setQueue("queue"),
-            RedriveQueueRequest.newBuilder().setQueue("queue").addMessageIds("0-1"),
-            DeleteMessagesRequest.newBuilder().setQueue("queue").addMessageIds("0-1"));
-    assertThat(requests)
-        .map(request -> simulation.clients.createCall(request).withRetries(false).awaitResponse())
-        .allMatch(response -> response.getFailure().getMessage().contains("needs feature level 2"));
-
-    cluster.getProcesses().forEach(this::upgradeServer);
-    requests.forEach(request -> simulation.clients.createCall(request).awaitSuccess());
+    assertThat(renewAndReadLevels()).containsExactly(4, 4, 4);
   }
 
   @Test
   void resetMemberListDoesNotLowerTheLevel() throws Exception {
     cluster.getProcesses().forEach(this::upgradeServer);
     cluster.killAllServers();
-    // Release 0.2.0 replaces a damaged list with this one.
-    Members reset = Members.newBuilder().setFeatureLevel(1).build();
+    // A server of 0.4.0 replaces a damaged list with this one.
+    Members reset = Members.newBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_4).build();
     byte[] body = Envelope.encodeObject(Envelope.Kind.MEMBERS, reset).toByteArray();
     cluster
         .getStore()
@@ -86,36 +63,39 @@ final class FeatureLevelTest {
             new ObjectSummary(ObjectNames.MEMBERS, body.length, "0", 0), Body.of(body), 0);
     String address = cluster.getProcesses().getFirst().getAddress();
 
-    cluster.setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_2);
+    cluster.setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_4);
     cluster.startServer(address);
     scheduler.runForMillis(20_000);
 
     assertThat(cluster.getProcess(address).isAlive()).isFalse();
-    cluster.setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_3);
+    cluster.setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_5);
     cluster.startAllServers();
     scheduler.runForMillis(5_000);
-    assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
+    assertThat(renewAndReadLevels()).containsExactly(4, 4, 4);
   }
 
   @Test
   void oldServerThatResumesAfterTheActivationExits() throws Exception {
     ServerProcess paused = cluster.getProcesses().getFirst();
     paused.pauseForMillis(300_000);
-    scheduler.setFencedProcess(paused);
     cluster.getProcesses().subList(1, 3).forEach(this::upgradeServer);
     scheduler.runForMillis(150_000);
-    assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
+    assertThat(renewAndReadLevels()).containsExactly(4, 4, 4);
     assertThat(paused.isAlive()).isTrue();
 
     assertThat(scheduler.runUntil(() -> !paused.isAlive(), 70_000)).isTrue();
-    assertThat(renewAndReadLevels()).containsExactly(2, 2, 2);
+    assertThat(renewAndReadLevels()).containsExactly(4, 4, 4);
   }
 
   @Test
-  void oldServerThatResumesAndCannotReadTheMemberListGrantsNoNewKey() {
+  void serverOfLevel1ThatResumesAndCannotReadTheMemberListGrantsNoNewKey() {
     ServerProcess paused = cluster.getProcesses().getFirst();
     paused.pauseForMillis(400_000);
-    cluster.getProcesses().subList(1, 3).forEach(this::upgradeServer);
+    cluster.getProcesses().subList(1, 3).forEach(ServerProcess::kill);
+    scheduler.runForMillis(5_000);
+    OldBucket.downgradeBucket(cluster, 1);
+    cluster.startAllServers();
+    scheduler.runForMillis(85_000);
     scheduler.setFencedProcess(paused);
     cluster.setStoreRequestFilter(
         (process, request) ->
@@ -148,16 +128,10 @@ final class FeatureLevelTest {
         .awaitSuccess();
   }
 
-  private EnqueueRequest.Builder createEnqueue(NewMessage.Builder message) {
-    return EnqueueRequest.newBuilder()
-        .setQueue("queue")
-        .addMessages(message.setBody(simulation.clients.createPayload(8)));
-  }
-
   private void upgradeServer(ServerProcess process) {
     process.getNode().leaveCluster(process::kill);
     scheduler.runForMillis(5_000);
-    cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.RELEASE_0_3);
+    cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.RELEASE_0_5);
     cluster.startAllServers();
     scheduler.runForMillis(40_000);
   }

@@ -15,7 +15,6 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.ObjectSummary;
 import java.util.ArrayList;
@@ -41,7 +40,8 @@ final class FreshLaneConverterTest {
 
   FreshLaneConverterTest(Layout layout) {
     this.layout = layout;
-    script = new ScriptedCluster(layout);
+    // Only this level lets a queue with messages get the setting.
+    script = new ScriptedCluster(layout, Cluster::useRelease04);
   }
 
   @Test
@@ -107,18 +107,23 @@ final class FreshLaneConverterTest {
 
   @Test
   void damagedTaskThatWasOrderedBeforeTheUpgradeIsNotOvertaken() {
-    script = new ScriptedCluster(layout, Cluster::useRelease03);
-    enableOrder();
-    enqueueDamagedTask();
-    ByteString successor = script.enqueueMessage(KEY);
-    ByteString unrelated = script.enqueueMessage("other");
-    upgradeServers();
-    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true).setMaxAttempts(7));
+    script =
+        new OldBucket("large-ordered-run", layout)
+            .openBucket(
+                old -> {
+                  Cluster cluster = old.cluster;
+                  cluster.getStore().corruptObject(findLargestObject(cluster).name(), 50_000);
+                  cluster.getStore().corruptObject(findLargestObject(cluster).name(), 60_000);
+                  FaultInjector.expectCorruptionReports(old.scheduler);
+                });
+    var configure = ConfigureQueueRequest.newBuilder().setQueue(QUEUE);
+    configure.getSettingsBuilder().setOrderedByKey(true).setMaxAttempts(7);
+    assertThat(sendUnrecorded(script, configure).hasConfigureQueue()).isTrue();
 
-    List<ByteString> bodies = consumeIntactTasks();
+    List<String> bodies = OldBucket.drainQueue(script, QUEUE);
 
-    assertThat(bodies).doesNotContain(successor);
-    KnownIssue.expectFailure(() -> assertThat(bodies).contains(unrelated));
+    assertThat(bodies).doesNotContain("successor");
+    KnownIssue.expectFailure(() -> assertThat(bodies).contains("unrelated"));
   }
 
   @Test
@@ -230,37 +235,18 @@ final class FreshLaneConverterTest {
 
   @Test
   void queueAtItsLimitOfKeyLocksDeliversAfterTheUpgrade() {
-    // This budget allows 125 locks, which only the order of feature level 2 needs.
     script =
-        new ScriptedCluster(
-            layout,
-            cluster -> {
-              cluster.setScenario(cluster.getScenario().withStateBytes(1_000_000));
-              cluster.useRelease03();
-            });
-    NewMessage unordered =
-        script.createMessage("unordered").toBuilder().setDelayMs(600_000).build();
-    script.createEnqueue(QUEUE, List.of(unordered)).awaitSuccess();
-    enableOrder();
-    var dequeue = newDequeue(QUEUE).setWaitMs(200);
-    for (int index = 0; index < 125; index++) {
-      script.createEnqueue(QUEUE, List.of(createDelayedTask(KEY + index))).awaitSuccess();
-      assertThat(script.dequeueMessages(dequeue)).isEmpty();
-    }
-    script.enqueueMessage(KEY + 0);
-    List<ByteString> expectedBodies =
-        new ArrayList<>(List.of(script.enqueueMessage(""), script.enqueueMessage("other")));
-    Response response = script.clients.createCall(dequeue).withRetries(false).awaitResponse();
-    assertThat(response.hasFailure() || response.getDequeue().getMessagesCount() > 0)
-        .as("the reply is not empty")
-        .isTrue();
-
-    upgradeServers();
-    expectedBodies.add(script.enqueueMessage(""));
-    expectedBodies.add(unordered.getBody());
+        new OldBucket("lock-limit", layout)
+            .openBucket(
+                old ->
+                    old.cluster.setScenario(old.cluster.getScenario().withStateBytes(1_000_000)));
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
+    enqueue.addMessagesBuilder().setBody(ByteString.copyFromUtf8("new"));
+    sendUnrecorded(script, enqueue);
     script.scheduler.runForMillis(600_000);
 
-    assertThat(consumeAll()).containsExactlyInAnyOrderElementsOf(expectedBodies);
+    assertThat(OldBucket.drainQueue(script, QUEUE))
+        .containsExactlyInAnyOrder("plain", "other", "new", "unordered");
   }
 
   @Test
@@ -323,8 +309,12 @@ final class FreshLaneConverterTest {
   }
 
   private ObjectSummary findLargestObject() {
+    return findLargestObject(script.cluster);
+  }
+
+  private static ObjectSummary findLargestObject(Cluster cluster) {
     return Collections.max(
-        script.cluster.getStore().listObjects(""), Comparator.comparingLong(ObjectSummary::size));
+        cluster.getStore().listObjects(""), Comparator.comparingLong(ObjectSummary::size));
   }
 
   private List<ListedMessage> listMessages(String state) {
@@ -343,14 +333,6 @@ final class FreshLaneConverterTest {
 
   private NewMessage createDelayedTask(String key) {
     return script.createMessage(key).toBuilder().setDelayMs(86_400_000).build();
-  }
-
-  private void upgradeServers() {
-    for (String address : script.cluster.getScenario().getAddresses()) {
-      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
-    }
-    restartServers();
-    script.scheduler.runForMillis(60_000);
   }
 
   private void restartServers() {

@@ -9,7 +9,6 @@ import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
@@ -88,9 +87,7 @@ public final class KeyListingModel {
 
   private TableBuilder createTable(RootId root) {
     return new TableBuilder(
-        FeatureLevel.LATEST,
-        random,
-        (object, body) -> storeObject(ObjectNames.getDataName(root, object), body));
+        random, (object, body) -> storeObject(ObjectNames.getDataName(root, object), body));
   }
 
   private void storeRoot(RootId root, TableBuilder table) {

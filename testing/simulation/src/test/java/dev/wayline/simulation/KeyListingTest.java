@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.ListKeysRequest;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
@@ -12,12 +11,17 @@ import dev.wayline.simulator.model.Faults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A listing has every acknowledged key, and costs the cycles of new keys almost nothing. */
 final class KeyListingTest {
+  private static final List<String> OLD_KEYS =
+      Stream.concat(Stream.of("MARKER"), IntStream.range(0, 120).mapToObj("held/%04d"::formatted))
+          .toList();
+
   @ParameterizedTest
   @EnumSource
   void crashLosesNoNameAlthoughTheStoreCannotList(Layout layout) {
@@ -72,22 +76,12 @@ final class KeyListingTest {
 
   @ParameterizedTest
   @EnumSource
-  void scanFindsTheKeysFromBeforeAndDuringARollingUpgrade(Layout layout) {
-    ScriptedCluster scripted = new ScriptedCluster(layout, Cluster::usePreviousRelease);
+  void scanFindsTheKeysFromBeforeTheMigration(Layout layout) {
+    ScriptedCluster scripted = new OldBucket("keys-level1", layout).openBucket();
     ScriptedKeys keys = new ScriptedKeys(scripted);
-    List<String> expected = new ArrayList<>(createNames("held/", 120));
-    scripted.acquireKeys(expected);
-    ClientCall firstListing = scripted.clients.createCall(ListKeysRequest.newBuilder());
-    assertThat(firstListing.withRetries(false).awaitResponse().getFailure().getMessage())
-        .contains("feature level");
-
-    for (ServerProcess process : scripted.cluster.getProcesses()) {
-      process.kill();
-      scripted.cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.LATEST);
-      scripted.cluster.startAllServers();
-      expected.add("written/" + process.getAddress());
-      keys.writeState(expected.getLast(), 100);
-    }
+    List<String> expected = new ArrayList<>(OLD_KEYS);
+    expected.add("written");
+    keys.writeState(expected.getLast(), 100);
     scripted.scheduler.runForMillis(150_000);
 
     assertThat(keys.awaitSuccess(ListKeysRequest.newBuilder()).getListKeys().getIncomplete())
@@ -97,39 +91,33 @@ final class KeyListingTest {
 
   @Test
   void scanIsIncompleteWhileTheStoresListingLags() {
-    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS, Cluster::usePreviousRelease);
-    scripted.cluster.getStore().setFaults(Faults.NONE.withListLag(400_000));
-    List<String> expected = createNames("held/", 20);
-    scripted.acquireKeys(expected);
-    upgradeServers(scripted);
+    ScriptedCluster scripted =
+        new OldBucket("keys-level1", Layout.OBJECTS)
+            .openBucket(old -> old.cluster.getStore().setFaults(Faults.NONE.withListLag(400_000)));
+    scripted.scheduler.runForMillis(160_000);
     scripted.cluster.getStore().setFaults(Faults.NONE);
 
-    assertCompletesLater(scripted, expected);
+    assertCompletesLater(scripted, OLD_KEYS);
   }
 
   @Test
   void scanIsIncompleteWhileAKeysRootIsDamaged() {
-    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS, Cluster::usePreviousRelease);
-    List<String> expected = createNames("held/", 20);
-    scripted.acquireKeys(expected);
+    OldBucket bucket = new OldBucket("keys-level1", Layout.OBJECTS);
     String rootName =
-        ObjectNames.getRootName(RootId.forKey(scripted.cluster.getFormat(), expected.getFirst()));
-    FaultInjector.expectCorruptionReports(scripted.scheduler);
-    scripted.cluster.getStore().corruptObject(rootName, 20);
-    scripted.cluster.getStore().corruptObject(rootName, 21);
-    upgradeServers(scripted);
-    assertThat(new ScriptedKeys(scripted).listKeys()).isEqualTo(expected.subList(1, 20));
+        ObjectNames.getRootName(RootId.forKey(bucket.getFormat(), OLD_KEYS.getFirst()));
+    ScriptedCluster scripted =
+        bucket.openBucket(
+            old -> {
+              FaultInjector.expectCorruptionReports(old.scheduler);
+              old.cluster.getStore().corruptObject(rootName, 20);
+              old.cluster.getStore().corruptObject(rootName, 21);
+            });
+    scripted.scheduler.runForMillis(160_000);
+    assertThat(new ScriptedKeys(scripted).listKeys())
+        .isEqualTo(OLD_KEYS.subList(1, OLD_KEYS.size()));
     scripted.cluster.getStore().repairObject(rootName);
 
-    assertCompletesLater(scripted, expected);
-  }
-
-  private static void upgradeServers(ScriptedCluster scripted) {
-    for (String address : scripted.cluster.getScenario().getAddresses()) {
-      scripted.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
-    }
-    new ScriptedKeys(scripted).restartServers();
-    scripted.scheduler.runForMillis(200_000);
+    assertCompletesLater(scripted, OLD_KEYS);
   }
 
   private static void assertCompletesLater(ScriptedCluster scripted, List<String> expected) {

@@ -2,6 +2,7 @@ package dev.wayline.simulation;
 
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
+import static dev.wayline.simulation.UnrecordedCalls.sendUnrecorded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -14,12 +15,12 @@ import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.StoreRequest;
@@ -163,24 +164,33 @@ final class KeySequencerTest {
 
   @Test
   void newTasksFollowThoseThatWereStoredBeforeTheUpgrade() {
-    script = new ScriptedCluster(layout, Cluster::useRelease03);
-    enableOrder();
-    List<ByteString> bodies = new ArrayList<>(script.enqueueMessages(List.of(KEY, KEY)));
-    for (String address : script.cluster.getScenario().getAddresses()) {
-      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
-    }
-    restartServers();
-    script.scheduler.runForMillis(60_000);
-    bodies.add(enqueueMessage(KEY, "high"));
-    script.createNack(dequeueMessage(), 20_000).awaitSuccess();
-    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(1_000))).isEmpty();
-    bodies.add(enqueueMessage(KEY, "high"));
-    assertThat(listMessages("ready")).isEmpty();
-    assertThat(listMessages("blocked"))
+    script = new OldBucket("ordered-level2", layout).openBucket();
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
+    NewMessage.Builder task = enqueue.addMessagesBuilder().setKey(KEY).setPriority("high");
+    task.setBody(ByteString.copyFromUtf8("third"));
+    sendUnrecorded(script, enqueue);
+    Delivery first = sendUnrecorded(script, newDequeue(QUEUE)).getDequeue().getMessages(0);
+    var nack = NackRequest.newBuilder().setQueue(QUEUE).addReceipts(first.getReceipt());
+    sendUnrecorded(script, nack.setDelayMs(20_000));
+    assertThat(
+            sendUnrecorded(script, newDequeue(QUEUE).setWaitMs(1_000))
+                .getDequeue()
+                .getMessagesList())
+        .isEmpty();
+    task.setBody(ByteString.copyFromUtf8("fourth"));
+    sendUnrecorded(script, enqueue);
+    var listing = ListMessagesRequest.newBuilder().setQueue(QUEUE);
+    assertThat(
+            sendUnrecorded(script, listing.setState("ready")).getListMessages().getMessagesList())
+        .isEmpty();
+    assertThat(
+            sendUnrecorded(script, listing.setState("blocked")).getListMessages().getMessagesList())
         .extracting(ListedMessage::getPriority)
         .containsExactly("normal", "high", "high");
+    script.scheduler.runForMillis(20_000);
 
-    assertThat(consumeAll()).isEqualTo(bodies);
+    assertThat(OldBucket.drainQueue(script, QUEUE))
+        .containsExactly("first", "second", "third", "fourth");
   }
 
   @Test

@@ -42,29 +42,6 @@ final class KnownOrderIssuesTest {
   }
 
   @Test
-  void orderedQueueKeepsPrioritiesDuringTheUpgrade() {
-    ScriptedCluster old = createOrderedQueueOfRelease03();
-    old.enqueueMessage(KEY);
-    NewMessage high = old.createMessage("urgent").toBuilder().setPriority("high").build();
-    old.createEnqueue(QUEUE, List.of(high)).awaitSuccess();
-
-    Delivery first = old.dequeueMessages(newDequeue(QUEUE)).getFirst();
-
-    expectFailure(() -> assertThat(first.getBody()).isEqualTo(high.getBody()));
-  }
-
-  @Test
-  void orderedQueueCountsNoDelayedTaskAsReadyDuringTheUpgrade() {
-    ScriptedCluster old = createOrderedQueueOfRelease03();
-    NewMessage delayed = old.createMessage(KEY).toBuilder().setDelayMs(600_000).build();
-    old.createEnqueue(QUEUE, List.of(delayed)).awaitSuccess();
-
-    long readyCount = old.getStatistics().getReadyCount();
-
-    expectFailure(() -> assertThat(readyCount).isZero());
-  }
-
-  @Test
   void delayedTaskBehindABacklogThatIsBeingConvertedCountsAsDelayed() {
     var settings = QueueSettings.newBuilder().setMaxInFlight(1);
     script.cluster.getBucket().disableChecks();
@@ -121,12 +98,6 @@ final class KnownOrderIssuesTest {
         .filter(object -> object.size() > 400_000 && !earlierObjects.contains(object))
         .collect(MoreCollectors.onlyElement())
         .name();
-  }
-
-  private static ScriptedCluster createOrderedQueueOfRelease03() {
-    ScriptedCluster old = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
-    old.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
-    return old;
   }
 
   @Test

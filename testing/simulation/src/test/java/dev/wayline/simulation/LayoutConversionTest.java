@@ -159,7 +159,7 @@ final class LayoutConversionTest {
 
   @Test
   void retryOnAnExpiredKeyOfRelease03IsNotAppliedAgain() {
-    assertThat(retryOnExpiredKey(FeatureLevel.RELEASE_0_3)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    assertThat(retryOnExpiredKey(2)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
   }
 
   /** Repeats an acquisition after a conversion to {@code objects}, and a restore of that. */

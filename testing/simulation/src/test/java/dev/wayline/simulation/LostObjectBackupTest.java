@@ -130,20 +130,17 @@ final class LostObjectBackupTest {
 
   @Test
   void lostFollowUpInTransitAllowsAChangeOfLayoutBelowFeatureLevel3() {
-    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease04);
     ByteString intact = createFollowUpsInTransit(script);
     StoppedBucket stopped = convertToPacked(StoppedBucket.stopServers(script), 8);
     // The conversion has raised the level of a bucket that has only data of level 2.
-    Format format =
-        stopped.getFormat().toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_3).build();
+    Format format = stopped.getFormat().toBuilder().setFeatureLevel(2).build();
     stopped.bucket.objects.put(
         ObjectNames.FORMAT, Envelope.encodeObject(Envelope.Kind.FORMAT, format));
     loseLargeObjects(script, stopped);
     stopped.backUp();
     script.cluster.setStoreRequestFilter((_, _) -> true);
-    for (String address : script.cluster.getScenario().getAddresses()) {
-      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
-    }
+    script.cluster.useLatestRelease();
 
     Format restored = stopped.restore(0);
     stopped.startServers(script, restored);

@@ -3,11 +3,8 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.Delivery;
@@ -26,24 +23,22 @@ import dev.wayline.core.proto.QueueEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queue settings {@code ordered_by_key} and {@code max_in_flight}. */
 @ParameterizedClass
-@CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+@EnumSource(Layout.class)
 final class OrderAndLimitTest {
-  private final boolean usesLocks;
+
   private final ScriptedCluster script;
 
-  OrderAndLimitTest(Layout layout, boolean usesLocks) {
-    this.usesLocks = usesLocks;
-    // Only tasks that were stored below feature level 3 take locks.
-    script = new ScriptedCluster(layout, usesLocks ? Cluster::useRelease03 : _ -> {});
+  OrderAndLimitTest(Layout layout) {
+    script = new ScriptedCluster(layout);
   }
 
   @Test
@@ -166,28 +161,6 @@ final class OrderAndLimitTest {
     }
     assertThat(highestCount).isEqualTo(limit);
     assertThat(script.getStatistics().getPartitionCount()).isOne();
-  }
-
-  @Test
-  void delayedPlainMessageDoesNotBlockTheTasksThatHoldAllLocks() {
-    assumeTrue(usesLocks);
-    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
-    NewMessage plain = script.createMessage("").toBuilder().setDelayMs(30_000).build();
-    script.createEnqueue(QUEUE, List.of(plain)).awaitSuccess();
-    // A heap of 1 GiB allows 33,554 locks.
-    List<NewMessage> tasks =
-        IntStream.range(0, 34_000)
-            .mapToObj(index -> script.createMessage("key" + index))
-            .map(task -> task.toBuilder().setDelayMs(40_000).build())
-            .toList();
-    Lists.partition(tasks, Limits.MAX_BATCH_COUNT)
-        .forEach(batch -> script.createEnqueue(QUEUE, batch).awaitSuccess());
-    assertThat(script.dequeueMessages(newDequeue(QUEUE))).isEmpty();
-    script.scheduler.runForMillis(25_000);
-
-    assertThat(script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(10)))
-        .extracting(Delivery::getBody)
-        .contains(tasks.getFirst().getBody(), plain.getBody());
   }
 
   @Test

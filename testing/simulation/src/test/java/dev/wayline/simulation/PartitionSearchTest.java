@@ -57,13 +57,6 @@ final class PartitionSearchTest {
     assertThat(countDeliveriesDuringGrowth(new ScriptedCluster(Layout.OBJECTS))).containsOnly(1);
   }
 
-  @Test
-  void dequeueFindsAMessageInANewPartitionBelowFeatureLevel3() {
-    List<Integer> deliveryCounts =
-        countDeliveriesDuringGrowth(new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03));
-    KnownIssue.expectFailure(() -> assertThat(deliveryCounts).containsOnly(1));
-  }
-
   /** Grows queues while both links to the consumer's server stall, and dequeues once from each. */
   private static List<Integer> countDeliveriesDuringGrowth(ScriptedCluster script) {
     // The growth, the enqueue and the dequeue must all fit into one stall.

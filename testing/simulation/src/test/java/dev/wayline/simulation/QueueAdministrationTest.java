@@ -32,9 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that change the catalog and several partitions, and are refused or interrupted. */
 @ParameterizedClass
@@ -98,11 +96,9 @@ final class QueueAdministrationTest {
     }
   }
 
-  /** Release 0.1.0 recorded a purge only in the partitions, and a deletion also in the catalog. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void retryOfAPurgeThatFormat1HasRecordedSparesLaterPartitions(boolean hasCatalogRecord)
-      throws Exception {
+  /** Release 0.1.0 recorded no span in the catalog. */
+  @Test
+  void retryOfAPurgeThatFormat1HasRecordedSparesLaterPartitions() throws Exception {
     script.enqueueMessage("");
     ClientCall purge = script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
     purge.awaitSuccess();
@@ -117,11 +113,7 @@ final class QueueAdministrationTest {
             log.clearHasPublicFingerprints();
             if (log.getTail().endsWith(withSpan)) {
               ByteString start = log.getTail().substring(0, log.getTail().size() - withSpan.size());
-              changedLogs.add(
-                  log.setTail(
-                      hasCatalogRecord
-                          ? start.concat(ByteString.copyFrom(new byte[] {0}))
-                          : ByteString.EMPTY));
+              changedLogs.add(log.setTail(start.concat(ByteString.copyFrom(new byte[] {0}))));
             }
           }
         });

@@ -8,7 +8,6 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.queue.Receipts;
@@ -45,17 +44,15 @@ final class RecoveryTest {
 
   @Test
   void secondRecoveryOfASnapshotOfRelease03IssuesHigherTokens() {
-    Simulation old = Simulations.createSimulation(Layout.OBJECTS, 1, Cluster::useRelease03);
+    Simulation old = Simulations.createSimulation(Layout.OBJECTS, 1, Cluster::useRelease04);
     old.scheduler.runForMillis(15_000);
-    old.cluster
-        .getProcesses()
-        .forEach(
-            process -> old.cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.LATEST));
     old.cluster.killAllServers();
+    old.scheduler.runForMillis(5_000);
+    OldBucket.downgradeBucket(old.cluster, 2);
 
     long tokenDifference = recoverSnapshotTwice(old, new RecoveryRun(old));
 
-    KnownIssue.expectFailure(() -> assertThat(tokenDifference).isPositive());
+    assertThat(tokenDifference).isPositive();
   }
 
   /** Returns by how much a key's token after the second recovery exceeds that after the first. */

@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Receipt;
@@ -24,15 +23,9 @@ import org.junit.jupiter.api.Test;
 final class ReplayedReceiptTest {
   @Test
   void receiptOfLevel2NeverGetsAQueueDigest() throws Exception {
-    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
-    script.enqueueMessages(List.of("", ""));
-    Receipt first = dequeueReceipt(script, "first");
-    for (String address : script.cluster.getScenario().getAddresses()) {
-      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
-    }
-    script.cluster.killAllServers();
-    script.cluster.startAllServers();
-    script.scheduler.runForMillis(90_000);
+    OldBucket bucket = new OldBucket("dequeue-record", Layout.OBJECTS);
+    Receipt first = parseReceipt(bucket.getReceipt());
+    ScriptedCluster script = bucket.openBucket();
 
     assertThat(first.hasQueueDigest()).isFalse();
     assertThat(dequeueReceipt(script, "first")).isEqualTo(first);

@@ -9,7 +9,6 @@ import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
-import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterTimeRequest;
 import dev.wayline.api.v1.NewMessage;
@@ -19,7 +18,6 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
-import dev.wayline.core.proto.RecordLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -224,28 +222,6 @@ final class RequestIdTest {
         .setPartitions(PARTITION_COUNT)
         .setMaxAttempts(3);
     return configure;
-  }
-
-  // Format 1 took `partition` modulo the count, so it stored the records of 6 in partition 2.
-  @ParameterizedTest
-  @ValueSource(ints = {PARTITION_COUNT, 2 * PARTITION_COUNT})
-  void retryWithAHighPartitionMeetsItsRecordOfFormat1(int laterCount) throws Exception {
-    ScriptedCluster script = createCluster(Layout.OBJECTS);
-    EnqueueResponse enqueued = sendEnqueue(script, newEnqueue("").setPartition(2)).getEnqueue();
-    DequeueRequest.Builder dequeue = newDequeue(QUEUE).setRequestId("dequeue");
-    assertThat(listDequeuedIds(script, dequeue.setPartition(2))).hasSize(1);
-    script.rewriteRoots(
-        version ->
-            version
-                .getRecordLogsBuilderList()
-                .forEach(RecordLog.Builder::clearHasPublicFingerprints));
-    script.configureQueue(QueueSettings.newBuilder().setPartitions(laterCount));
-
-    assertThat(sendEnqueue(script, newEnqueue("").setPartition(6)).getEnqueue().getMessageIdsList())
-        .isEqualTo(enqueued.getMessageIdsList());
-    assertThat(listDequeuedIds(script, dequeue.setPartition(6)))
-        .isEqualTo(enqueued.getMessageIdsList());
-    assertThat(script.getStatistics().getReadyCount()).isZero();
   }
 
   @ParameterizedTest

@@ -8,7 +8,6 @@ import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.objectstore.Envelope;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Alarm;
@@ -143,10 +142,10 @@ final class RestoreGenerationTest {
 
   @Test
   void restoresOfTwoBackupsOfFeatureLevel2IssueDifferentTokens() {
-    ScriptedCluster old = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
+
     stopped.bucket.objects.clear();
-    stopped.bucket.objects.putAll(StoppedBucket.stopServers(old).bucket.objects);
-    assertThat(stopped.getFormat().getFeatureLevel()).isEqualTo(FeatureLevel.RELEASE_0_3);
+    stopped.bucket.objects.putAll(new OldBucket("dequeue-record", Layout.OBJECTS).bucket.objects);
+    assertThat(stopped.getFormat().getFeatureLevel()).isEqualTo(2);
     stopped.backUp();
     long first = acquireAfterRestore(stopped);
 

@@ -5,13 +5,10 @@ import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static dev.wayline.simulation.UnrecordedCalls.sendUnrecorded;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NackRequest;
-import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.ReceiptResult;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,24 +31,9 @@ final class RestoredQueueTest {
 
   @Test
   void conversionReleasesTheKeyLocksOfAQueueWhoseOrderOnlyTheCatalogHadDisabled() {
-    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease03);
-    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true).setMaxAttempts(1));
-    script.enqueueMessages(List.of("key", "key"));
-    nackDelivery(script, dequeueMessages(script).getFirst());
-    assertThat(dequeueMessages(script)).isEmpty();
-    script.cluster.setStoreRequestFilter((_, request) -> !request.toString().contains("/queue/"));
-    var configure = ConfigureQueueRequest.newBuilder().setQueue(QUEUE);
-    configure.getSettingsBuilder().setMaxAttempts(1);
-    assertThat(sendUnrecorded(script, configure).hasFailure()).isTrue();
-    // Only this release serves a bucket that it has restored.
-    script
-        .cluster
-        .getProcesses()
-        .forEach(
-            process ->
-                script.cluster.setMaxFeatureLevel(process.getAddress(), FeatureLevel.LATEST));
-    StoppedBucket stopped = StoppedBucket.stopServers(script);
-    script.cluster.setStoreRequestFilter((_, _) -> true);
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.cluster.killAllServers();
+    StoppedBucket stopped = new OldBucket("disabled-order", Layout.OBJECTS);
 
     stopped.backUp();
     stopped.startServers(script, stopped.restore(4));

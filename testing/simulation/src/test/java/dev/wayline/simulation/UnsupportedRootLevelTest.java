@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A server of 0.3.0 that has missed the activation of level 3 sees that level only in a root. */
+/** A server of 0.4.0 that has missed the activation of level 4 sees that level only in a root. */
 final class UnsupportedRootLevelTest {
   private static final String KEY = "key";
   private static final int PAUSE_MILLIS = 240_000;
@@ -22,7 +22,7 @@ final class UnsupportedRootLevelTest {
   @ParameterizedTest
   @EnumSource(Layout.class)
   void oldServerDoesNotServeARootOfAHigherLevel(Layout layout) {
-    ScriptedCluster script = new ScriptedCluster(layout, Cluster::useRelease03);
+    ScriptedCluster script = new ScriptedCluster(layout, Cluster::useRelease04);
     Cluster cluster = script.cluster;
     ServerProcess oldProcess = cluster.getProcesses().getFirst();
     String oldAddress = oldProcess.getAddress();

@@ -1,22 +1,20 @@
 package dev.wayline.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.node.BucketRecovery;
-import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Node.LoopResources;
-import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Members;
-import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.simulator.model.Body;
@@ -25,6 +23,8 @@ import dev.wayline.simulator.model.ObjectSummary;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers of different releases on one bucket. */
 final class UpgradeTest {
@@ -33,7 +33,8 @@ final class UpgradeTest {
 
   private final Format legacyFormat =
       Format.newBuilder().setBucketId(BUCKET_ID).setLayout("objects").build();
-  private final Simulation simulation = Simulations.createSimulation(3);
+  private final Simulation simulation =
+      Simulations.createSimulation(Layout.OBJECTS, 3, Cluster::useRelease04);
   private final VirtualScheduler scheduler = simulation.scheduler;
   private final Cluster cluster = simulation.cluster;
   private boolean isLegacyServerRunning = true;
@@ -48,9 +49,65 @@ final class UpgradeTest {
     assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT))).isEqualTo(legacyFormat);
     isLegacyServerRunning = false;
 
-    assertThat(scheduler.runUntil(this::isAnyServerReady, 10_000)).isTrue();
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 60_000)).isTrue();
     assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT)))
-        .isEqualTo(legacyFormat.toBuilder().setStorageVersion(2).build());
+        .isEqualTo(legacyFormat.toBuilder().setStorageVersion(2).setFeatureLevel(3).build());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void serversWaitForAServerOfAnEarlierLevelAndThenCloseTheBucketToIt(int level) throws Exception {
+    storeOldBucket(level);
+    ByteString oldFormat = readMessage(ObjectNames.FORMAT);
+    runOldServer();
+
+    cluster.startAllServers();
+
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 300_000)).isFalse();
+    assertThat(readMessage(ObjectNames.FORMAT)).isEqualTo(oldFormat);
+    assertThat(readMembers().getFeatureLevel()).isEqualTo(level);
+    isLegacyServerRunning = false;
+
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 60_000)).isTrue();
+    assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT)).getFeatureLevel()).isEqualTo(3);
+    assertThat(readMembers().getFeatureLevel()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ObjectNames.MEMBERS, "/witness/", ObjectNames.FORMAT})
+  void migrationResumesAfterACrashBeforeAnyOfItsWrites(String name) throws Exception {
+    storeOldBucket(1);
+    List<Members.Member> oldMembers = readMembers().getMembersList();
+    cluster.setStoreRequestFilter(
+        (_, request) ->
+            !request.isWrite()
+                || request.names().stream().noneMatch(written -> written.contains(name)));
+    cluster.startAllServers();
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 60_000)).isFalse();
+    cluster.killAllServers();
+    cluster.setStoreRequestFilter((_, _) -> true);
+    cluster.getStore().setFaults(Faults.NONE.withStaleReads(0.5, 2_000));
+
+    cluster.startAllServers();
+
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 60_000)).isTrue();
+    assertThat(oldMembers)
+        .hasSize(3)
+        .allSatisfy(
+            member ->
+                assertThat(
+                        cluster
+                            .getStore()
+                            .readObject(ObjectNames.getWitnessName(0, member.getProcessId())))
+                    .asString()
+                    .isEqualTo("fenced"));
+  }
+
+  private void storeOldBucket(int level) {
+    scheduler.runForMillis(10_000);
+    cluster.killAllServers();
+    scheduler.runForMillis(5_000);
+    OldBucket.downgradeBucket(cluster, level);
   }
 
   @Test
@@ -64,7 +121,7 @@ final class UpgradeTest {
     assertThat(scheduler.runUntil(this::isAnyServerReady, 30_000)).isFalse();
     assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT))).isEqualTo(legacyFormat);
     isLegacyServerRunning = false;
-    assertThat(scheduler.runUntil(this::isAnyServerReady, 30_000)).isFalse();
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 60_000)).isFalse();
 
     assertThat(recoverBucket()).isEqualTo("generation 1");
     cluster.killAllServers();
@@ -84,7 +141,7 @@ final class UpgradeTest {
     cluster.getStore().setFaults(Faults.NONE.withStaleReads(0.5, 2_000));
     cluster.startAllServers();
 
-    assertThat(scheduler.runUntil(this::isAnyServerReady, 30_000)).isTrue();
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 50_000)).isTrue();
 
     QueueRoutes routes = QueueRoutes.of(legacyFormat, queue.build());
     for (RootId root : List.of(RootId.CATALOG, routes.getRoot(0), routes.getRoot(2))) {
@@ -124,11 +181,38 @@ final class UpgradeTest {
 
   private void storeLegacyBucket() {
     cluster.killAllServers();
+    cluster.useLatestRelease();
     storeObject(ObjectNames.FORMAT, Envelope.Kind.FORMAT, legacyFormat);
     storeLegacyMembers();
-    cluster.setNodeFactory(
-        (config, resources) ->
-            new WaylineNode(config, resources.stream().map(this::addLegacyServer).toList()));
+    runLegacyServer();
+  }
+
+  /** Acts as the member list's refresh in release 0.1.0. */
+  private void runLegacyServer() {
+    if (isLegacyServerRunning) {
+      if (!readMembers().getLegacyAddressesList().contains(LEGACY_ADDRESS)) {
+        storeLegacyMembers();
+      }
+      scheduler.scheduleMillis(15_000, this::runLegacyServer);
+    }
+  }
+
+  /** Acts as the member list's refresh in the releases 0.2.0 and 0.3.0. */
+  private void runOldServer() {
+    if (isLegacyServerRunning) {
+      Members members = readMembers();
+      if (members.getLegacyAddressesCount() > 0) {
+        storeBody(
+            ObjectNames.MEMBERS,
+            Envelope.encodeObject(
+                Envelope.Kind.MEMBERS, members.toBuilder().clearLegacyAddresses().build()));
+      }
+      scheduler.scheduleMillis(15_000, this::runOldServer);
+    }
+  }
+
+  private Members readMembers() {
+    return assertDoesNotThrow(() -> Members.parseFrom(readMessage(ObjectNames.MEMBERS)));
   }
 
   private void storeLegacyMembers() {
@@ -136,27 +220,6 @@ final class UpgradeTest {
         ObjectNames.MEMBERS,
         Envelope.Kind.MEMBERS,
         Members.newBuilder().addLegacyAddresses(LEGACY_ADDRESS).build());
-  }
-
-  private LoopResources addLegacyServer(LoopResources resources) {
-    PeerTransport transport =
-        (address, request, callback) -> {
-          if (!address.equals(LEGACY_ADDRESS)) {
-            return resources.peers().call(address, request, callback);
-          }
-          PeerResponse.Builder response = PeerResponse.newBuilder();
-          if (request.getBucketId() == BUCKET_ID) {
-            response.getStatusBuilder().setAddress(address);
-          }
-          resources
-              .loop()
-              .execute(
-                  isLegacyServerRunning
-                      ? () -> callback.onResponse(response.build())
-                      : () -> callback.onConnectionFailure(false));
-          return Cancellable.NONE;
-        };
-    return new LoopResources(resources.loop(), resources.store(), transport);
   }
 
   private boolean isAnyServerReady() {
@@ -174,7 +237,11 @@ final class UpgradeTest {
   }
 
   private void storeObject(String name, Envelope.Kind kind, Message message) {
-    byte[] body = Envelope.withFormatVersion(Envelope.encodeObject(kind, message), 1).toByteArray();
+    storeBody(name, Envelope.withFormatVersion(Envelope.encodeObject(kind, message), 1));
+  }
+
+  private void storeBody(String name, ByteString content) {
+    byte[] body = content.toByteArray();
     cluster
         .getStore()
         .restoreObject(

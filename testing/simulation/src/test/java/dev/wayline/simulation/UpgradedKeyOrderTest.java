@@ -1,157 +1,147 @@
 package dev.wayline.simulation;
 
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static dev.wayline.simulation.ScriptedCluster.LONG_TTL_MILLIS;
-import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.wayline.api.v1.AcquireRequest;
-import dev.wayline.api.v1.Delivery;
-import dev.wayline.api.v1.NewMessage;
-import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.RedriveQueueRequest;
-import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.api.v1.ReleaseRequest;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * An ordered task from feature level 2 is no key head, so its key gets a head at level 3. Both then
- * wait for a lease on their key, and must keep their order.
+ * An ordered task from feature level 2 is no key head, so its key gets a head later: from 0.4.0 in
+ * the bucket of level 3, or else from this release. Both then wait for a lease on their key, and
+ * must keep their order. Each test has a queue and a key of one name.
  */
 @ParameterizedClass
-@CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+@CsvSource({
+  "OBJECTS, 2, false", "OBJECTS, 2, true", "PACKED, 2, false", "PACKED, 2, true",
+  "OBJECTS, 3, false", "OBJECTS, 3, true", "PACKED, 3, false", "PACKED, 3, true"
+})
 final class UpgradedKeyOrderTest {
-  private static final String KEY = "key";
-  private static final int DELAY_MILLIS = 200_000;
+  /** That of the stored tasks. */
+  private static final int DELAY_MILLIS = 400_000;
 
+  private final OldBucket bucket;
   private final ScriptedCluster script;
+  private final int level;
   private final boolean restartsServers;
-  private final List<ByteString> expectedBodies = new ArrayList<>();
 
-  UpgradedKeyOrderTest(Layout layout, boolean restartsServers) {
+  UpgradedKeyOrderTest(Layout layout, int level, boolean restartsServers) {
+    this.level = level;
     this.restartsServers = restartsServers;
-    script = new ScriptedCluster(layout, Cluster::useRelease03);
-    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true).setMaxAttempts(2));
+    bucket = new OldBucket("ordered-level" + level, layout);
+    script = bucket.openBucket();
   }
 
   @Test
   void blockedTaskIsNotOvertaken() {
-    long token = acquireKey();
-    enqueueTask("normal", 0);
-    assertNoDelivery();
+    enqueueHead("blocked");
 
-    upgradeAndEnqueueHead();
-
-    assertOrderAfterRelease(token);
+    assertOrderAfterRelease("blocked", 1, "first", "head");
   }
 
   @Test
   void taskInFlightIsNotOvertaken() {
-    enqueueTask("normal", 0);
-    Delivery task = dequeueTask();
+    enqueueHead("in-flight");
+    nackTaskInFlight(0);
 
-    upgradeAndEnqueueHead();
-    script.createNack(task, 0).awaitSuccess();
+    assertOrderAfterRelease("in-flight", acquireKey("in-flight"), "first", "head");
+  }
 
-    assertOrderAfterRelease(acquireKey());
+  @Test
+  void taskInFlightIsNotOvertakenDuringItsRetryDelay() {
+    enqueueHead("in-flight");
+    nackTaskInFlight(DELAY_MILLIS);
+    restartIfConfigured();
+    assertNoDelivery("in-flight");
+
+    assertOrderAfterRelease("in-flight", acquireKey("in-flight"), "first", "head");
   }
 
   @Test
   void retriedTaskIsNotOvertaken() {
-    enqueueTask("normal", 0);
-    script.createNack(dequeueTask(), DELAY_MILLIS).awaitSuccess();
+    enqueueHead("retried");
 
-    upgradeAndEnqueueHead();
-
-    assertOrderAfterRelease(acquireKey());
+    assertOrderAfterRelease("retried", acquireKey("retried"), "first", "head");
   }
 
   @Test
   void delayedTaskIsNotOvertaken() {
-    enqueueTask("normal", DELAY_MILLIS);
-    assertNoDelivery();
+    enqueueHead("delayed");
 
-    upgradeAndEnqueueHead();
-
-    assertOrderAfterRelease(acquireKey());
+    assertOrderAfterRelease("delayed", acquireKey("delayed"), "first", "head");
   }
 
   @Test
   void deadLetterIsNotOvertaken() {
-    enqueueTask("normal", 0);
-    script.createNack(dequeueTask(), 0).awaitSuccess();
-    script.createNack(dequeueTask(), 0).awaitSuccess();
+    enqueueHead("dead");
+    long token = acquireKey("dead");
+    sendRequest(RedriveQueueRequest.newBuilder().setQueue("dead"));
 
-    upgradeAndEnqueueHead();
-    long token = acquireKey();
-    script.clients.createCall(RedriveQueueRequest.newBuilder().setQueue(QUEUE)).awaitSuccess();
-
-    assertOrderAfterRelease(token);
+    assertOrderAfterRelease("dead", token, "first", "head");
   }
 
   @Test
   void convertedTaskIsNotOvertaken() {
-    enqueueTask("normal", 0);
-    script.createNack(dequeueTask(), DELAY_MILLIS).awaitSuccess();
-    enqueueTask("low", 0);
+    enqueueHead("converted");
 
-    upgradeAndEnqueueHead();
-
-    assertOrderAfterRelease(acquireKey());
+    assertOrderAfterRelease("converted", acquireKey("converted"), "first", "second", "head");
   }
 
-  private void upgradeAndEnqueueHead() {
-    for (String address : script.cluster.getScenario().getAddresses()) {
-      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
+  private void enqueueHead(String name) {
+    if (level == 2) {
+      var enqueue = EnqueueRequest.newBuilder().setQueue(name);
+      enqueue.addMessagesBuilder().setKey(name).setPriority("high").setBody(copyFromUtf8("head"));
+      sendRequest(enqueue);
     }
-    restartServers();
-    script.scheduler.runForMillis(60_000);
-    enqueueTask("high", 0);
-    assertNoDelivery();
+    assertNoDelivery(name);
   }
 
-  private void assertOrderAfterRelease(long token) {
+  private void nackTaskInFlight(int delayMillis) {
+    var nack = NackRequest.newBuilder().setQueue("in-flight").addReceipts(bucket.getReceipt());
+    assertThat(sendRequest(nack.setDelayMs(delayMillis)).getNack().getResults(0).getOk()).isTrue();
+  }
+
+  private void assertOrderAfterRelease(String name, long token, String... expectedBodies) {
     script.scheduler.runForMillis(DELAY_MILLIS);
-    assertNoDelivery();
+    assertNoDelivery(name);
+    restartIfConfigured();
+    sendRequest(ReleaseRequest.newBuilder().setKey(name).setToken(token));
+
+    assertThat(OldBucket.drainQueue(script, name)).containsExactly(expectedBodies);
+  }
+
+  private void assertNoDelivery(String queue) {
+    assertThat(sendRequest(newDequeue(queue).setWaitMs(1_000)).getDequeue().getMessagesList())
+        .isEmpty();
+  }
+
+  private long acquireKey(String key) {
+    var acquire = AcquireRequest.newBuilder().setKey(key).setTtlMs(LONG_TTL_MILLIS);
+    return sendRequest(acquire).getAcquire().getToken();
+  }
+
+  private Response sendRequest(Message.Builder operation) {
+    Response response = UnrecordedCalls.sendUnrecorded(script, operation);
+    assertThat(response.hasFailure()).as("%s", response).isFalse();
+    return response;
+  }
+
+  private void restartIfConfigured() {
     if (restartsServers) {
-      restartServers();
+      script.cluster.killAllServers();
+      script.cluster.startAllServers();
+      script.scheduler.runForMillis(15_000);
     }
-    script.createRelease(KEY, token).awaitSuccess();
-
-    List<ByteString> bodies = script.startConsumer();
-    script.scheduler.runForMillis(30_000);
-
-    assertThat(bodies).isEqualTo(expectedBodies);
-  }
-
-  private void enqueueTask(String priority, int delayMillis) {
-    NewMessage task =
-        script.createMessage(KEY).toBuilder().setPriority(priority).setDelayMs(delayMillis).build();
-    script.createEnqueue(QUEUE, List.of(task)).awaitSuccess();
-    expectedBodies.add(task.getBody());
-  }
-
-  private Delivery dequeueTask() {
-    return script.dequeueMessages(newDequeue(QUEUE)).getFirst();
-  }
-
-  private void assertNoDelivery() {
-    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(1_000))).isEmpty();
-  }
-
-  private long acquireKey() {
-    var acquire = AcquireRequest.newBuilder().setKey(KEY).setTtlMs(LONG_TTL_MILLIS);
-    return script.clients.createCall(acquire).awaitSuccess().getAcquire().getToken();
-  }
-
-  private void restartServers() {
-    script.cluster.killAllServers();
-    script.cluster.startAllServers();
-    script.scheduler.runForMillis(15_000);
   }
 }

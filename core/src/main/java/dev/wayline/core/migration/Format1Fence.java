@@ -1,4 +1,4 @@
-package dev.wayline.core.node;
+package dev.wayline.core.migration;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;

@@ -1,4 +1,4 @@
-package dev.wayline.core.node;
+package dev.wayline.core.migration;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Turns the entries of a format 1 root into rows, and flushes them as they accumulate. Only the IDs
  * of the entries stay in memory. The root's next commit stores format 2.
  */
-final class Format1Upgrade {
+public final class Format1Upgrade {
   private static final int ENTRIES_PER_STEP = 4096;
 
   private final Root root;
@@ -37,12 +37,12 @@ final class Format1Upgrade {
 
   private record EntryId(int kind, long high, long low) {}
 
-  Format1Upgrade(Root root, CommandSender sender) {
+  public Format1Upgrade(Root root, CommandSender sender) {
     this.root = root;
     this.sender = sender;
   }
 
-  void start(RootVersion version, Runnable onDone, Consumer<Failure> onFailure) {
+  public void start(RootVersion version, Runnable onDone, Consumer<Failure> onFailure) {
     // The next commit deletes the segments that hold no payload.
     version.getV1SegmentsList().forEach(this::adoptObject);
     convertEntries(new Format1Reader(root, version, onFailure), onDone);

@@ -1,20 +1,53 @@
-package dev.wayline.core.runtime;
+package dev.wayline.core.migration.stored;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.LongStream;
 
-/** Release 0.1.0 recorded the checksum of its internal command, and not of the public request. */
-final class Format1Fingerprints {
-  private Format1Fingerprints() {}
+/** Reads the request records of release 0.1.0. */
+public final class Format1Records {
+  private Format1Records() {}
+
+  /**
+   * Returns the outcome of {@code command}, whose ID has the record {@code stored}.
+   *
+   * @param fingerprint of a format 1 record: the checksum of the internal command, not of the
+   *     request
+   */
+  public static Outcome upgradeOutcome(Outcome stored, OptionalInt fingerprint, Command command) {
+    Outcome outcome = nameValues(stored, command);
+    return fingerprint.isPresent() && isOtherRequest(command, fingerprint.getAsInt(), outcome)
+        ? Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build()
+        : outcome;
+  }
+
+  /** The meaning of the values depends on the operation. */
+  private static Outcome nameValues(Outcome outcome, Command command) {
+    List<Long> values = outcome.getV1ValuesList();
+    if (values.isEmpty()) {
+      return outcome;
+    }
+    Outcome.Builder named = Outcome.newBuilder();
+    switch (command.getOperationCase()) {
+      case ACQUIRE -> named.setToken(values.getFirst());
+      case WRITE_STATE, COMPLETE -> named.setVersion(values.getFirst());
+      case ENQUEUE -> named.setFirstSequence(values.getFirst());
+      case PURGE, REDRIVE -> named.setMessageCount(values.getFirst());
+      case DEQUEUE -> named.addAllDeliveries(values).setOmitsGeneration(true);
+      default -> named.addAllFencedReceiptIndexes(values);
+    }
+    return named.build();
+  }
 
   /**
    * Returns true only if {@code command} is certainly not the request that has {@code fingerprint}
    * and {@code outcome}. Only the commands of leases and state still have that release's encoding.
    */
-  static boolean isOtherRequest(Command command, int fingerprint, Outcome outcome) {
+  private static boolean isOtherRequest(Command command, int fingerprint, Outcome outcome) {
     Command.Builder operation = Command.newBuilder();
     switch (command.getOperationCase()) {
       case ACQUIRE -> operation.setAcquire(command.getAcquire());
@@ -43,7 +76,7 @@ final class Format1Fingerprints {
     Command.Builder operation = Command.newBuilder().setWriteState(command.getWriteState());
     Command.WriteState.Builder write = operation.getWriteStateBuilder();
     write.clearMaxVersion();
-    if (Outcomes.isRefusal(outcome)) {
+    if (refusal != FailureCode.FAILURE_CODE_UNSPECIFIED) {
       // A refusal for a write's conditions answers only a write with the same ones.
       return computeFingerprint(operation, command) != fingerprint;
     }

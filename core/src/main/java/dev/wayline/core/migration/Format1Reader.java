@@ -1,4 +1,4 @@
-package dev.wayline.core.node;
+package dev.wayline.core.migration;
 
 import static com.google.common.base.Preconditions.checkState;
 

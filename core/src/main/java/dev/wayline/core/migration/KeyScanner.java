@@ -1,4 +1,4 @@
-package dev.wayline.core.index;
+package dev.wayline.core.migration;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +8,8 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.index.NameRows;
+import dev.wayline.core.index.NameScan;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.ObjectStore;
@@ -31,21 +33,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one-time scan for the keys that were created before feature level 2. A shard reads its own
- * rows. An index root lists its share of the store's prefixes, and asks each key's root for its
- * name.
+ * The scan for the keys from before 0.3.0, and for those whose names a recovery has lost. A shard
+ * reads its own rows. An index root lists its share of the store's prefixes, and asks each key's
+ * root for its name.
  *
  * <p>A listing can lag by any time. So the scan first writes an empty key root under each prefix,
  * its <em>sentinel</em>, and repeats a listing that lacks it.
  */
-final class KeyScanner {
+public final class KeyScanner implements NameScan {
   private static final Logger logger = LoggerFactory.getLogger(KeyScanner.class);
   private static final RowKey ROW_KEY = RowKind.KEY_SCAN.toKey();
   private static final int SCAN_BYTES = 64 << 10;
   private static final int CONCURRENCY = 32;
   private static final int MAX_LIST_ATTEMPT_COUNT = 10;
 
-  /** Outlasts the 35 s in which an isolated server learns of the level. */
+  /** Outlasts the 35 s in which an isolated server of 0.2.0 learns of the migration. */
   private static final long SENTINEL_DELAY_MILLIS = 40_000;
 
   /** Outlasts the usual lag of a listing. It doubles with each repetition. */
@@ -61,18 +63,19 @@ final class KeyScanner {
   /** By their prefixes: the sentinels that no listing with only readable roots has had yet. */
   private final NavigableMap<Integer, RootId> sentinels = new TreeMap<>();
 
-  KeyScanner(Root root, CommandSender sender, Consumer<ByteString> addName) {
+  public KeyScanner(Root root, CommandSender sender, Consumer<ByteString> addName) {
     this.root = root;
     this.sender = sender;
     this.addName = addName;
   }
 
-  boolean isRunning() {
+  @Override
+  public boolean isRunning() {
     return isRunning;
   }
 
-  /** Starts or resumes the scan, and returns false if it is complete. */
-  boolean startIfIncomplete() {
+  @Override
+  public boolean startIfIncomplete() {
     if (root.getFormat().getHasCompleteKeyIndex() || getProgress().getIsComplete()) {
       return false;
     }
