@@ -55,6 +55,9 @@ public final class Limits {
   /** Applies to the distinct groups that the messages or follow-ups of one request name. */
   public static final int MAX_GROUPS_PER_REQUEST = 100;
 
+  /** Applies to a group's {@code failure_follow_ups}, and to its {@code cancel_follow_ups}. */
+  public static final int MAX_FAILURE_FOLLOW_UP_COUNT = 100;
+
   /** Applies to the groups that have not ended: of a bucket, or in {@code packed} of a shard. */
   public static final int MAX_ACTIVE_GROUP_COUNT = 50_000;
 

@@ -13,6 +13,7 @@ import dev.wayline.core.admission.Demand;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -109,6 +110,20 @@ final class Attempt implements Cancellable {
   /** Returns whether the request has an ID that no client library or server generated. */
   boolean hasChosenId() {
     return requestKey != null && requestKey.getTimeMs() == 0;
+  }
+
+  /**
+   * Refuses a request that uses {@code field} during a rolling upgrade. The failure is transient,
+   * because another server may know the new level already, and may have applied an earlier attempt.
+   */
+  void requireLevel4(String field) {
+    FeatureLevel level = storage.featureLevel();
+    if (!level.isActive(FeatureLevel.RELEASE_0_5)) {
+      throw new InvalidRequestException(
+          FailureCode.UNAVAILABLE,
+          "The use of %s needs feature level %d, and the bucket has level %d; upgrade every server, and retry"
+              .formatted(field, FeatureLevel.RELEASE_0_5, level.getActiveLevel()));
+    }
   }
 
   void setWait(int requestedMillis) {

@@ -77,7 +77,8 @@ final class CompleteOperation {
       throw Validation.createInvalid(
           "receipt belongs to a message without a key, which is not a task; use ack");
     }
-    FollowUpEncoder followUps = new FollowUpEncoder(attempt, request.getFollowUpsList());
+    FollowUpEncoder followUps =
+        new FollowUpEncoder(attempt, "follow_ups", request.getFollowUpsList());
     Command.Complete.Builder complete =
         Command.Complete.newBuilder().setHolder(ReceiptOperations.getHolder(queue, receipt));
     NextDequeue next =
@@ -89,7 +90,7 @@ final class CompleteOperation {
             followUps.encodeFollowUps(
                 directory,
                 encoded -> {
-                  command.setComplete(complete.setFollowUps(encoded));
+                  command.setComplete(complete.setFollowUps(encoded.toByteString()));
                   holdGroups(
                       attempt,
                       queue,

@@ -13,6 +13,7 @@ import dev.wayline.core.group.GroupRules;
 import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.UniqueIdRules;
 import dev.wayline.core.runtime.Outcomes;
@@ -163,17 +164,26 @@ final class EnqueueOperation {
       }
     }
 
+    private Failure describeRefusal(Outcome refusal) {
+      return refusal.getDuplicateIndexesCount() == 0
+          ? GroupRules.describeRefusal(refusal, groups)
+          : UniqueIdRules.describeConflict(
+              refusal, request.getMessages(refusal.getDuplicateIndexes(0)));
+    }
+
     private void sendResponse(QueueRoutes queue, int index, Reply reply) {
       if (reply.hasFailure()) {
         attempt.sendFailure(reply.getFailure());
         return;
       }
       if (Outcomes.isRefusal(reply.getOutcome())) {
-        attempt.sendFailure(GroupRules.describeRefusal(reply.getOutcome(), groups));
+        attempt.sendFailure(describeRefusal(reply.getOutcome()));
         return;
       }
       EnqueueResponse.Builder result =
-          EnqueueResponse.newBuilder().setPartitionCount(queue.entry().getPartitionCount());
+          EnqueueResponse.newBuilder()
+              .setPartitionCount(queue.entry().getPartitionCount())
+              .addAllDuplicateIndexes(reply.getOutcome().getDuplicateIndexesList());
       for (long sequence :
           UniqueIdRules.listSequences(reply.getOutcome(), request.getMessagesCount())) {
         result.addMessageIds(MessageIds.formatId(index, sequence));

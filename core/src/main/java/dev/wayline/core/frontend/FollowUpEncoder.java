@@ -3,15 +3,18 @@ package dev.wayline.core.frontend;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Sets;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.group.GroupFollowUps;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.proto.FollowUps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,9 +23,12 @@ import java.util.function.Consumer;
 final class FollowUpEncoder {
   private final Attempt attempt;
   private final ListMultimap<String, NewMessage> messagesByQueue = ArrayListMultimap.create();
+  private final ListMultimap<String, Integer> noGroupIndexesByQueue =
+      ArrayListMultimap.create(0, 1);
   private final Multiset<String> groups;
 
-  FollowUpEncoder(Attempt attempt, List<FollowUp> followUps) {
+  /** {@code field} is the request's field that has {@code followUps}. */
+  FollowUpEncoder(Attempt attempt, String field, List<FollowUp> followUps) {
     this.attempt = attempt;
     for (FollowUp followUp : followUps) {
       NewMessage.Builder message =
@@ -35,12 +41,48 @@ final class FollowUpEncoder {
       if (followUp.getAttributesCount() > 0) {
         message.putAllAttributes(followUp.getAttributesMap());
       }
+      if (followUp.getNoGroup()) {
+        if (!followUp.getGroup().isEmpty()) {
+          throw Validation.createInvalid(
+              "An element of " + field + " has both group and no_group; set only one");
+        }
+        attempt.requireLevel4("no_group");
+        noGroupIndexesByQueue.put(
+            followUp.getQueue(), messagesByQueue.get(followUp.getQueue()).size());
+      }
       messagesByQueue.put(Validation.checkQueue(followUp.getQueue()), message.build());
     }
     if (!followUps.isEmpty()) {
-      Validation.checkMessages("follow_ups", messagesByQueue.values());
+      Validation.checkMessages(field, messagesByQueue.values());
     }
     groups = Validation.checkGroups(messagesByQueue.values());
+  }
+
+  /** Validates the follow-ups that a group sends if it does not finish. */
+  static FollowUpEncoder createForUnfinishedGroup(
+      Attempt attempt, String field, List<FollowUp> followUps) {
+    Validation.checkSize(
+        "number of " + field, followUps.size(), Limits.MAX_FAILURE_FOLLOW_UP_COUNT);
+    for (FollowUp followUp : followUps) {
+      if (!followUp.getGroup().isEmpty()) {
+        throw Validation.createInvalid(
+            "An element of %s has the group \"%s\"; only follow_ups can join a group"
+                .formatted(field, Validation.checkGroup(followUp.getGroup())));
+      }
+      Set<String> reservedNames =
+          Sets.intersection(GroupFollowUps.STATUS_ATTRIBUTES, followUp.getAttributesMap().keySet());
+      if (!reservedNames.isEmpty()) {
+        throw Validation.createInvalid(
+            "An element of %s has the attributes %s, which the server sets; use other names"
+                .formatted(field, reservedNames));
+      }
+      attempt.requireLevel4(field);
+    }
+    return new FollowUpEncoder(attempt, field, followUps);
+  }
+
+  Collection<NewMessage> getMessages() {
+    return messagesByQueue.values();
   }
 
   Set<String> getGroups() {
@@ -48,7 +90,7 @@ final class FollowUpEncoder {
   }
 
   /** Creates the destination queues first, so that nothing can refuse a committed follow-up. */
-  void encodeFollowUps(QueueDirectory directory, Consumer<ByteString> callback) {
+  void encodeFollowUps(QueueDirectory directory, Consumer<FollowUps> callback) {
     Join.<String, QueueRoutes>runAll(
         new ArrayList<>(messagesByQueue.keySet()),
         (name, onOpen, onFailure) ->
@@ -64,13 +106,14 @@ final class FollowUpEncoder {
                     .setRootPartitionCount(queue.entry().getRootPartitionCount())
                     .setOrderedByKey(queue.entry().getSettings().getOrderedByKey())
                     .setMessageCount(messages.size())
+                    .addAllNoGroupIndexes(noGroupIndexesByQueue.get(queue.entry().getName()))
                     .setRuns(Runs.serializeMessages(messages)));
           }
           groups.forEachEntry(
               (group, count) ->
                   followUps.addGroupShares(
                       FollowUps.GroupShare.newBuilder().setGroup(group).setMessageCount(count)));
-          callback.accept(followUps.build().toByteString());
+          callback.accept(followUps.build());
         },
         attempt::sendFailure);
   }

@@ -1,5 +1,6 @@
 package dev.wayline.core.frontend;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.CancelGroupRequest;
 import dev.wayline.api.v1.CloseGroupRequest;
@@ -9,16 +10,20 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GetGroupRequest;
 import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.group.GroupRules;
 import dev.wayline.core.lane.MessageTraits;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.runtime.Outcomes;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -35,25 +40,51 @@ final class GroupOperations {
   void createGroup(Attempt attempt, CreateGroupRequest request) {
     String group = request.getGroup();
     identifyRequest(attempt, group, request.getRequestId(), request.getFirstAttempt());
-    FollowUpEncoder encoder = new FollowUpEncoder(attempt, request.getFollowUpsList());
+    FollowUpEncoder encoder =
+        new FollowUpEncoder(attempt, "follow_ups", request.getFollowUpsList());
+    List<FollowUpEncoder> encoders =
+        List.of(
+            encoder,
+            FollowUpEncoder.createForUnfinishedGroup(
+                attempt, "failure_follow_ups", request.getFailureFollowUpsList()),
+            FollowUpEncoder.createForUnfinishedGroup(
+                attempt, "cancel_follow_ups", request.getCancelFollowUpsList()));
+    List<NewMessage> messages =
+        encoders.stream().flatMap(each -> each.getMessages().stream()).toList();
+    if (messages.size() > request.getFollowUpsCount()) {
+      // The lists share one row, and so the limits of one batch.
+      Validation.checkMessages("follow-ups of all kinds", messages);
+    }
     // A stored group can have the fingerprint of the request with its default priorities.
     Command.CreateGroup.Builder create =
         Command.CreateGroup.newBuilder()
             .addAllHeldGroups(encoder.getGroups())
+            .setHasFailureBatches(request.getFailureFollowUpsCount() > 0)
+            .setHasCancelBatches(request.getCancelFollowUpsCount() > 0)
             .setFingerprint(computeFingerprint(omitDefaultPriorities(request)))
             .setAlternativeFingerprint(computeFingerprint(request));
-    encoder.encodeFollowUps(
-        directory,
-        followUps ->
-            sendCommand(
-                attempt,
-                Command.newBuilder().setGroup(group).setCreateGroup(create.setFollowUps(followUps)),
-                Response.Builder::setCreateGroup,
-                refusal ->
-                    refusal.getRefusal() == FailureCode.INVALID_ARGUMENT
-                        ? describeRefusal(
-                            refusal, group, "exists with other follow_ups; use a new name")
-                        : GroupRules.describeRefusal(refusal, encoder.getGroups())));
+    Join.<FollowUpEncoder, FollowUps>runAll(
+        encoders,
+        (each, onEncoded, _) -> each.encodeFollowUps(directory, onEncoded),
+        lists -> {
+          FollowUps payload =
+              lists.get(0).toBuilder()
+                  .addAllFailureBatches(lists.get(1).getBatchesList())
+                  .addAllCancelBatches(lists.get(2).getBatchesList())
+                  .build();
+          sendCommand(
+              attempt,
+              Command.newBuilder()
+                  .setGroup(group)
+                  .setCreateGroup(create.setFollowUps(payload.toByteString())),
+              Response.Builder::setCreateGroup,
+              refusal ->
+                  refusal.getRefusal() == FailureCode.INVALID_ARGUMENT
+                      ? describeRefusal(
+                          refusal, group, "exists with other follow_ups; use a new name")
+                      : GroupRules.describeRefusal(refusal, encoder.getGroups()));
+        },
+        attempt::sendFailure);
   }
 
   private static int computeFingerprint(CreateGroupRequest request) {
@@ -63,7 +94,11 @@ final class GroupOperations {
 
   private static CreateGroupRequest omitDefaultPriorities(CreateGroupRequest request) {
     CreateGroupRequest.Builder normalized = request.toBuilder();
-    for (FollowUp.Builder followUp : normalized.getFollowUpsBuilderList()) {
+    for (FollowUp.Builder followUp :
+        Iterables.concat(
+            normalized.getFollowUpsBuilderList(),
+            normalized.getFailureFollowUpsBuilderList(),
+            normalized.getCancelFollowUpsBuilderList())) {
       if (MessageTraits.PRIORITIES_BY_NAME.get(followUp.getPriority()) == MessagePriority.NORMAL) {
         followUp.clearPriority();
       }

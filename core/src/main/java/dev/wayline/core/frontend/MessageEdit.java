@@ -39,6 +39,7 @@ final class MessageEdit {
   private final Set<MessageId> ids = new LinkedHashSet<>();
   private final Set<MessageId> editedIds = new HashSet<>();
   private final boolean isDeletion;
+  private final boolean isSkip;
   private QueueRoutes queue;
   private int roundCount;
 
@@ -47,10 +48,12 @@ final class MessageEdit {
       Attempt attempt,
       String queueName,
       List<String> texts,
-      boolean isDeletion) {
+      boolean isDeletion,
+      boolean isSkip) {
     this.directory = directory;
     this.attempt = attempt;
     this.isDeletion = isDeletion;
+    this.isSkip = isSkip;
     queue = directory.getRoutes(queueName);
     Validation.checkSize("number of message_ids", texts.size(), Limits.MAX_MESSAGE_PAGE_SIZE);
     Validation.checkBatchCount("message_ids", texts.size());
@@ -61,6 +64,9 @@ final class MessageEdit {
             "message_ids has \"" + text + "\", which is not a message ID such as 0-17");
       }
       ids.add(id);
+    }
+    if (isSkip) {
+      attempt.requireLevel4("skip");
     }
   }
 
@@ -124,7 +130,10 @@ final class MessageEdit {
       return;
     }
     Command.SelectMessages.Builder selection =
-        Command.SelectMessages.newBuilder().addAllIds(selectedIds).setScansLanes(round > 0);
+        Command.SelectMessages.newBuilder()
+            .addAllIds(selectedIds)
+            .setScansLanes(round > 0)
+            .setSkip(isSkip);
     Command.Builder command = Command.newBuilder();
     PartitionCaller.sendStep(
         attempt,

@@ -181,7 +181,8 @@ final class QueueAdministration {
             attempt,
             request.getQueue(),
             request.getMessageIdsList(),
-            /* isDeletion= */ true)
+            /* isDeletion= */ true,
+            request.getSkip())
         .start();
   }
 
@@ -207,7 +208,8 @@ final class QueueAdministration {
               attempt,
               request.getQueue(),
               request.getMessageIdsList(),
-              /* isDeletion= */ false)
+              /* isDeletion= */ false,
+              /* isSkip= */ false)
           .start();
       return;
     }

@@ -10,6 +10,7 @@ import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
@@ -107,20 +108,53 @@ final class GroupMachine {
     }
     loadTally(memberKey, tally);
     root.getTable().putResident(memberKey, Entry.newBuilder().setGroupTally(tally).build());
+    recordFailure(GroupRules.findFailureReason(known, tally));
     if (getEntry().getDeadlineMs() < root.getClockMillis() + Limits.GROUP_RETENTION_MILLIS) {
       putGroup(getGroup());
     }
     startRoundIfNeeded();
   }
 
-  void raisePhase(GroupPhase phase) {
-    Group group = GroupRules.raisePhase(getGroup(), phase);
-    // A cancelled group sends no follow-ups, so the groups that they name need not await its end.
-    if (group.getPhase() == GroupPhase.CANCELLED) {
-      endHolds(group);
-      group = group.toBuilder().clearHeldGroups().build();
+  /** Keeps the first reason. */
+  private void recordFailure(String reason) {
+    Group group = getGroup();
+    if (!reason.isEmpty()
+        && group.getReason().isEmpty()
+        && group.getPhase() != GroupPhase.CANCELLED
+        && canStoreFailure()) {
+      putGroup(group.toBuilder().setReason(reason).build());
     }
-    putGroup(group);
+  }
+
+  private boolean canStoreFailure() {
+    return root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5);
+  }
+
+  void closeGroup() {
+    putGroup(GroupRules.raisePhase(getGroup(), GroupPhase.CLOSED));
+  }
+
+  void cancelGroup(String reason) {
+    Group previous = getGroup();
+    Group.Builder group = GroupRules.raisePhase(previous, GroupPhase.CANCELLED).toBuilder();
+    if (group.getPhase() != previous.getPhase() && canStoreFailure()) {
+      group.setReason(reason);
+    }
+    // The groups that wait for this one fail anyway, so they need not await its end.
+    failHeldGroups(previous, "was cancelled");
+    putGroup(group.clearHeldGroups().build());
+  }
+
+  /** Counts the follow-ups that will not come as one removed message, as every release can. */
+  private void failHeldGroups(Group group, String predicate) {
+    PartitionRef member = GroupIds.toMember(group.getName());
+    String reason =
+        "The group waited for the group \"" + group.getName() + "\", which " + predicate;
+    for (String held : group.getHeldGroupsList()) {
+      context.tallies.countEvent(member, held, TallyEvent.ADDED, 1);
+      context.tallies.countRemoval(member, held, 1, () -> reason);
+    }
+    endHolds(group);
   }
 
   private void endHolds(Group group) {
@@ -147,11 +181,12 @@ final class GroupMachine {
   /** Frees a group that was abandoned: an empty open one, or a cancelled one that cannot end. */
   void onIdleTimeout() {
     Group group = getGroup();
-    if (group.getPhase() == GroupPhase.CANCELLED && GroupRules.hasOnlyMessagesInTransit(summary)) {
-      // After this long, a recovery must have lost them.
-      endGroup(ByteString.EMPTY);
+    if (GroupRules.getMemberPhase(group) == GroupPhase.CANCELLED
+        && GroupRules.hasOnlyMessagesInTransit(summary)) {
+      // After this long, a recovery must have lost them, or its follow-ups are damaged.
+      storeEnd(ByteString.EMPTY);
     } else if (group.getPhase() == GroupPhase.OPEN && GroupRules.isEmpty(summary)) {
-      raisePhase(GroupPhase.CANCELLED);
+      cancelGroup(GroupRules.IDLE_REASON);
     }
     putGroup(getGroup());
     startRoundIfNeeded();
@@ -199,7 +234,15 @@ final class GroupMachine {
               }
               finishRound(calls);
             }
-            case GroupRules.End() -> readFollowUpsAndEnd(calls);
+            case GroupRules.SendCancelFollowUps() ->
+                readFollowUps(getEntry().getPayload(), calls, this::sendCancelFollowUps);
+            case GroupRules.End() ->
+                readFollowUps(
+                    GroupRules.sendsFollowUpsAtEnd(getGroup(), summary)
+                        ? getEntry().getPayload()
+                        : Payload.getDefaultInstance(),
+                    calls,
+                    this::endGroup);
             case GroupRules.Archive() -> archiveGroup(calls);
           }
         });
@@ -234,15 +277,13 @@ final class GroupMachine {
     retryLater(Integer.SIZE, () -> finishRound(calls));
   }
 
-  private void readFollowUpsAndEnd(Deque<Call> calls) {
+  private void readFollowUps(Payload payload, Deque<Call> calls, Consumer<ByteString> onData) {
     boolean isAdmitted =
         context.followUpReader.tryReadFollowUps(
-            getGroup().getPhase() == GroupPhase.CLOSED
-                ? getEntry().getPayload()
-                : Payload.getDefaultInstance(),
+            payload,
             GroupIds.hashName(getGroup().getName()).high(),
             followUps -> {
-              endGroup(followUps);
+              onData.accept(followUps);
               finishRound(calls);
             },
             failure -> {
@@ -261,8 +302,8 @@ final class GroupMachine {
             FollowUpReader.POLL_INTERVAL_MILLIS,
             () -> {
               // The group is still empty, so only a call needs another round.
-              if (waitingCalls.isEmpty()) {
-                readFollowUpsAndEnd(calls);
+              if (waitingCalls.isEmpty() && payload.equals(getEntry().getPayload())) {
+                readFollowUps(payload, calls, onData);
               } else {
                 finishRound(calls);
               }
@@ -278,20 +319,46 @@ final class GroupMachine {
   }
 
   /** A cancel can arrive during the last round or the read, so the present row decides. */
-  private void endGroup(ByteString followUps) {
+  private void endGroup(ByteString payload) {
     Group group = getGroup();
-    if (group.hasFinalCounts()) {
-      return;
+    boolean awaitsCancelFollowUps =
+        group.getPhase() == GroupPhase.CANCELLED && group.getHasCancelBatches();
+    if (!group.hasFinalCounts() && !awaitsCancelFollowUps) {
+      storeEnd(payload);
     }
-    Group ended = GroupRules.endGroup(group, summary);
-    PartitionRef member = GroupIds.toMember(group.getName());
+  }
+
+  private void storeEnd(ByteString payload) {
+    Group group = getGroup();
+    Group ended = GroupRules.endGroup(group, summary, canStoreFailure());
+    root.getTable().putResident(key, getEntry().toBuilder().clearPayload().setGroup(ended).build());
+    if (group.getPhase() == GroupPhase.CLOSED) {
+      sendFollowUps(payload);
+    }
     if (GroupRules.isFinished(ended)) {
       root.getStorage().counters().incrementCounter(Counter.FINISHED_GROUPS);
-      context.tallies.countFollowUps(member, followUps);
-      context.outbox.accept(followUps, member.getHigh());
+      endHolds(group);
+    } else if (ended.getHasFailed()) {
+      root.getStorage().counters().incrementCounter(Counter.FAILED_GROUPS);
+      failHeldGroups(group, "failed");
+    } else {
+      failHeldGroups(group, "was cancelled");
     }
-    endHolds(group);
-    root.getTable().putResident(key, getEntry().toBuilder().clearPayload().setGroup(ended).build());
+  }
+
+  private void sendCancelFollowUps(ByteString payload) {
+    if (getGroup().getHasCancelBatches()) {
+      sendFollowUps(payload);
+      putGroup(getGroup().toBuilder().clearHasCancelBatches().build());
+    }
+  }
+
+  private void sendFollowUps(ByteString payload) {
+    PartitionRef member = GroupIds.toMember(getGroup().getName());
+    ByteString followUps = GroupFollowUps.selectFollowUps(payload, getGroup(), getStatus());
+    context.tallies.countFollowUps(member, followUps);
+    context.outbox.accept(followUps, member.getHigh());
+    root.requestCommit();
   }
 
   private void archiveGroup(Deque<Call> calls) {
@@ -339,6 +406,7 @@ final class GroupMachine {
         .setNonce(group.getNonce())
         .setMember(member)
         .setPhase(GroupRules.getMemberPhase(group))
+        .setIsInherited(group.getIsInherited())
         .build();
   }
 }

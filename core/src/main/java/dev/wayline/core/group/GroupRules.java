@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** When a group ends, as pure functions of its row and its members' tallies. */
 public final class GroupRules {
+  static final String CANCEL_REASON = "The group was cancelled";
+  static final String IDLE_REASON = "The group was open, empty and unchanged for 14 days";
+  static final String LOSS_REASON = "A rollback of the store lost messages of the group";
+  private static final String REMOVAL_REASON =
+      "Messages of the group were removed, or a group that it waits for did not finish";
+
   private GroupRules() {}
 
   /** What the home knows of all members at one time. */
@@ -41,6 +47,7 @@ public final class GroupRules {
               .setAddedCount(update.applyAsLong(GroupCounts::getAddedCount))
               .setDoneCount(update.applyAsLong(GroupCounts::getDoneCount))
               .setRemovedCount(update.applyAsLong(GroupCounts::getRemovedCount))
+              .setSkippedCount(update.applyAsLong(GroupCounts::getSkippedCount))
               .setStoredCount(update.applyAsLong(GroupCounts::getStoredCount))
               .setDeadCount(update.applyAsLong(GroupCounts::getDeadCount))
               .setHoldCount(update.applyAsLong(GroupCounts::getHoldCount))
@@ -56,6 +63,9 @@ public final class GroupRules {
 
   /** No message is left, and none can be added. */
   record End() implements Decision {}
+
+  /** No task of the cancelled group runs any more, although a hold can still delay its end. */
+  record SendCancelFollowUps() implements Decision {}
 
   /** Every member has dropped its tally, so the group needs no resident row. */
   record Archive() implements Decision {}
@@ -78,7 +88,9 @@ public final class GroupRules {
   }
 
   static boolean needsRound(Group group, Summary summary) {
-    return !group.getIsAnnounced() || mayEnd(group, summary);
+    return !group.getIsAnnounced()
+        || mayEnd(group, summary)
+        || maySendCancelFollowUps(group, summary);
   }
 
   /**
@@ -92,6 +104,9 @@ public final class GroupRules {
     if (announced.hasFinalCounts()) {
       return new Archive();
     }
+    if (maySendCancelFollowUps(announced, after)) {
+      return new SendCancelFollowUps();
+    }
     if (mayEnd(announced, before) && before.equals(after)) {
       return new End();
     }
@@ -99,12 +114,45 @@ public final class GroupRules {
         group.toBuilder().setIsAnnounced(getMemberPhase(group) == announced.getPhase()).build());
   }
 
-  static Group endGroup(Group group, Summary summary) {
-    return group.toBuilder()
-        .setFinalCounts(summary.counts)
-        .setIsAnnounced(false)
-        .clearHeldGroups()
-        .build();
+  /**
+   * Returns why the group fails, if the change from {@code known} to {@code tally} shows that. Only
+   * a recovery lowers a member's added count.
+   */
+  static String findFailureReason(@Nullable GroupTally known, GroupTally tally) {
+    return known != null && tally.getCounts().getAddedCount() < known.getCounts().getAddedCount()
+        ? LOSS_REASON
+        : tally.getRemovalReason();
+  }
+
+  /**
+   * A group that fails gets the phase {@code CANCELLED}, from which no release sends the follow-ups
+   * of a finished one.
+   *
+   * @param canStoreFailure whether feature level 4 is active; otherwise it ends as cancelled
+   */
+  static Group endGroup(Group group, Summary summary, boolean canStoreFailure) {
+    Group.Builder ended =
+        group.toBuilder()
+            .setFinalCounts(summary.counts)
+            .setIsAnnounced(false)
+            .clearHeldGroups()
+            .clearHasFailureBatches()
+            .clearHasCancelBatches();
+    if (group.getPhase() == GroupPhase.CLOSED && !isComplete(group, summary)) {
+      ended.setPhase(GroupPhase.CANCELLED).setHasFailed(canStoreFailure);
+    }
+    return ended.build();
+  }
+
+  /** Returns whether the end of {@code group} sends a part of its payload. */
+  static boolean sendsFollowUpsAtEnd(Group group, Summary summary) {
+    return group.getPhase() == GroupPhase.CLOSED
+        && (isComplete(group, summary) || group.getHasFailureBatches());
+  }
+
+  /** Returns whether every message that has left the group was done or skipped. */
+  private static boolean isComplete(Group group, Summary summary) {
+    return summary.counts.getRemovedCount() == 0 && group.getReason().isEmpty();
   }
 
   static boolean isFinished(Group group) {
@@ -124,12 +172,32 @@ public final class GroupRules {
     GroupCounts counts = group.hasFinalCounts() ? group.getFinalCounts() : summary.counts;
     return GroupStatus.newBuilder()
         .setGroup(group.getName())
-        .setState(isFinished(group) ? "finished" : Ascii.toLowerCase(group.getPhase().name()))
+        .setState(getStateName(group))
         .setPendingCount(Math.max(0, countUnfinished(counts) - counts.getDeadCount()))
         .setDoneCount(counts.getDoneCount())
         .setDeadCount(counts.getDeadCount())
         .setRemovedCount(counts.getRemovedCount())
+        .setSkippedCount(counts.getSkippedCount())
+        .setReason(getReason(group, counts))
         .build();
+  }
+
+  private static String getStateName(Group group) {
+    if (group.getHasFailed()) {
+      return "failed";
+    }
+    return isFinished(group) ? "finished" : Ascii.toLowerCase(group.getPhase().name());
+  }
+
+  /** Only feature level 4 stores a reason. */
+  private static String getReason(Group group, GroupCounts counts) {
+    if (!group.getReason().isEmpty() || isFinished(group)) {
+      return group.getReason();
+    }
+    if (group.getPhase() == GroupPhase.CANCELLED && !group.getHasFailed()) {
+      return CANCEL_REASON;
+    }
+    return counts.getRemovedCount() > 0 ? REMOVAL_REASON : "";
   }
 
   /** Returns the outcome of adding a message from outside to a group in {@code phase}. */
@@ -158,7 +226,16 @@ public final class GroupRules {
     return group.getPhase() != GroupPhase.OPEN && isEmpty(summary);
   }
 
+  private static boolean maySendCancelFollowUps(Group group, Summary summary) {
+    return group.getPhase() == GroupPhase.CANCELLED
+        && group.getHasCancelBatches()
+        && summary.counts.getStoredCount() == 0;
+  }
+
   private static long countUnfinished(GroupCounts counts) {
-    return counts.getAddedCount() - counts.getDoneCount() - counts.getRemovedCount();
+    return counts.getAddedCount()
+        - counts.getDoneCount()
+        - counts.getRemovedCount()
+        - counts.getSkippedCount();
   }
 }

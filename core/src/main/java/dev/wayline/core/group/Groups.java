@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
@@ -177,8 +178,10 @@ public final class Groups implements StateMachine {
     if (command.hasCancelGroup() && GroupRules.isFinished(group)) {
       return Outcomes.createRefusal(FailureCode.GROUP_CLOSED);
     }
-    if (machine != null && (command.hasCloseGroup() || command.hasCancelGroup())) {
-      machine.raisePhase(command.hasCloseGroup() ? GroupPhase.CLOSED : GroupPhase.CANCELLED);
+    if (machine != null && command.hasCloseGroup()) {
+      machine.closeGroup();
+    } else if (machine != null && command.hasCancelGroup()) {
+      machine.cancelGroup(GroupRules.CANCEL_REASON);
     }
     return Outcomes.ACCEPTED;
   }
@@ -207,6 +210,9 @@ public final class Groups implements StateMachine {
             .setPhase(GroupPhase.OPEN)
             .setIsAnnounced(true)
             .setFingerprint(create.getFingerprint())
+            .setIsInherited(root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5))
+            .setHasFailureBatches(create.getHasFailureBatches())
+            .setHasCancelBatches(create.getHasCancelBatches())
             .addAllHeldGroups(create.getHeldGroupsList());
     RowKey key = GroupIds.toRowKey(RowKind.GROUP, command.getGroup());
     root.getTable()

@@ -11,6 +11,7 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +115,18 @@ public final class Tallies {
     return tally != null && !tally.predatesRecovery;
   }
 
+  /** Returns whether the follow-ups of the tasks of {@code group} join it by default. */
+  public boolean isInherited(PartitionRef member, String group) {
+    Tally tally = getTallies(member).get(group);
+    return tally != null && tally.state.getIsInherited();
+  }
+
+  /** Returns whether {@code member} has added a message to {@code group}. */
+  public boolean hasAddedMessages(PartitionRef member, String group) {
+    Tally tally = getTallies(member).get(group);
+    return tally != null && tally.state.getCountsOrBuilder().getAddedCount() > 0;
+  }
+
   /** Returns a copy of the counts of each group of {@code member}. */
   public ImmutableMap<String, GroupCounts> getCounts(PartitionRef member) {
     return ImmutableMap.copyOf(
@@ -170,6 +184,19 @@ public final class Tallies {
       event.applyTo(tally.state.getCountsBuilder(), count);
       changedTallies.add(tally);
     }
+  }
+
+  /** Counts messages as removed, and keeps the first {@code reason} for the group's status. */
+  public void countRemoval(PartitionRef member, String group, long count, Supplier<String> reason) {
+    Tally tally = getTallies(member).get(group);
+    if (tally != null
+        && count > 0
+        && tally.state.getRemovalReason().isEmpty()
+        && tally.state.getPhase() != GroupPhase.CANCELLED
+        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      tally.state.setRemovalReason(reason.get());
+    }
+    countEvent(member, group, TallyEvent.REMOVED, count);
   }
 
   /** Counts the follow-ups that name a group, from their serialized {@link FollowUps}. */
@@ -302,7 +329,8 @@ public final class Tallies {
           counts.toBuilder()
               .setAddedCount(counts.getStoredCount())
               .clearDoneCount()
-              .clearRemovedCount());
+              .clearRemovedCount()
+              .clearSkippedCount());
       previous.state.clear().mergeFrom(joined.build());
     }
     previous.state.setPhase(GroupRules.mergePhases(previous.state.getPhase(), joined.getPhase()));

@@ -11,8 +11,10 @@ public enum TallyEvent {
   /** They left for another partition. */
   MOVED,
   DONE,
-  /** They were purged, deleted or cancelled. */
+  /** They were purged, deleted or cancelled, so the group cannot finish. */
   REMOVED,
+  /** They were deleted with {@code skip}. */
+  SKIPPED,
   BECAME_DEAD,
   /** They were redriven, or are about to be deleted. */
   LEFT_DEAD,
@@ -29,6 +31,8 @@ public enum TallyEvent {
       case DONE -> subtractStored(counts.setDoneCount(counts.getDoneCount() + count), count);
       case REMOVED ->
           subtractStored(counts.setRemovedCount(counts.getRemovedCount() + count), count);
+      case SKIPPED ->
+          subtractStored(counts.setSkippedCount(counts.getSkippedCount() + count), count);
       case BECAME_DEAD -> counts.setDeadCount(counts.getDeadCount() + count);
       case LEFT_DEAD -> counts.setDeadCount(Math.max(0, counts.getDeadCount() - count));
       case HOLD_STARTED -> counts.setHoldCount(counts.getHoldCount() + count);

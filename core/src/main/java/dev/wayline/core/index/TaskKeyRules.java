@@ -1,5 +1,6 @@
 package dev.wayline.core.index;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.lane.RunDeletions;
 import dev.wayline.core.lane.Runs;
@@ -39,8 +40,11 @@ final class TaskKeyRules {
     } else if (entry.hasOutgoing()) {
       visitRuns(payload, visitor);
     } else {
-      Envelope.parseVerified(payload, FollowUps.parser())
-          .getBatchesList()
+      FollowUps followUps = Envelope.parseVerified(payload, FollowUps.parser());
+      Iterables.concat(
+              followUps.getBatchesList(),
+              followUps.getFailureBatchesList(),
+              followUps.getCancelBatchesList())
           .forEach(batch -> visitRuns(batch.getRuns(), visitor));
     }
   }

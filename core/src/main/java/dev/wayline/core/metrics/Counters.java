@@ -71,6 +71,7 @@ public final class Counters {
     /** Times that a saturated partition began to reserve prefetched tasks for {@code next}. */
     STARTED_RESERVES,
     FINISHED_GROUPS,
+    FAILED_GROUPS,
     /** Messages that were not added because of their unique IDs. */
     DUPLICATE_MESSAGES,
     CAS_CONFLICTS,

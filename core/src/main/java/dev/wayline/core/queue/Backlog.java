@@ -411,13 +411,18 @@ final class Backlog {
 
   /** Removes a delivery, unless it is a task in flight, which may have follow-ups at its key. */
   boolean tryRemoveDelivery(Entry message) {
+    return tryRemoveDelivery(message, TallyEvent.REMOVED);
+  }
+
+  /** The message's group counts {@code event}. */
+  boolean tryRemoveDelivery(Entry message, TallyEvent event) {
     if (MessageRules.isTask(message) && MessageRules.isInFlight(message)) {
       return false;
     }
     partition.replaceDelivery(message, null);
     partition.unsent.recordEnd(message);
     releaseLease.accept(message.getMessage().getSequence());
-    partition.groups.countEvent(message, TallyEvent.REMOVED);
+    partition.groups.countEvent(message, event);
     limit.onDeliveryEnded();
     lanes.sequencer.endHead(message);
     blocked.unlockKey(message);
@@ -462,15 +467,15 @@ final class Backlog {
     }
   }
 
-  /** As {@link #replaceRow}, for messages that are deleted. */
-  void deleteMessages(Row row, @Nullable Entry remainder) {
+  /** As {@link #replaceRow}, for deleted messages. Their group counts {@code event}. */
+  void deleteMessages(Row row, @Nullable Entry remainder, TallyEvent event) {
     Entry entry = row.getEntry();
     if (lanes.isDeadLetter(row.getKey())) {
       partition.groups.countEvent(entry, TallyEvent.LEFT_DEAD);
     }
     partition.groups.countEvent(
         MessageTraits.getTraits(entry),
-        TallyEvent.REMOVED,
+        event,
         MessageRules.countMessages(entry)
             - (remainder == null ? 0 : MessageRules.countMessages(remainder)));
     replaceRow(row, remainder);

@@ -1,6 +1,7 @@
 package dev.wayline.core.queue;
 
 import com.google.common.collect.Comparators;
+import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.MessageRules;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.table.Row;
@@ -56,7 +57,7 @@ final class CancelCleaner {
         page -> {
           for (Row row : page.rows()) {
             if (partition.groups.isCancelled(row.getEntry())) {
-              backlog.deleteMessages(row, null);
+              backlog.deleteMessages(row, null, TallyEvent.REMOVED);
             }
           }
           partition.root.requestCommit();

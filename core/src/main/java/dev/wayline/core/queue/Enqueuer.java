@@ -20,6 +20,7 @@ import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.KeyClient;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,7 @@ final class Enqueuer {
       return;
     }
     if (enqueue.getUniqueIdsCount() > 0) {
-      appendUniqueMessages(call);
+      appendUniqueMessages(call, Set.of());
       return;
     }
     if (tryStartJoin(call, enqueue.getRunsList()) || tryClaimWhileStaging(call)) {
@@ -122,15 +123,25 @@ final class Enqueuer {
     }
   }
 
-  /** The messages are stored inline, because no other enqueue may run between lookup and commit. */
-  private void appendUniqueMessages(Call call) {
+  /**
+   * The messages are stored inline, because no other enqueue may run between lookup and commit.
+   *
+   * @param askedGroups the groups whose joins have ended, with a tally unless the group has ended
+   */
+  private void appendUniqueMessages(Call call, Set<String> askedGroups) {
     UniqueIds ids = new UniqueIds(partition, call.getCommand().getEnqueue());
     waitingCallCount++;
     ids.selectNewRuns(
         call,
         runs -> {
           waitingCallCount--;
-          if (!partition.mayStore(runs)) {
+          Set<String> groups = ids.listGroupsToJoin();
+          Outcome conflict = ids.findConflict();
+          if (conflict != null) {
+            applyOnce(call, () -> conflict);
+          } else if (!askedGroups.containsAll(groups) && !partition.groups.hasJoined(groups)) {
+            joinGroups(call, groups, _ -> appendUniqueMessages(call, groups));
+          } else if (!partition.mayStore(runs)) {
             enqueueMessages(call);
           } else if (!tryStartJoin(call, runs)) {
             addOnce(call, runs, () -> ids.storeIds(appendRuns(LocatedRun.listInline(runs))));
@@ -148,9 +159,13 @@ final class Enqueuer {
 
   /** Joins the groups of {@code runs} and reports whether they are open, or fails {@code call}. */
   void joinGroups(Call call, List<NewRun> runs, Consumer<Outcome> onJoined) {
+    joinGroups(call, GroupAccounting.listGroups(runs), onJoined);
+  }
+
+  private void joinGroups(Call call, Set<String> groups, Consumer<Outcome> onJoined) {
     waitingCallCount++;
     partition.groups.joinGroups(
-        GroupAccounting.listGroups(runs),
+        groups,
         admission -> {
           waitingCallCount--;
           onJoined.accept(admission);

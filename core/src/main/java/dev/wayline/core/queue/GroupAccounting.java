@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.group.GroupFollowUps;
 import dev.wayline.core.group.Tallies;
 import dev.wayline.core.group.TallyEvent;
 import dev.wayline.core.lane.MessageRules;
@@ -27,10 +28,16 @@ import java.util.function.Supplier;
 final class GroupAccounting {
   private final Tallies tallies;
   private final Supplier<PartitionRef> member;
+  private final Supplier<String> removalReason;
 
-  GroupAccounting(Tallies tallies, Supplier<PartitionRef> member) {
+  GroupAccounting(Tallies tallies, Supplier<PartitionRef> member, Supplier<String> queueName) {
     this.tallies = tallies;
     this.member = member;
+    removalReason =
+        () ->
+            "Messages of the group were purged or deleted from the queue \""
+                + queueName.get()
+                + '"';
   }
 
   /** Returns the groups of {@code runs}. It allocates nothing if they have none. */
@@ -85,6 +92,27 @@ final class GroupAccounting {
     }
   }
 
+  boolean isInherited(String group) {
+    return !group.isEmpty() && tallies.isInherited(member.get(), group);
+  }
+
+  /** Returns the follow-ups of {@code task}, with its group in those that inherit it. */
+  ByteString inheritGroup(Entry task, ByteString followUps) {
+    String group = task.getMessage().getTraits().getGroup();
+    return !followUps.isEmpty() && isInherited(group)
+        ? GroupFollowUps.inheritGroup(followUps, group)
+        : followUps;
+  }
+
+  /**
+   * Returns whether {@code group} has not ended, and cannot have a message whose unique ID was
+   * stored here without its group: it is newer than such IDs, or has had no enqueue here.
+   */
+  boolean excludesOlderMessages(String group) {
+    return tallies.hasJoined(member.get(), group)
+        && (isInherited(group) || !tallies.hasAddedMessages(member.get(), group));
+  }
+
   /** Counts a task as done, and its follow-ups as added, in one commit. */
   void countCompletion(Entry task, ByteString followUps) {
     if (!task.getMessage().getTraits().getGroup().isEmpty()
@@ -100,7 +128,12 @@ final class GroupAccounting {
   }
 
   void countEvent(Traits traits, TallyEvent event, int messageCount) {
-    if (!traits.getGroup().isEmpty()) {
+    if (traits.getGroup().isEmpty()) {
+      return;
+    }
+    if (event == TallyEvent.REMOVED) {
+      tallies.countRemoval(member.get(), traits.getGroup(), messageCount, removalReason);
+    } else {
       tallies.countEvent(member.get(), traits.getGroup(), event, messageCount);
     }
   }
@@ -115,11 +148,11 @@ final class GroupAccounting {
         .getCounts(member.get())
         .forEach(
             (group, counts) ->
-                tallies.countEvent(
+                tallies.countRemoval(
                     member.get(),
                     group,
-                    TallyEvent.REMOVED,
-                    counts.getStoredCount() - remainingCounts.count(group)));
+                    counts.getStoredCount() - remainingCounts.count(group),
+                    removalReason));
   }
 
   /** Follows a redrive or a purge of all dead letters. */

@@ -96,11 +96,13 @@ final class MessageEditor {
   private final class Edit implements MessageFinder.Listener {
     private final EditKey key;
     private final MessageFinder finder;
+    private final TallyEvent deletionEvent;
     private final List<Call> calls = new ArrayList<>(1);
     private Cancellable retentionTimer = Cancellable.NONE;
 
     Edit(EditKey key, Command.SelectMessages selection) {
       this.key = key;
+      deletionEvent = selection.getSkip() ? TallyEvent.SKIPPED : TallyEvent.REMOVED;
       finder = new MessageFinder(partition, backlog, selection, this);
     }
 
@@ -165,12 +167,13 @@ final class MessageEditor {
           backlog.deleteMessages(
               row,
               RunDeletions.deleteMessages(
-                  partition.getIndex(), row.getEntry(), idsByIndex.keySet()));
+                  partition.getIndex(), row.getEntry(), idsByIndex.keySet()),
+              deletionEvent);
           deletedIds.addAll(idsByIndex.values());
         }
       }
       for (Entry delivery : listDeliveries()) {
-        if (backlog.tryRemoveDelivery(delivery)) {
+        if (backlog.tryRemoveDelivery(delivery, deletionEvent)) {
           claimer.releaseRetainedLeases();
           deletedIds.addAll(findIds(delivery).values());
         }

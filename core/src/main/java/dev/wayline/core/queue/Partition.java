@@ -80,7 +80,7 @@ final class Partition extends LaneContext implements HostPartition {
     deliveryPrefix = RowKind.DELIVERY.toKey().withDigest(digest);
     routes = new QueueRoutes(root.getFormat(), stored.getQueue(), digest);
     reference = routes.getPartition(routes.getIndexIn(root.getId()));
-    groups = new GroupAccounting(tallies, this::getReference);
+    groups = new GroupAccounting(tallies, this::getReference, () -> getQueue().getName());
   }
 
   @Override

@@ -270,7 +270,8 @@ final class Settlement {
         partition.replaceDelivery(delivery, next);
         probeTask(next, _ -> {});
       }
-      case Complete(ByteString followUps) -> {
+      case Complete(ByteString sentFollowUps) -> {
+        ByteString followUps = partition.groups.inheritGroup(delivery, sentFollowUps);
         partition.groups.countCompletion(delivery, followUps);
         partition.replaceDelivery(delivery, null);
         backlog.getLanes().sequencer.endHead(delivery);

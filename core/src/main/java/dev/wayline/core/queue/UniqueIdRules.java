@@ -1,6 +1,9 @@
 package dev.wayline.core.queue;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Payloads;
@@ -9,6 +12,7 @@ import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.proto.Outcome;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +31,15 @@ public final class UniqueIdRules {
           id.getMessageIndex(), !seenDigests.add(getDigest(id)) || isStored.test(id));
     }
     return duplicateIndexes;
+  }
+
+  /** Returns the group of each message of {@code runs}. */
+  static List<String> listGroups(List<NewRun> runs) {
+    List<String> groups = new ArrayList<>();
+    runs.forEach(
+        run ->
+            groups.addAll(Collections.nCopies(run.getMessageCount(), run.getTraits().getGroup())));
+    return groups;
   }
 
   static Digest getDigest(Command.UniqueId id) {
@@ -59,6 +72,22 @@ public final class UniqueIdRules {
       }
     }
     return remainingRuns;
+  }
+
+  /** Describes the refusal of {@code duplicate}, whose group is not that of its original. */
+  public static Failure describeConflict(Outcome refusal, NewMessage duplicate) {
+    String original;
+    if (!refusal.hasOriginalGroup()) {
+      original = "outside that group, from before feature level 4";
+    } else if (refusal.getOriginalGroup().isEmpty()) {
+      original = "without a group";
+    } else {
+      original = "of the group \"" + refusal.getOriginalGroup() + '"';
+    }
+    return Failures.create(
+        refusal.getRefusal(),
+        "The group \"%s\" cannot wait for the unique_id \"%s\", which belongs to a message %s; use another unique_id, such as one that includes the group's name"
+            .formatted(duplicate.getGroup(), duplicate.getUniqueId(), original));
   }
 
   /** Returns the sequence number of each of a request's messages, or of its original. */

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NewRun;
@@ -14,8 +17,13 @@ import dev.wayline.core.runtime.Call;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unique IDs of one enqueue. Partition 0, which is never retired, stores all IDs of its queue,
@@ -24,6 +32,9 @@ import java.util.function.Consumer;
 final class UniqueIds {
   private final RetainedRows retained;
   private final Counters counters;
+  private final FeatureLevel featureLevel;
+  private final GroupAccounting accounting;
+  private final List<String> messageGroups;
   private final RowKey prefix;
   private final Command.Enqueue enqueue;
   private BitSet duplicateIndexes = new BitSet(0);
@@ -33,6 +44,9 @@ final class UniqueIds {
     this.prefix = partition.getRowPrefix(RowKind.UNIQUE_ID);
     this.enqueue = enqueue;
     this.counters = partition.root.getStorage().counters();
+    this.featureLevel = partition.root.getStorage().featureLevel();
+    this.accounting = partition.groups;
+    this.messageGroups = UniqueIdRules.listGroups(enqueue.getRunsList());
   }
 
   /** Reports the messages that are no duplicates. They must be stored within {@code onRuns}. */
@@ -49,6 +63,46 @@ final class UniqueIds {
         onFailure);
   }
 
+  /** Returns the groups that {@link #findConflict} needs the partition to have joined. */
+  Set<String> listGroupsToJoin() {
+    Set<String> groups = new LinkedHashSet<>(0);
+    for (Command.UniqueId id : enqueue.getUniqueIdsList()) {
+      Entry row = retained.findRow(toRowKey(id));
+      if (row != null && !row.hasOriginalGroup() && !getGroup(id).isEmpty()) {
+        groups.add(getGroup(id));
+      }
+    }
+    return groups;
+  }
+
+  /** Returns a refusal if a duplicate names a group that would not wait for its original. */
+  @Nullable Outcome findConflict() {
+    Map<Digest, String> firstGroups = new HashMap<>();
+    for (Command.UniqueId id : enqueue.getUniqueIdsList()) {
+      String group = getGroup(id);
+      Entry row = retained.findRow(toRowKey(id));
+      String originalGroup = firstGroups.computeIfAbsent(UniqueIdRules.getDigest(id), _ -> group);
+      if (row != null) {
+        originalGroup = row.hasOriginalGroup() ? row.getOriginalGroup() : null;
+      }
+      boolean isConflict =
+          originalGroup == null
+              ? accounting.excludesOlderMessages(group)
+              : !group.isEmpty() && !group.equals(originalGroup);
+      if (isConflict) {
+        Outcome.Builder refusal =
+            Outcome.newBuilder()
+                .setRefusal(FailureCode.INVALID_ARGUMENT)
+                .addDuplicateIndexes(id.getMessageIndex());
+        if (originalGroup != null && featureLevel.isActive(FeatureLevel.RELEASE_0_5)) {
+          refusal.setOriginalGroup(originalGroup);
+        }
+        return refusal.build();
+      }
+    }
+    return null;
+  }
+
   /** Stores the IDs of the new messages, which are numbered from {@code firstSequence}. */
   Outcome storeIds(long firstSequence) {
     Outcome.Builder outcome = Outcome.newBuilder().setFirstSequence(firstSequence);
@@ -60,11 +114,21 @@ final class UniqueIds {
             .addOriginalSequences(requireNonNull(retained.findRow(key)).getOriginalSequence());
       } else {
         long sequence = firstSequence + id.getMessageIndex() - outcome.getDuplicateIndexesCount();
-        retained.putRow(key, Entry.newBuilder().setOriginalSequence(sequence), id.getDurationMs());
+        Entry.Builder row = Entry.newBuilder().setOriginalSequence(sequence);
+        // An inherited group proves feature level 4, even before this server knows that.
+        if (featureLevel.isActive(FeatureLevel.RELEASE_0_5)
+            || accounting.isInherited(getGroup(id))) {
+          row.setOriginalGroup(getGroup(id));
+        }
+        retained.putRow(key, row, id.getDurationMs());
       }
     }
     counters.addToCounter(Counters.Counter.DUPLICATE_MESSAGES, outcome.getDuplicateIndexesCount());
     return outcome.build();
+  }
+
+  private String getGroup(Command.UniqueId id) {
+    return messageGroups.get(id.getMessageIndex());
   }
 
   private RowKey toRowKey(Command.UniqueId id) {

@@ -8,7 +8,6 @@ import static dev.wayline.core.group.TallyEvent.HOLD_ENDED;
 import static dev.wayline.core.group.TallyEvent.HOLD_STARTED;
 import static dev.wayline.core.group.TallyEvent.LEFT_DEAD;
 import static dev.wayline.core.group.TallyEvent.MOVED;
-import static dev.wayline.core.group.TallyEvent.REMOVED;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scripts the races between a group's home and its members "a", "b" and "c". */
 final class GroupRulesTest {
@@ -86,17 +87,18 @@ final class GroupRulesTest {
     assertStatus("closed", 1, 0, 0);
   }
 
-  @Test
-  void deadLetterKeepsTheGroupClosedUntilItIsDeleted() {
+  @ParameterizedTest
+  @CsvSource({"REMOVED, failed", "SKIPPED, finished"})
+  void deadLetterKeepsTheGroupClosedUntilItIsDeleted(TallyEvent deletion, String expectedState) {
     countEvents("a", ADDED, ARRIVED, BECAME_DEAD);
     closeGroup();
     assertStatus("closed", 0, 0, 1);
     assertThat(GroupRules.needsRound(group, summary)).isFalse();
 
-    countEvents("a", LEFT_DEAD, REMOVED);
+    countEvents("a", LEFT_DEAD, deletion);
     reportTally("a");
     runRound(() -> {});
-    assertStatus("finished", 0, 0, 0);
+    assertStatus(expectedState, 0, 0, 0);
   }
 
   @Test
@@ -157,11 +159,16 @@ final class GroupRulesTest {
         GroupRules.decideRound(announced, before, group, summary)
                 instanceof GroupRules.Continue(Group next)
             ? next
-            : GroupRules.endGroup(group, summary);
+            : GroupRules.endGroup(group, summary, /* canStoreFailure= */ true);
   }
 
   private void assertStatus(String state, int pendingCount, int doneCount, int deadCount) {
-    assertThat(GroupRules.describeGroup(group, summary).toBuilder().clearRemovedCount().build())
+    assertThat(
+            GroupRules.describeGroup(group, summary).toBuilder()
+                .clearRemovedCount()
+                .clearSkippedCount()
+                .clearReason()
+                .build())
         .isEqualTo(
             GroupStatus.newBuilder()
                 .setState(state)

@@ -1,5 +1,6 @@
 package dev.wayline.store.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.core.catalog.QueueRoutes;
@@ -106,7 +107,11 @@ final class QueueMapping {
    */
   ByteString convertFollowUps(ByteString payload) {
     FollowUps.Builder followUps = Envelope.parseVerified(payload, FollowUps.parser()).toBuilder();
-    for (FollowUps.Batch.Builder batch : followUps.getBatchesBuilderList()) {
+    for (FollowUps.Batch.Builder batch :
+        Iterables.concat(
+            followUps.getBatchesBuilderList(),
+            followUps.getFailureBatchesBuilderList(),
+            followUps.getCancelBatchesBuilderList())) {
       QueueEntry queue = getRoutes(Digests.hashText(batch.getQueue())).target.entry();
       batch.setPartitionCount(1).setRootPartitionCount(queue.getRootPartitionCount());
     }

@@ -179,7 +179,7 @@ final class GroupsTest {
 
     sendCall(CancelGroupRequest.newBuilder().setGroup("transform"));
 
-    assertStatus("finished", 0, 0, 0, 0);
+    assertStatus("failed", 0, 0, 0, 1);
   }
 
   @Test
@@ -214,7 +214,7 @@ final class GroupsTest {
     sendCall(DeleteQueueRequest.newBuilder().setQueue(QUEUE));
     assertStatus("closed", 1, 0, 0, 3);
     completeTask(running);
-    assertStatus("finished", 0, 1, 0, 3);
+    assertStatus("failed", 0, 1, 0, 3);
   }
 
   @Test
@@ -390,7 +390,9 @@ final class GroupsTest {
     startReportConsumer();
     script.scheduler.runForMillis(2_000);
     assertThat(reportTimesMillis).hasSize(state.equals("finished") ? 1 : 0);
-    assertThat(sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup())
+    GroupStatus status = sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup();
+    assertThat(status.getReason().isEmpty()).isEqualTo(removedCount == 0);
+    assertThat(status.toBuilder().clearReason().build())
         .isEqualTo(
             GroupStatus.newBuilder()
                 .setGroup(GROUP)

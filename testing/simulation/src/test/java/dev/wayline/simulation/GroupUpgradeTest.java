@@ -1,0 +1,128 @@
+package dev.wayline.simulation;
+
+import static dev.wayline.simulation.GroupScript.REPORTS;
+import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
+import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.port.Layout;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Groups and unique IDs that were stored at feature level 3. */
+@ParameterizedClass
+@EnumSource(Layout.class)
+final class GroupUpgradeTest {
+  private static final String GROUP = "night";
+
+  private final ScriptedCluster script;
+  private final GroupScript groups;
+
+  GroupUpgradeTest(Layout layout) {
+    script = new ScriptedCluster(layout, Cluster::useRelease04);
+    groups = new GroupScript(script);
+    groups.sendCall(groups.newPlainGroup(GROUP));
+  }
+
+  @Test
+  void failureBelowLevel4IsStoredAsACancellation() {
+    groups.sendCall(
+        CreateGroupRequest.newBuilder()
+            .setGroup("extract")
+            .addFollowUps(groups.newFollowUp(QUEUE).setGroup(GROUP)));
+    groups.enqueueTasks("extract", "");
+    List.of(GROUP, "extract").forEach(groups::closeGroup);
+
+    groups.sendCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
+
+    assertThat(groups.getStatus(GROUP).getState()).isEqualTo("cancelled");
+    assertThat(groups.drainQueue(REPORTS)).isEmpty();
+  }
+
+  @Test
+  void newFieldsWaitForLevel4() {
+    groups.enqueueTasks(GROUP, "");
+    Delivery task = groups.dequeueTask();
+    var complete = CompleteRequest.newBuilder().setQueue(QUEUE).setReceipt(task.getReceipt());
+    var skip =
+        DeleteMessagesRequest.newBuilder().setQueue(QUEUE).addMessageIds("0-1").setSkip(true);
+
+    assertThat(
+            List.of(
+                Request.newBuilder().setCreateGroup(groups.newGroup("new")),
+                Request.newBuilder().setDeleteMessages(skip),
+                Request.newBuilder()
+                    .setComplete(
+                        complete.addFollowUps(groups.newFollowUp(QUEUE).setNoGroup(true)))))
+        .extracting(request -> script.sendUnrecorded(request).getFailure())
+        .allMatch(failure -> failure.getCode() == FailureCode.UNAVAILABLE)
+        .allMatch(failure -> failure.getMessage().contains("needs feature level 4"));
+  }
+
+  @Test
+  void olderGroupFailsForAnOlderPurge() {
+    groups.enqueueTasks(GROUP, "");
+    groups.sendCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
+    upgradeServers();
+
+    groups.closeGroup(GROUP);
+
+    assertThat(groups.getStatus(GROUP))
+        .returns("failed", GroupStatus::getState)
+        .matches(status -> status.getReason().contains("were removed"));
+    assertThat(groups.drainQueue(REPORTS)).isEmpty();
+  }
+
+  @Test
+  void olderGroupIsNotInherited() {
+    groups.enqueueTasks(GROUP, "");
+    groups.closeGroup(GROUP);
+    upgradeServers();
+
+    groups.completeTask(groups.dequeueTask(), groups.newFollowUp(QUEUE));
+
+    assertThat(groups.drainQueue(REPORTS)).hasSize(1);
+    assertThat(groups.dequeueTask().getGroup()).isEmpty();
+  }
+
+  @Test
+  void olderUniqueIdIsRefusedInAGroupThatCannotHaveItsMessage() {
+    groups.enqueueTasks(GROUP, "a");
+    groups.sendCall(groups.newPlainGroup("old rerun"));
+    assertRefusal("old rerun");
+    upgradeServers();
+    groups.sendCall(groups.newPlainGroup("new rerun"));
+    groups.enqueueTasks("new rerun", "b");
+
+    assertRefusal("old rerun");
+    assertRefusal("new rerun");
+    assertThat(groups.enqueueTasks(GROUP, "a").getEnqueue().getDuplicateIndexesList()).hasSize(1);
+    groups.cancelGroup(GROUP);
+    script.scheduler.runForMillis(10_000);
+    assertThat(groups.enqueueTasks(GROUP, "a").getEnqueue().getDuplicateIndexesList()).hasSize(1);
+  }
+
+  private void assertRefusal(String group) {
+    assertThat(groups.enqueueTasks(group, "a").getFailure().getMessage())
+        .contains("unique_id \"a\"", "before feature level 4");
+  }
+
+  private void upgradeServers() {
+    for (String address : script.cluster.getScenario().getAddresses()) {
+      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
+    }
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(90_000);
+  }
+}
