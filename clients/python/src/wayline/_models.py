@@ -85,7 +85,10 @@ class NewMessage:
 
 @dataclass(frozen=True)
 class FollowUp:
-    """A message that is enqueued exactly once if its task completes, or its group finishes."""
+    """A message that is enqueued exactly once if its task completes, or when its group ends.
+
+    A task's follow-up joins the task's group, unless it names another `group` or has `no_group`.
+    """
 
     queue: str
     body: bytes
@@ -95,6 +98,17 @@ class FollowUp:
     priority: Priority = "normal"
     attributes: Mapping[str, str] | None = None
     group: str | None = None
+    no_group: bool = False
+
+
+class MessageId(str):
+    """The ID of an enqueued message.
+
+    If `is_duplicate`, the message was not added, and this is the ID of the first one with its
+    `unique_id`.
+    """
+
+    is_duplicate = False
 
 
 @dataclass(frozen=True)
@@ -198,6 +212,8 @@ def encode_message(message: bytes | NewMessage | FollowUp) -> Json:
     _add_name(fields, "group", message.group)
     if isinstance(message, FollowUp):
         fields["queue"] = message.queue
+        if message.no_group:
+            fields["no_group"] = True
     else:
         _add_name(fields, "unique_id", message.unique_id)
         if message.unique_for is not None:
@@ -213,6 +229,13 @@ def _add_name(fields: Json, field_name: str, name: str | None) -> None:
 
 
 # The JSON mapping may omit a field that has its default value, and quotes 64-bit integers.
+
+
+def parse_message_ids(fields: Json) -> list[MessageId]:
+    message_ids = [MessageId(text) for text in fields["message_ids"]]
+    for index in fields.get("duplicate_indexes", ()):
+        message_ids[index].is_duplicate = True
+    return message_ids
 
 
 def parse_message(fields: Json, sent_at: float) -> Message:

@@ -14,6 +14,7 @@ from ._errors import NotFoundError, create_error
 from ._models import (
     ListedMessage,
     Message,
+    MessageId,
     MessageState,
     NewMessage,
     Priority,
@@ -23,6 +24,7 @@ from ._models import (
     encode_message,
     parse_listed_message,
     parse_message,
+    parse_message_ids,
     parse_queue_settings,
     parse_queue_status,
 )
@@ -74,7 +76,7 @@ class Queue:
         unique_id: str | None = None,
         unique_for: float | None = None,
         request_id: str | None = None,
-    ) -> str:
+    ) -> MessageId:
         """Enqueues one message, a task if it has a `key`, and returns its ID."""
         message = NewMessage(
             body,
@@ -90,7 +92,7 @@ class Queue:
 
     def enqueue_batch(
         self, messages: Iterable[bytes | NewMessage], *, request_id: str | None = None
-    ) -> list[str]:
+    ) -> list[MessageId]:
         """Enqueues all `messages` or none, and returns their IDs.
 
         Calls with one `request_id` take effect once within the deduplication window of 5 minutes.
@@ -104,7 +106,7 @@ class Queue:
         response = self._caller.call_json(request)
         partition_count = response.get("partition_count") or 1
         self._caller.partition_counts.record_count(request.path, partition_count)
-        return list(response["message_ids"])
+        return parse_message_ids(response)
 
     def dequeue(
         self, max_messages: int = 1, *, visibility: float = DEFAULT_TTL, wait: float | None = 0
@@ -276,11 +278,14 @@ class Queue:
 
     def redrive_messages(self, message_ids: Iterable[str]) -> list[str]:
         """Makes the dead letters among up to 1,000 `message_ids` ready, and returns their IDs."""
-        return self._edit_messages("redrive", message_ids)
+        return self._edit_messages("redrive", message_ids, {})
 
-    def delete_messages(self, message_ids: Iterable[str]) -> list[str]:
-        """Removes up to 1,000 messages, except tasks in flight. Returns the IDs of the removed."""
-        return self._edit_messages("delete-messages", message_ids)
+    def delete_messages(self, message_ids: Iterable[str], *, skip: bool = False) -> list[str]:
+        """Removes up to 1,000 messages, except tasks in flight. Returns the IDs of the removed.
+
+        Their groups fail, unless `skip` is set.
+        """
+        return self._edit_messages("delete-messages", message_ids, {"skip": True} if skip else {})
 
     def delete(self) -> int:
         """Like `purge`, and also removes the queue from `Client.list_queues`."""
@@ -295,11 +300,11 @@ class Queue:
             if not (page_token := page.get("next_page_token", "")):
                 return
 
-    def _edit_messages(self, operation: str, message_ids: Iterable[str]) -> list[str]:
+    def _edit_messages(self, operation: str, message_ids: Iterable[str], fields: Json) -> list[str]:
         # A redrive without IDs would take every dead letter.
         if not (ids := list(message_ids)):
             return []
-        request = Request("POST", f"{self._path}/{operation}", {"message_ids": ids})
+        request = Request("POST", f"{self._path}/{operation}", {"message_ids": ids, **fields})
         return list(self._caller.call_json(request).get("message_ids", []))
 
     def _count_messages(self, request: Request) -> int:

@@ -202,6 +202,13 @@ final class BatchEnqueuer {
 
   private void printIds(Response response) throws IOException {
     EnqueueResponse result = response.getEnqueue();
+    for (int index : result.getDuplicateIndexesList()) {
+      command
+          .getErrors()
+          .println(
+              "wayline: a duplicate of message %s was not added, because of its unique_id"
+                  .formatted(result.getMessageIds(index)));
+    }
     command.printResult(result, () -> String.join("\n", result.getMessageIdsList()) + "\n");
   }
 }

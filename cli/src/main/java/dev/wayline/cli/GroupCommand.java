@@ -3,9 +3,12 @@ package dev.wayline.cli;
 import dev.wayline.api.v1.CancelGroupRequest;
 import dev.wayline.api.v1.CloseGroupRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.FollowUp;
+import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.Request;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,16 +32,45 @@ final class GroupCommand extends ClientCommand {
               description =
                   "Enqueued once the group has finished. JSON Lines as for `queue complete`.")
           @Nullable Path followUpsFile,
+      @Option(
+              names = "--failure-follow-ups",
+              paramLabel = "FILE",
+              description = "Enqueued instead if the group fails.")
+          @Nullable Path failureFollowUpsFile,
+      @Option(
+              names = "--cancel-follow-ups",
+              paramLabel = "FILE",
+              description = "Enqueued instead if the group is cancelled.")
+          @Nullable Path cancelFollowUpsFile,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
     CreateGroupRequest.Builder request =
-        CreateGroupRequest.newBuilder().setGroup(group).setRequestId(requestId.value);
-    if (followUpsFile != null) {
-      request.addAllFollowUps(MessageFile.readFollowUps(followUpsFile));
-      Input.checkStreamNotEmpty(
-          followUpsFile, request.getFollowUpsCount(), "omit --follow-ups for a group without any");
+        CreateGroupRequest.newBuilder()
+            .setGroup(group)
+            .addAllFollowUps(readFollowUps("--follow-ups", followUpsFile))
+            .addAllFailureFollowUps(readFollowUps("--failure-follow-ups", failureFollowUpsFile))
+            .addAllCancelFollowUps(readFollowUps("--cancel-follow-ups", cancelFollowUpsFile))
+            .setRequestId(requestId.value);
+    GroupStatus status = sendRequest(Request.newBuilder().setCreateGroup(request)).getCreateGroup();
+    printResult(status);
+    if (!status.getReason().isEmpty()) {
+      getErrors()
+          .println(
+              Output.escapeControls(
+                  "wayline: the group \"%s\" exists and cannot finish; a rerun needs a new name. %s"
+                      .formatted(group, status.getReason())));
     }
-    printResult(sendRequest(Request.newBuilder().setCreateGroup(request)).getCreateGroup());
+  }
+
+  private static List<FollowUp> readFollowUps(String option, @Nullable Path file)
+      throws IOException {
+    if (file == null) {
+      return List.of();
+    }
+    List<FollowUp> followUps = MessageFile.readFollowUps(file);
+    Input.checkStreamNotEmpty(
+        file, followUps.size(), "omit " + option + " for a group without any");
+    return followUps;
   }
 
   @Command(name = "get", description = "Prints a group's state and message counts.")
@@ -59,7 +91,7 @@ final class GroupCommand extends ClientCommand {
 
   @Command(
       name = "cancel",
-      description = "Removes a group's waiting messages, and drops its follow-ups.")
+      description = "Removes a group's waiting messages, and fails the groups that wait for it.")
   void cancelGroup(@Parameters(paramLabel = "GROUP") String group, @Mixin RequestId requestId)
       throws IOException, InterruptedException {
     CancelGroupRequest.Builder request =

@@ -136,15 +136,17 @@ abstract class QueueAdministrationCommand extends ClientCommand {
 
   @Command(
       name = "delete-messages",
-      description = "Removes the named messages, except tasks in flight.")
+      description = "Removes the named messages, except tasks in flight. Their groups fail.")
   int deleteMessages(
       @Parameters(index = "0", paramLabel = "QUEUE") String queue,
+      @Option(names = "--skip", description = "Lets their groups finish without them.")
+          boolean skip,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "MESSAGE_ID") List<String> ids,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
     return printEditedIds(
         ids,
-        getClient().getQueue(queue).deleteMessages(ids, requestId.value),
+        getClient().getQueue(queue).deleteMessages(ids, skip, requestId.value),
         "not in the queue, or are tasks in flight");
   }
 

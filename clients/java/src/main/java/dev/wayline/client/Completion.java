@@ -17,15 +17,26 @@ public final class Completion {
     return this;
   }
 
-  /** Adds a follow-up without a key. */
+  /** Adds a follow-up without a key, in the group of the completed task. */
   public Completion addMessage(String queue, ByteString body) {
-    return addFollowUp(FollowUp.newBuilder().setQueue(queue).setBody(body).build());
+    return addMessage(queue, body, FollowUpGroup.INHERITED);
+  }
+
+  /** Adds a follow-up without a key. */
+  public Completion addMessage(String queue, ByteString body, FollowUpGroup group) {
+    return addFollowUp(group.newFollowUp().setQueue(queue).setBody(body).build());
+  }
+
+  /** Adds a follow-up whose delivery acquires {@code key}, in the group of the completed task. */
+  public Completion addTask(String queue, String key, ByteString body) {
+    return addTask(queue, key, body, FollowUpGroup.INHERITED);
   }
 
   /** Adds a follow-up whose delivery acquires {@code key}. */
-  public Completion addTask(String queue, String key, ByteString body) {
+  public Completion addTask(String queue, String key, ByteString body, FollowUpGroup group) {
     return addFollowUp(
-        FollowUp.newBuilder()
+        group
+            .newFollowUp()
             .setQueue(queue)
             .setKey(WorkQueue.checkTaskKey(key))
             .setBody(body)

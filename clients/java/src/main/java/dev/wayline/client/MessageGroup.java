@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * A named set of messages, in any queues, that ends as a whole. A message or a follow-up joins it
- * by its {@code group} field. Thread-safe.
+ * by its {@code group} field, and the follow-ups of its tasks by default. Thread-safe.
  */
 public final class MessageGroup {
   private final WaylineClient client;
@@ -28,12 +28,28 @@ public final class MessageGroup {
   }
 
   /**
-   * Creates the group. Once it is closed and none of its messages is left, {@code followUps} are
-   * enqueued exactly once. A repeat with the same follow-ups changes nothing.
+   * Creates the group. Once it is closed and each of its messages is done or skipped, {@code
+   * followUps} are enqueued exactly once. A repeat with the same follow-ups only returns the
+   * status.
    */
   public Outcome<GroupStatus> create(List<FollowUp> followUps) throws InterruptedException {
+    return create(followUps, List.of(), List.of());
+  }
+
+  /**
+   * Creates a group that enqueues {@code failureFollowUps} if it fails, and {@code cancelFollowUps}
+   * if it is cancelled. Those get the attributes {@code wayline.group}, {@code wayline.state} and
+   * {@code wayline.reason}.
+   */
+  public Outcome<GroupStatus> create(
+      List<FollowUp> followUps, List<FollowUp> failureFollowUps, List<FollowUp> cancelFollowUps)
+      throws InterruptedException {
     CreateGroupRequest.Builder request =
-        CreateGroupRequest.newBuilder().setGroup(name).addAllFollowUps(followUps);
+        CreateGroupRequest.newBuilder()
+            .setGroup(name)
+            .addAllFollowUps(followUps)
+            .addAllFailureFollowUps(failureFollowUps)
+            .addAllCancelFollowUps(cancelFollowUps);
     return client
         .call(Request.newBuilder().setCreateGroup(request).build())
         .map(Response::getCreateGroup);
@@ -56,7 +72,7 @@ public final class MessageGroup {
   }
 
   /**
-   * Afterwards no message of the group is delivered, and its follow-ups are not enqueued. Refused
+   * Afterwards no message of the group is delivered, and the groups that wait for it fail. Refused
    * with {@code GROUP_CLOSED} if it has finished.
    */
   public Outcome<GroupStatus> cancel() throws InterruptedException {

@@ -10,6 +10,7 @@ import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
@@ -71,11 +72,21 @@ public final class WorkQueue {
   /** Enqueues under the caller's {@code requestId}, for example to settle an unknown outcome. */
   public Outcome<List<String>> enqueue(List<NewMessage> messages, String requestId)
       throws InterruptedException {
+    return enqueueBatch(messages, requestId).map(EnqueueResponse::getMessageIdsList);
+  }
+
+  /** As {@link #enqueue(List)}, but also returns the {@code duplicate_indexes} of unique IDs. */
+  public Outcome<EnqueueResponse> enqueueBatch(List<NewMessage> messages)
+      throws InterruptedException {
+    return enqueueBatch(messages, "");
+  }
+
+  /** As {@link #enqueueBatch(List)}, under the caller's {@code requestId}. */
+  public Outcome<EnqueueResponse> enqueueBatch(List<NewMessage> messages, String requestId)
+      throws InterruptedException {
     EnqueueRequest.Builder request =
         EnqueueRequest.newBuilder().setQueue(name).addAllMessages(messages).setRequestId(requestId);
-    return client
-        .call(Request.newBuilder().setEnqueue(request).build())
-        .map(response -> response.getEnqueue().getMessageIdsList());
+    return client.call(Request.newBuilder().setEnqueue(request).build()).map(Response::getEnqueue);
   }
 
   /**
@@ -291,7 +302,10 @@ public final class WorkQueue {
         .map(response -> response.getRedriveQueue().getMessageIdsList());
   }
 
-  /** Removes up to 1,000 messages, except tasks in flight, and returns the IDs of the removed. */
+  /**
+   * Removes up to 1,000 messages, except tasks in flight, and returns the IDs of the removed. Their
+   * groups fail.
+   */
   public Outcome<List<String>> deleteMessages(List<String> messageIds) throws InterruptedException {
     return deleteMessages(messageIds, "");
   }
@@ -299,11 +313,24 @@ public final class WorkQueue {
   /** Deletes under the caller's {@code requestId}. */
   public Outcome<List<String>> deleteMessages(List<String> messageIds, String requestId)
       throws InterruptedException {
+    return deleteMessages(messageIds, /* skip= */ false, requestId);
+  }
+
+  /** With {@code skip}, the messages' groups can still finish. */
+  public Outcome<List<String>> deleteMessages(List<String> messageIds, boolean skip)
+      throws InterruptedException {
+    return deleteMessages(messageIds, skip, "");
+  }
+
+  /** As {@link #deleteMessages(List, boolean)}, under the caller's {@code requestId}. */
+  public Outcome<List<String>> deleteMessages(
+      List<String> messageIds, boolean skip, String requestId) throws InterruptedException {
     if (messageIds.isEmpty()) {
       return new Outcome.Applied<>(List.of());
     }
     DeleteMessagesRequest.Builder request =
         DeleteMessagesRequest.newBuilder()
+            .setSkip(skip)
             .setQueue(name)
             .addAllMessageIds(messageIds)
             .setRequestId(requestId);
