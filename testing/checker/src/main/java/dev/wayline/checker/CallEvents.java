@@ -91,10 +91,10 @@ final class CallEvents {
       case EXTEND -> addReceipts(Kind.RENEW, deliveries, response.getExtend());
       case COMPLETE -> addComplete(request.getComplete(), deliveries.getFirst(), stagedSha256);
       case CREATE_GROUP ->
-          request
-              .getCreateGroup()
-              .getFollowUpsList()
-              .forEach(followUp -> addEffect(newFollowUpEvent(followUp).setIsConditional(true)));
+          GroupChecks.indexFollowUps(request.getCreateGroup())
+              .values()
+              .forEach(
+                  followUp -> addEffect(newFollowUpEvent(followUp, "").setIsConditional(true)));
       case CANCEL_GROUP ->
           addEffect(
               newEvent(Kind.PURGE).setGroupHash(hashGroup(request.getCancelGroup().getGroup())));
@@ -275,7 +275,7 @@ final class CallEvents {
     addEffect(keyEvent.setEndsLease(true).setIsCompletion(true));
     addEffect(newMessageEvent(Kind.ACK, task).setIsCompletion(true));
     for (FollowUp followUp : complete.getFollowUpsList()) {
-      addEffect(newFollowUpEvent(followUp).setIsCompletion(true));
+      addEffect(newFollowUpEvent(followUp, task.getGroup()).setIsCompletion(true));
     }
     addDeliveries(complete.getQueue(), response.getComplete().getNext());
   }
@@ -334,10 +334,10 @@ final class CallEvents {
         .setDigest(Digests.hashMessage(queue, key, body, attributes));
   }
 
-  private Event.Builder newFollowUpEvent(FollowUp followUp) {
+  private Event.Builder newFollowUpEvent(FollowUp followUp, String taskGroup) {
     return newEnqueueEvent(
             followUp.getQueue(), followUp.getKey(), followUp.getBody(), followUp.getAttributesMap())
-        .setGroupHash(hashGroup(followUp.getGroup()));
+        .setGroupHash(hashGroup(GroupChecks.getGroup(followUp, taskGroup)));
   }
 
   private static int hashGroup(String group) {

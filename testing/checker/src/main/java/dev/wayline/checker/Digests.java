@@ -1,5 +1,6 @@
 package dev.wayline.checker;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.State;
@@ -30,7 +31,12 @@ public final class Digests {
       String queue, String key, ByteString body, Map<String, String> attributes) {
     CRC32C checksum = new CRC32C();
     checksum.update(body.toByteArray());
-    long textHash = 31 * (31L * queue.hashCode() + key.hashCode()) + attributes.hashCode();
+    // A group adds these when it ends, and GroupChecks compares them.
+    Map<String, String> ownAttributes =
+        attributes.containsKey(GroupChecks.STATE_ATTRIBUTE)
+            ? Maps.filterKeys(attributes, name -> !name.startsWith("wayline."))
+            : attributes;
+    long textHash = 31 * (31L * queue.hashCode() + key.hashCode()) + ownAttributes.hashCode();
     return (textHash << Integer.SIZE) | checksum.getValue();
   }
 }

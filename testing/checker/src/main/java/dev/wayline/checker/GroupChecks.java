@@ -1,83 +1,163 @@
 package dev.wayline.checker;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Request.OperationCase;
 import dev.wayline.checker.proto.Violation.Check;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Checks that one group finishes exactly when its messages are done, unless it is cancelled. */
+/**
+ * Checks that one group ends in one state, with that state's follow-ups, and finishes only if each
+ * of its messages was done or skipped.
+ */
 final class GroupChecks {
+  static final String STATE_ATTRIBUTE = "wayline.state";
+
+  private static final String FINISHED = "finished";
+  private static final String FAILED = "failed";
+  private static final String CANCELLED = "cancelled";
+
   private final PipelineHistory history;
   private final String group;
-  private final List<RecordedMessage> members = new ArrayList<>();
-  private final List<RecordedMessage> followUps = new ArrayList<>();
+
+  /** The messages whose requests name the group, whether or not they were added. */
+  private final List<RecordedMessage> candidates = new ArrayList<>();
+
+  private final List<RecordedMessage> members;
+  private final ListMultimap<String, RecordedMessage> followUpsByState = ArrayListMultimap.create();
   private final List<RecordedRequest> closes;
   private final List<RecordedRequest> cancels;
 
-  /** The reads and closes that returned the state {@code finished}. */
-  private final List<RecordedRequest> finishedReads;
+  /** The requests that returned a final state. */
+  private final List<RecordedRequest> finalReads;
+
+  /** For each final state that a reply or a follow-up has shown, when one first did. */
+  private final Map<String, Long> endMicrosByState = new TreeMap<>();
 
   private GroupChecks(PipelineHistory history, String group) {
     this.history = history;
     this.group = group;
     for (RecordedMessage message : history.messagesByBodyId.values()) {
-      if (message.fields.getGroup().equals(group) && message.isAdded()) {
-        members.add(message);
-      } else if (message.origin.request.getCreateGroup().getGroup().equals(group)) {
-        followUps.add(message);
+      CreateGroupRequest creation = message.origin.request.getCreateGroup();
+      if (message.fields.getGroup().equals(group)) {
+        candidates.add(message);
+      } else if (creation.getGroup().equals(group)) {
+        followUpsByState.put(indexFollowUps(creation).keys().asList().get(message.index), message);
       }
     }
+    members = candidates.stream().filter(RecordedMessage::isAdded).toList();
     closes = listRequests(OperationCase.CLOSE_GROUP, request -> request.getCloseGroup().getGroup());
     cancels =
         listRequests(OperationCase.CANCEL_GROUP, request -> request.getCancelGroup().getGroup());
-    finishedReads =
-        Stream.concat(
-                closes.stream(),
-                listRequests(OperationCase.GET_GROUP, request -> request.getGetGroup().getGroup())
-                    .stream())
-            .filter(read -> getStatus(read).getState().equals("finished"))
+    finalReads =
+        Stream.of(
+                closes,
+                cancels,
+                listRequests(OperationCase.GET_GROUP, request -> request.getGetGroup().getGroup()))
+            .flatMap(List::stream)
+            .filter(
+                read -> Set.of(FINISHED, FAILED, CANCELLED).contains(getStatus(read).getState()))
             .toList();
+    finalReads.forEach(
+        read ->
+            endMicrosByState.merge(getStatus(read).getState(), read.confirmationMicros, Math::min));
+    followUpsByState.forEach(
+        (state, followUp) ->
+            followUp.receipts.forEach(
+                receipt -> endMicrosByState.merge(state, receipt.receiveMicros(), Math::min)));
   }
 
   static void checkGroups(PipelineHistory history) {
-    history.listRequests(OperationCase.CREATE_GROUP).stream()
-        .map(creation -> creation.request.getCreateGroup().getGroup())
-        .distinct()
-        .forEach(group -> new GroupChecks(history, group).runChecks());
+    Map<String, GroupChecks> checksByGroup = new TreeMap<>();
+    for (RecordedRequest creation : history.listRequests(OperationCase.CREATE_GROUP)) {
+      checksByGroup.computeIfAbsent(
+          creation.request.getCreateGroup().getGroup(), group -> new GroupChecks(history, group));
+    }
+    checksByGroup.values().forEach(checks -> checks.runChecks(checksByGroup));
   }
 
-  private void runChecks() {
-    long finishMicros = getFirstConfirmationMicros(finishedReads);
-    for (RecordedMessage followUp : followUps) {
-      if (!followUp.receipts.isEmpty()) {
-        finishMicros = Math.min(finishMicros, followUp.receipts.getFirst().receiveMicros());
-      }
+  /** Returns a group's follow-ups by the final state that sends them. */
+  static ImmutableListMultimap<String, FollowUp> indexFollowUps(CreateGroupRequest creation) {
+    return ImmutableListMultimap.<String, FollowUp>builder()
+        .putAll(FINISHED, creation.getFollowUpsList())
+        .putAll(FAILED, creation.getFailureFollowUpsList())
+        .putAll(CANCELLED, creation.getCancelFollowUpsList())
+        .build();
+  }
+
+  /** Returns the group that {@code followUp} joins. {@code taskGroup} has feature level 4. */
+  static String getGroup(FollowUp followUp, String taskGroup) {
+    return followUp.getGroup().isEmpty() && !followUp.getNoGroup()
+        ? taskGroup
+        : followUp.getGroup();
+  }
+
+  private void runChecks(Map<String, GroupChecks> checksByGroup) {
+    if (endMicrosByState.size() > 1) {
+      reportViolation(Check.WRONG_GROUP_END, "it ended as " + endMicrosByState.keySet());
     }
-    if (finishMicros != RecordedRequest.NEVER) {
-      checkFinish(finishMicros);
-    }
+    endMicrosByState.forEach(
+        (state, micros) -> {
+          switch (state) {
+            case FINISHED -> checkFinish(micros);
+            case FAILED -> checkFailure(micros, checksByGroup);
+            default -> {}
+          }
+        });
     members.forEach(this::checkMember);
-    if (!finishedReads.isEmpty()) {
-      checkFinalStatus(getStatus(finishedReads.getFirst()));
-    }
+    finalReads.forEach(read -> checkFinalStatus(getStatus(read)));
+    endMicrosByState.keySet().forEach(this::checkFollowUps);
   }
 
   private void checkFinish(long finishMicros) {
-    if (closes.stream().noneMatch(close -> close.firstSendMicros <= finishMicros)) {
-      reportViolation(Check.GROUP_FINISHED_EARLY, "it was not closed");
-    }
+    checkClosed(finishMicros);
     if (cancels.stream().anyMatch(RecordedRequest::isConfirmed)) {
       reportViolation(Check.EFFECT_AFTER_CANCEL, "it finished, although a cancel succeeded");
     }
-    for (RecordedMessage message : members) {
-      if (Math.min(message.firstAckMicros, history.getRemovalMicros(message)) > finishMicros
-          || isDeliveredAfter(message, finishMicros)) {
-        reportViolation(Check.GROUP_FINISHED_EARLY, message + " was not done");
+    for (RecordedMessage message : candidates) {
+      // The follow-up of an earlier stage is owed from that stage's creation.
+      boolean isOwed =
+          message.isAdded()
+              || (message.origin.request.hasCreateGroup() && message.origin.isConfirmed());
+      long doneMicros =
+          Math.min(message.firstAckMicros, history.getRemovalMicros(message, /* isSkip= */ true));
+      if (isOwed && (doneMicros > finishMicros || isDeliveredAfter(message, finishMicros))) {
+        reportViolation(Check.GROUP_FINISHED_EARLY, message + " was neither done nor skipped");
       }
+    }
+  }
+
+  private void checkFailure(long failureMicros, Map<String, GroupChecks> checksByGroup) {
+    checkClosed(failureMicros);
+    boolean hasCause = false;
+    for (RecordedMessage message : candidates) {
+      GroupChecks stage = checksByGroup.get(message.origin.request.getCreateGroup().getGroup());
+      hasCause |=
+          history.getRemovalMicros(message, /* isSkip= */ false) <= failureMicros
+              || (stage != null && !stage.endMicrosByState.containsKey(FINISHED));
+      if (isDeliveredAfter(message, failureMicros)) {
+        reportViolation(Check.WRONG_GROUP_END, "it failed before " + message + " was done");
+      }
+    }
+    if (!hasCause) {
+      reportViolation(Check.WRONG_GROUP_END, "it failed, although no message can be missing");
+    }
+  }
+
+  private void checkClosed(long endMicros) {
+    if (closes.stream().noneMatch(close -> close.firstSendMicros <= endMicros)) {
+      reportViolation(Check.GROUP_FINISHED_EARLY, "it was not closed");
     }
   }
 
@@ -97,18 +177,40 @@ final class GroupChecks {
   }
 
   private void checkFinalStatus(GroupStatus status) {
+    boolean isFinished = status.getState().equals(FINISHED);
+    if (status.getReason().isEmpty() != isFinished) {
+      reportViolation(Check.WRONG_GROUP_END, "its reason contradicts its state in " + status);
+    }
+    if (status.getState().equals(CANCELLED)) {
+      // Its tasks can still run.
+      return;
+    }
     long deliveredCount = members.stream().filter(message -> !message.receipts.isEmpty()).count();
     if (status.getPendingCount() + status.getDeadCount() > 0
         || status.getDoneCount() > deliveredCount
-        || status.getDoneCount() + status.getRemovedCount() < members.size()) {
+        || (status.getRemovedCount() == 0) != isFinished
+        || status.getDoneCount() + status.getSkippedCount() + status.getRemovedCount()
+            < members.size()) {
       reportViolation(
           Check.WRONG_GROUP_COUNTS,
           "%d of at least %d messages were delivered, but its status is %s"
               .formatted(deliveredCount, members.size(), status));
     }
-    for (RecordedMessage followUp : followUps) {
+  }
+
+  private void checkFollowUps(String state) {
+    for (RecordedMessage followUp : followUpsByState.get(state)) {
       if (followUp.receipts.isEmpty() && !history.mayBeRemoved(followUp)) {
         reportViolation(Check.MESSAGE_LOST, "its follow-up, " + followUp + ", was never delivered");
+      }
+      for (RecordedMessage.Receipt receipt : followUp.receipts) {
+        Map<String, String> attributes = receipt.delivery().getAttributesMap();
+        if (!state.equals(FINISHED)
+            && !(state.equals(attributes.get(STATE_ATTRIBUTE))
+                && group.equals(attributes.get("wayline.group"))
+                && !attributes.getOrDefault("wayline.reason", "").isEmpty())) {
+          reportViolation(Check.WRONG_GROUP_END, followUp + " has the attributes " + attributes);
+        }
       }
     }
   }
@@ -137,8 +239,10 @@ final class GroupChecks {
   }
 
   private static GroupStatus getStatus(RecordedRequest read) {
-    return read.response.hasGetGroup()
-        ? read.response.getGetGroup()
-        : read.response.getCloseGroup();
+    return switch (read.response.getResultCase()) {
+      case GET_GROUP -> read.response.getGetGroup();
+      case CANCEL_GROUP -> read.response.getCancelGroup();
+      default -> read.response.getCloseGroup();
+    };
   }
 }

@@ -93,12 +93,29 @@ final class PipelineHistory {
 
   /** Returns the earliest time at which an operator can have removed {@code message}. */
   long getRemovalMicros(RecordedMessage message) {
+    return Math.min(
+        getRemovalMicros(message, /* isSkip= */ false),
+        getRemovalMicros(message, /* isSkip= */ true));
+  }
+
+  /** Considers only the deletions with {@code skip}, or only the other removals. */
+  long getRemovalMicros(RecordedMessage message, boolean isSkip) {
     return removalsByQueue.get(message.queue).stream()
+        .filter(removal -> removal.request.getDeleteMessages().getSkip() == isSkip)
         .filter(removal -> removal.mayBeApplied() && !removal.precedes(message.origin))
         .filter(removal -> maySelectMessage(removal.request, message))
         .mapToLong(removal -> removal.firstSendMicros)
         .min()
         .orElse(RecordedRequest.NEVER);
+  }
+
+  /** Returns whether {@code group} has failure follow-ups, which only feature level 4 accepts. */
+  boolean hasLevel4(String group) {
+    return listRequests(Request.OperationCase.CREATE_GROUP).stream()
+        .map(creation -> creation.request.getCreateGroup())
+        .anyMatch(
+            creation ->
+                creation.getGroup().equals(group) && creation.getFailureFollowUpsCount() > 0);
   }
 
   void reportViolation(Violation.Check check, String description) {
@@ -138,7 +155,9 @@ final class PipelineHistory {
         }
       }
       case COMPLETE -> addFollowUps(recorded, request.getComplete().getFollowUpsList());
-      case CREATE_GROUP -> addFollowUps(recorded, request.getCreateGroup().getFollowUpsList());
+      case CREATE_GROUP ->
+          addFollowUps(
+              recorded, GroupChecks.indexFollowUps(request.getCreateGroup()).values().asList());
       case PURGE_QUEUE -> removalsByQueue.put(request.getPurgeQueue().getQueue(), recorded);
       case DELETE_QUEUE -> removalsByQueue.put(request.getDeleteQueue().getQueue(), recorded);
       case DELETE_MESSAGES -> removalsByQueue.put(request.getDeleteMessages().getQueue(), recorded);
@@ -147,13 +166,14 @@ final class PipelineHistory {
   }
 
   private void addFollowUps(RecordedRequest origin, List<FollowUp> followUps) {
+    String taskGroup = origin.deliveries.isEmpty() ? "" : origin.deliveries.getFirst().getGroup();
     for (int index = 0; index < followUps.size(); index++) {
       FollowUp followUp = followUps.get(index);
       NewMessage fields =
           NewMessage.newBuilder()
               .setBody(followUp.getBody())
               .setKey(followUp.getKey())
-              .setGroup(followUp.getGroup())
+              .setGroup(GroupChecks.getGroup(followUp, taskGroup))
               .build();
       addMessage(new RecordedMessage(origin, index, followUp.getQueue(), fields));
     }

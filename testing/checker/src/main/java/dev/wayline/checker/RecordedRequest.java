@@ -25,6 +25,7 @@ final class RecordedRequest {
 
   Response response = Response.getDefaultInstance();
   boolean hasUnknownOutcome;
+  boolean isInvalid;
 
   /** Whether an attempt got a refusal that holds for every attempt. */
   private boolean isRefused;
@@ -38,6 +39,7 @@ final class RecordedRequest {
     firstSendMicros = Math.min(firstSendMicros, sendMicros);
     FailureCode code = attemptResponse.getFailure().getCode();
     hasUnknownOutcome |= code == FailureCode.OUTCOME_UNKNOWN;
+    isInvalid |= code == FailureCode.INVALID_ARGUMENT;
     isRefused |= code == FailureCode.LEASE_HELD || code == FailureCode.FENCED;
     if (!attemptResponse.hasFailure() && !isConfirmed()) {
       confirmationMicros = receiveMicros;

@@ -89,7 +89,7 @@ final class PipelineCheckerTest {
     deliverTask(enqueueTask("1", message));
     nowMicros += 1_000_000;
     deliverTask(enqueueTask("2", message));
-    enqueueTask("2", message);
+    enqueueTask("2", message, /* isDuplicate= */ true);
     assertOnlyViolation(Check.DUPLICATE_ADDED, () -> deliverTask(enqueueTask("3", message)));
   }
 
@@ -172,11 +172,19 @@ final class PipelineCheckerTest {
   }
 
   private Delivery enqueueTask(String messageId, NewMessage.Builder message) {
+    return enqueueTask(messageId, message, /* isDuplicate= */ false);
+  }
+
+  private Delivery enqueueTask(String messageId, NewMessage.Builder message, boolean isDuplicate) {
     message.setKey("key").setBody(ByteString.copyFromUtf8(Long.toString(nowMicros)));
     recordCall(
         Request.newBuilder()
             .setEnqueue(EnqueueRequest.newBuilder().setQueue(QUEUE).addMessages(message)),
-        Response.newBuilder().setEnqueue(EnqueueResponse.newBuilder().addMessageIds(messageId)));
+        Response.newBuilder()
+            .setEnqueue(
+                EnqueueResponse.newBuilder()
+                    .addMessageIds(messageId)
+                    .addAllDuplicateIndexes(isDuplicate ? List.of(0) : List.of())));
     return Delivery.newBuilder()
         .setMessageId(messageId)
         .setKey("key")

@@ -231,10 +231,19 @@ final class ClientCall {
             idKind == IdKind.CHOSEN ? Network.Traffic.CHOSEN_ID_REQUEST : Network.Traffic.OTHER);
   }
 
+  /** The pipeline checker decides whether the refusal of such an enqueue has a cause. */
+  private boolean hasUniqueIdInGroup() {
+    return retryRequest.getEnqueue().getMessagesList().stream()
+        .anyMatch(message -> !message.getUniqueId().isEmpty() && !message.getGroup().isEmpty());
+  }
+
   private boolean isPlausible(Response response) {
     return switch (response.getFailure().getCode()) {
       case INVALID_ARGUMENT ->
-          retryRequest.hasConfigureQueue() || retryRequest.hasCreateGroup() || isUnorderedWrite();
+          retryRequest.hasConfigureQueue()
+              || retryRequest.hasCreateGroup()
+              || isUnorderedWrite()
+              || hasUniqueIdInGroup();
       case DATA_CORRUPTED -> FaultInjector.hasFrequentDamage(scheduler);
       case REQUEST_ID_CONFLICT, TOO_LARGE -> false;
       default -> true;

@@ -78,7 +78,10 @@ final class MessageOperator {
           .createCall(
               random.nextBoolean()
                   ? RedriveQueueRequest.newBuilder().setQueue(queue).addAllMessageIds(ids)
-                  : DeleteMessagesRequest.newBuilder().setQueue(queue).addAllMessageIds(ids))
+                  : DeleteMessagesRequest.newBuilder()
+                      .setQueue(queue)
+                      .addAllMessageIds(ids)
+                      .setSkip(workload.getPipelines().drawSkip()))
           .start(_ -> {});
     }
   }

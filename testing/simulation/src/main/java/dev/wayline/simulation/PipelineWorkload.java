@@ -9,13 +9,16 @@ import dev.wayline.api.v1.CreateGroupRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GetGroupRequest;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The groups, unique IDs and queue settings of one run, and a client that administers them. */
@@ -33,6 +36,9 @@ final class PipelineWorkload {
 
   /** Oldest first. The first creation also proves that the bucket's feature level has risen. */
   private final List<String> createdGroups = new ArrayList<>();
+
+  /** The created groups with failure follow-ups, which prove that they have feature level 4. */
+  private final Set<String> level4Groups = new HashSet<>();
 
   private QueueSettings settings = QueueSettings.getDefaultInstance();
   private int lastGroupNumber;
@@ -89,19 +95,34 @@ final class PipelineWorkload {
         message.setGroup(random.drawBoolean(0.8) ? createdGroups.getLast() : drawRecentGroup());
       }
       if (random.drawBoolean(uniqueFraction)) {
+        // A duplicate in another group gets its whole request refused.
         message
-            .setUniqueId("u" + random.nextInt(8))
+            .setUniqueId((random.nextBoolean() ? message.getGroup() : "") + "u" + random.nextInt(8))
             .setUniqueForMs(random.drawBoolean(0.1) ? 0 : random.drawLogUniform(100, 30_000));
       }
     }
   }
 
-  /** Returns the group of a follow-up of {@code task}: mostly its own, else another or none. */
-  String drawFollowUpGroup(Delivery task) {
-    if (!createdGroups.isEmpty() && random.drawBoolean(groupFraction / 4)) {
-      return drawRecentGroup();
+  /** Puts a follow-up of {@code task} mostly into its group, else into another or none. */
+  void drawFollowUpGroup(Delivery task, FollowUp.Builder followUp) {
+    // The audit waits for the sink's follow-ups, so no cancel may remove them.
+    boolean isForSink = followUp.getQueue().equals(Workload.SINK_QUEUE);
+    if (!isForSink && !createdGroups.isEmpty() && random.drawBoolean(groupFraction / 4)) {
+      followUp.setGroup(drawRecentGroup());
+    } else if (isForSink || (mayLeaveGroup(task) && random.drawBoolean(0.1))) {
+      followUp.setNoGroup(!task.getGroup().isEmpty());
+    } else if (!level4Groups.contains(task.getGroup()) || random.drawBoolean(0.3)) {
+      followUp.setGroup(task.getGroup());
     }
-    return task.getGroup().isEmpty() || random.drawBoolean(0.1) ? "" : task.getGroup();
+  }
+
+  /** Returns whether a follow-up of {@code task} can join no group, which may need no_group. */
+  boolean mayLeaveGroup(Delivery task) {
+    return task.getGroup().isEmpty() || !level4Groups.isEmpty();
+  }
+
+  boolean drawSkip() {
+    return !level4Groups.isEmpty() && random.nextBoolean();
   }
 
   /** Closes every group, and consumes until each has ended. */
@@ -130,6 +151,7 @@ final class PipelineWorkload {
     }
     GroupStatus status = response.getCloseGroup();
     return status.getState().equals("finished")
+        || status.getState().equals("failed")
         || (status.getState().equals("cancelled")
             && status.getPendingCount() + status.getDeadCount() == 0);
   }
@@ -143,12 +165,24 @@ final class PipelineWorkload {
         .setKey(workload.drawMessageKey())
         .setBody(workload.drawMessageBody())
         .setGroup(createdGroups.isEmpty() || random.drawBoolean(0.7) ? "" : drawRecentGroup());
+    if (random.drawBoolean(0.7)) {
+      for (FollowUp.Builder followUp :
+          List.of(request.addFailureFollowUpsBuilder(), request.addCancelFollowUpsBuilder())) {
+        followUp
+            .setQueue(Workload.SINK_QUEUE)
+            .setBody(workload.drawMessageBody())
+            .putAllAttributes(workload.drawAttributes());
+      }
+    }
     workload
         .createCall(request)
         .start(
             response -> {
               if (response.hasCreateGroup()) {
                 createdGroups.add(request.getGroup());
+                if (request.getFailureFollowUpsCount() > 0) {
+                  level4Groups.add(request.getGroup());
+                }
               }
               onDone.run();
             });

@@ -154,16 +154,17 @@ final class QueueConsumer {
   private void completeTask(
       Delivery task, CompleteRequest.Builder request, String stagedSha256, Runnable onDone) {
     for (int count = random.nextInt(4); count > 0; count--) {
-      boolean isForSink = random.nextBoolean();
-      request
-          .addFollowUpsBuilder()
-          .setQueue(isForSink ? Workload.SINK_QUEUE : workload.drawQueue())
-          .setKey(isForSink ? "" : workload.drawMessageKey())
-          .setGroup(isForSink ? "" : workload.getPipelines().drawFollowUpGroup(task))
-          .setBody(workload.drawMessageBody())
-          .putAllAttributes(workload.drawAttributes())
-          .setPriority(workload.drawPriority())
-          .setDelayMs(workload.drawDelayMillis());
+      boolean isForSink = random.nextBoolean() && workload.getPipelines().mayLeaveGroup(task);
+      var followUp =
+          request
+              .addFollowUpsBuilder()
+              .setQueue(isForSink ? Workload.SINK_QUEUE : workload.drawQueue())
+              .setKey(isForSink ? "" : workload.drawMessageKey())
+              .setBody(workload.drawMessageBody())
+              .putAllAttributes(workload.drawAttributes())
+              .setPriority(workload.drawPriority())
+              .setDelayMs(workload.drawDelayMillis());
+      workload.getPipelines().drawFollowUpGroup(task, followUp);
     }
     drawNext().ifPresent(request::setNext);
     workload
