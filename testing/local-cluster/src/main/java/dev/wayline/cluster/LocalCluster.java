@@ -3,6 +3,7 @@ package dev.wayline.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.wayline.cluster.ChildProcess.appendEnvironmentFlags;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.simulator.control.StoreControl;
@@ -44,6 +45,7 @@ public final class LocalCluster implements AutoCloseable {
   private final StoreControl storeControl;
   private final List<ChildProcess> servers = new CopyOnWriteArrayList<>();
   private final Set<ChildProcess> isolatedServers = new HashSet<>();
+  private final Set<ChildProcess> splitServers = new HashSet<>();
   private final List<InstrumentationFile> instrumentation = new CopyOnWriteArrayList<>();
   private volatile boolean isBucketInitialized;
   private volatile boolean isUpgradeEnabled;
@@ -183,7 +185,8 @@ public final class LocalCluster implements AutoCloseable {
             "us-east-1",
             "AWS_EC2_METADATA_DISABLED",
             "true"));
-    isolatedServers.forEach(isolated -> sendPeerCommand(server, ServerFaults.BLOCK_PEER, isolated));
+    Sets.union(isolatedServers, splitServers)
+        .forEach(blocked -> sendPeerCommand(server, ServerFaults.BLOCK_PEER, blocked));
   }
 
   public void waitUntilReady(int index) {
@@ -299,7 +302,7 @@ public final class LocalCluster implements AutoCloseable {
   public synchronized void isolateServer(int index) {
     ChildProcess isolated = servers.get(index);
     isolatedServers.add(isolated);
-    servers.forEach(server -> sendPeerCommand(server, ServerFaults.BLOCK_PEER, isolated));
+    updatePeerBlocks(isolated);
     getStore().setCallerConnected(getAccessKeyId(index), false);
   }
 
@@ -307,8 +310,33 @@ public final class LocalCluster implements AutoCloseable {
   public synchronized void reconnectServer(int index) {
     ChildProcess isolated = servers.get(index);
     isolatedServers.remove(isolated);
-    servers.forEach(server -> sendPeerCommand(server, ServerFaults.UNBLOCK_PEER, isolated));
+    updatePeerBlocks(isolated);
     getStore().setCallerConnected(getAccessKeyId(index), true);
+  }
+
+  /**
+   * Cuts the server off from its peers, in both directions, but not from the store or its clients.
+   */
+  public synchronized void splitServer(int index) {
+    splitServers.add(servers.get(index));
+    updatePeerBlocks(servers.get(index));
+  }
+
+  /** Reverts {@link #splitServer}. */
+  public synchronized void rejoinServer(int index) {
+    splitServers.remove(servers.get(index));
+    updatePeerBlocks(servers.get(index));
+  }
+
+  /** Sends SIGQUIT, on which each running server writes its threads to its log. */
+  public void dumpServerThreads() {
+    for (ChildProcess server : servers) {
+      if (server.isRunning()) {
+        try (SignalShell signals = new SignalShell(server.getUsage().pid())) {
+          signals.sendSignal("QUIT");
+        }
+      }
+    }
   }
 
   /** Shifts the server's wall clock by {@code offset} from the true time, until it restarts. */
@@ -395,6 +423,12 @@ public final class LocalCluster implements AutoCloseable {
   private List<InstrumentationFile> getInstrumentation() {
     checkState(options.instrumentsSockets, "the cluster was started without instrumentSockets()");
     return instrumentation;
+  }
+
+  private void updatePeerBlocks(ChildProcess changed) {
+    boolean isBlocked = isolatedServers.contains(changed) || splitServers.contains(changed);
+    String command = isBlocked ? ServerFaults.BLOCK_PEER : ServerFaults.UNBLOCK_PEER;
+    servers.forEach(server -> sendPeerCommand(server, command, changed));
   }
 
   private static void sendPeerCommand(ChildProcess server, String command, ChildProcess isolated) {

@@ -30,8 +30,14 @@ final class SignalShell implements AutoCloseable {
   /** Sends SIGSTOP or SIGCONT, and returns false if the process has exited. */
   @CanIgnoreReturnValue
   boolean setStopped(boolean isStopped) {
+    return sendSignal(isStopped ? "STOP" : "CONT");
+  }
+
+  /** Returns false if the process has exited. */
+  @CanIgnoreReturnValue
+  boolean sendSignal(String name) {
     try {
-      shell.outputWriter(UTF_8).append(isStopped ? "STOP\n" : "CONT\n").flush();
+      shell.outputWriter(UTF_8).append(name).append('\n').flush();
       return shell.getInputStream().read() == '0';
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -45,6 +45,8 @@ final class FaultInjector {
       case ISOLATE_SERVER ->
           applyFor(
               duration, () -> cluster.isolateServer(server), () -> cluster.reconnectServer(server));
+      case SPLIT_SERVER ->
+          applyFor(duration, () -> cluster.splitServer(server), () -> cluster.rejoinServer(server));
       case CLOCK_JUMP ->
           applyFor(
               duration,

@@ -13,6 +13,7 @@ public record Fault(int atSecond, Kind kind, @OptionalField int durationSeconds)
     KILL_SERVER,
     PAUSE_SERVER,
     ISOLATE_SERVER,
+    SPLIT_SERVER,
     STORE_OUTAGE,
     STORE_THROTTLE,
     CLOCK_JUMP,

@@ -44,6 +44,22 @@ class ServerFaultsTest extends ClusterFixture {
     runCycles(client.selectServer(0), 3);
   }
 
+  @Test
+  void splitServerLosesItsPeersAndKeepsTheStore() {
+    startCluster(createOptions(Layout.PACKED));
+    runCycles(client, 1);
+
+    cluster.splitServer(0);
+
+    client.selectServer(1).waitForOwningServers(2);
+    client.selectServer(0).waitForOwningServers(1);
+    // An isolated server refuses these calls.
+    runCycles(client.selectServer(0), 2);
+    cluster.rejoinServer(0);
+    client.selectServer(1).waitForOwningServers(SERVER_COUNT);
+    runCycles(client.selectServer(1), 3);
+  }
+
   @ParameterizedTest
   @EnumSource
   void pausedServerDoesNotAnswerFromItsOldCache(Layout layout) {
