@@ -13,11 +13,16 @@ public final class EventLoops implements AutoCloseable {
 
   /** Creates {@code threadCount} event loops. Each thread starts when it is first used. */
   public EventLoops(int threadCount) {
-    group =
+    this(
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory("wayline-client", /* daemon= */ true),
-            NioIoHandler.newFactory());
+            NioIoHandler.newFactory()));
+  }
+
+  /** Uses {@code group}, whose loops must support NIO channels. {@link #close} shuts it down. */
+  public EventLoops(EventLoopGroup group) {
+    this.group = group;
   }
 
   static EventLoops getDefault() {

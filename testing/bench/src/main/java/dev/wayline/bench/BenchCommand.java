@@ -3,6 +3,7 @@ package dev.wayline.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import dev.wayline.bench.group.GeneratorGroup;
@@ -47,12 +48,12 @@ import picocli.CommandLine.Spec;
       "0:No promise was violated.",
       "1:A promise was violated, or the audit could not finish.",
       "2:Invalid flags or workload.",
-      "3:The generator fell more than 1 s behind its schedule.",
+      "3:A generator was paused, saturated or behind its schedule, so the figures are not valid.",
       "4:The run failed."
     })
 public final class BenchCommand implements Callable<Integer> {
   static final int EXIT_VIOLATION = 1;
-  static final int EXIT_BEHIND_SCHEDULE = 3;
+  static final int EXIT_GENERATOR_LIMITED = 3;
   private static final int EXIT_FAILED = 4;
   private static final int MAX_CARRIER_THREAD_COUNT = 8;
 
@@ -77,7 +78,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--output",
       paramLabel = "DIRECTORY",
       description =
-          "For the timeline, the report and the logs. Default: a new one in .wayline/bench.")
+          "For the timeline, the report, the logs and the unchecked history. Default: a new one in .wayline/bench.")
   @Nullable Path outputDirectory;
 
   @Option(
@@ -126,7 +127,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private int runBench(Workload workload)
       throws IOException, ExecutionException, InterruptedException {
-    Path directory = generatorIndex == 0 ? createOutputDirectory() : Path.of("");
+    Path directory = createOutputDirectory();
     Supervisor supervisor = new Supervisor();
     try (Target target =
             endpoints.isEmpty()
@@ -148,7 +149,7 @@ public final class BenchCommand implements Callable<Integer> {
         addresses =
             children.startProcesses(
                 processCount,
-                createChildFlags(target),
+                createChildFlags(target, directory),
                 target.getCredentials(),
                 directory,
                 supervisor);
@@ -157,13 +158,22 @@ public final class BenchCommand implements Callable<Integer> {
         limitCarrierThreads(group);
         BenchRun run =
             new BenchRun(
-                runOptions, workload, target, group, supervisor, spec.commandLine().getOut());
-        return supervisor.runMain(() -> run.runPhases(directory));
+                runOptions,
+                workload,
+                target,
+                group,
+                supervisor,
+                directory,
+                spec.commandLine().getOut());
+        return supervisor.runMain(run::runPhases);
       }
     }
   }
 
-  /** Logical clients run for microseconds at a time, so more carriers only add wake-ups. */
+  /**
+   * The clients of the preload and the audit run for microseconds at a time, so more carriers only
+   * add wake-ups.
+   */
   private static void limitCarrierThreads(GeneratorGroup group) {
     ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
         .setParallelism(group.computeThreadCount(MAX_CARRIER_THREAD_COUNT));
@@ -199,12 +209,19 @@ public final class BenchCommand implements Callable<Integer> {
         generatorAddresses.size());
   }
 
-  private List<String> createChildFlags(Target target) {
+  private List<String> createChildFlags(Target target, Path directory) {
     return Stream.concat(
-            findGivenOptions("run")
-                .map(option -> option.longestName() + "=" + option.<Object>getValue()),
-            Stream.of("--endpoints=" + String.join(",", target.getEndpoints())))
+            findGivenOptions("run").map(BenchCommand::formatFlag),
+            Stream.of(
+                "--endpoints=" + String.join(",", target.getEndpoints()), "--output=" + directory))
         .toList();
+  }
+
+  private static String formatFlag(OptionSpec option) {
+    Object value = option.getValue();
+    return option.longestName()
+        + "="
+        + (value instanceof List<?> list ? Joiner.on(',').join(list) : value);
   }
 
   private Stream<OptionSpec> findGivenOptions(String mixinName) {

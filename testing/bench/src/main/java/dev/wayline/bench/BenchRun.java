@@ -27,12 +27,13 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The phases of a run: preload, cold start, trials, restart and audit. Every generator runs them in
- * step; only the coordinator controls the target and reports.
+ * The phases of a run: preload, cold start, trials, restart, audit and check. Every generator runs
+ * them in step; only the coordinator controls the target and reports.
  */
 final class BenchRun {
 
@@ -42,6 +43,7 @@ final class BenchRun {
   private final List<String> endpoints;
   private final GeneratorGroup group;
   private final Supervisor supervisor;
+  private final Path outputDirectory;
   private final PrintWriter output;
   private final RunClock clock;
   private final SharedHistory history;
@@ -49,6 +51,7 @@ final class BenchRun {
   private final Generator.Environment environment;
   private final Generator generator;
   private final IntervalCounters counters = new IntervalCounters();
+  private final List<String> generatorProblems = new ArrayList<>();
   private final ObjectNode report = JsonNodeFactory.instance.objectNode();
 
   /** Null except in the coordinator. */
@@ -60,7 +63,10 @@ final class BenchRun {
       Target target,
       GeneratorGroup group,
       Supervisor supervisor,
-      PrintWriter output) {
+      Path outputDirectory,
+      PrintWriter output)
+      throws IOException {
+    this.outputDirectory = outputDirectory;
     this.options = options;
     this.workload = workload;
     this.target = target;
@@ -69,7 +75,9 @@ final class BenchRun {
     this.output = output;
     endpoints = target.getEndpoints();
     clock = RunClock.synchronizeClock(group);
-    history = new SharedHistory(group, clock, options.maxClockDriftMillis * 1000L, supervisor);
+    history =
+        new SharedHistory(
+            group, clock, options.maxClockDriftMillis * 1000L, supervisor, outputDirectory);
     // A new cluster always gets the same names, so that they hash to the same shards.
     long runId =
         group.broadcastValue(target instanceof LocalTarget ? 0 : Instant.now().toEpochMilli());
@@ -88,7 +96,7 @@ final class BenchRun {
   }
 
   /** Returns the exit status, which is 0 in every generator but the coordinator. */
-  int runPhases(Path outputDirectory) throws IOException, InterruptedException {
+  int runPhases() throws IOException, InterruptedException {
     Path timelineFile = outputDirectory.resolve("timeline.csv");
     if (group.isCoordinator()) {
       output.printf(
@@ -123,6 +131,10 @@ final class BenchRun {
       }
       audit = runAudit();
     }
+    setPhaseFromNow("check");
+    long checkStartMicros = clock.getMicros();
+    Report checks = history.checkHistory(audit.undrainedQueueCount() == 0);
+    report.put("check_ms", (clock.getMicros() - checkStartMicros) / 1000);
     if (timeline != null) {
       sampler.stopSampling();
       samplerThread.join();
@@ -131,12 +143,12 @@ final class BenchRun {
     group.awaitBarrier();
     sampler.stopSampling();
     samplerThread.join();
-    Report checks = history.finishChecks(audit.undrainedQueueCount() == 0);
+
     if (trial == null) {
       return 0;
     }
     report.put("timeline_file", timelineFile.toString());
-    return printReport(trial, audit, checks, outputDirectory);
+    return printReport(trial, audit, checks);
   }
 
   /** Returns the time at which the restart began. */
@@ -159,7 +171,7 @@ final class BenchRun {
   }
 
   /** Starts the servers cold, and returns the trial to report in the coordinator. */
-  private @Nullable TrialReport runTrials() throws InterruptedException {
+  private @Nullable TrialReport runTrials() {
     long coldStartMicros = restartServers(target::restartForTrials);
     report.put("cold_start_ms", (clock.getMicros() - coldStartMicros) / 1000);
     try (ConnectionPool connections =
@@ -167,10 +179,27 @@ final class BenchRun {
             generator, endpoints, options.planConnections(workload).selectShare(group))) {
       var runner =
           new TrialRunner(generator, environment, connections, target, timeline, coldStartMicros);
-      return options.findsMaximum
-          ? runner.findMaximum(
-              workload, new RateSearch(options.expectedRateFactor), report.putArray("search"))
-          : runner.runTrial(workload, options.rampSeconds);
+      TrialReport trial =
+          options.findsMaximum
+              ? runSearch(runner)
+              : runner.runSingleTrial(workload, options.rampSeconds);
+      generatorProblems.addAll(runner.getGeneratorProblems());
+      return trial;
+    }
+  }
+
+  private @Nullable TrialReport runSearch(TrialRunner runner) {
+    try (var watchdog =
+        new TrialWatchdog(
+            options.trialTimeoutSeconds, outputDirectory, group, target, supervisor)) {
+      TrialRunner.Maximum maximum =
+          runner.findMaximum(
+              workload,
+              new RateSearch(options.expectedRateFactor),
+              watchdog,
+              report.putArray("search"));
+      runner.runOverloads(maximum, options.overloadFactors, watchdog, report.putArray("overloads"));
+      return maximum.report();
     }
   }
 
@@ -185,16 +214,17 @@ final class BenchRun {
     }
   }
 
-  private int printReport(
-      TrialReport trial, BulkPhases.AuditResult audit, Report checks, Path outputDirectory)
+  private int printReport(TrialReport trial, BulkPhases.AuditResult audit, Report checks)
       throws IOException {
     trial.printLatencies(output);
     for (Violation violation : checks.getViolationsList()) {
       output.printf("VIOLATION %s: %s%n", violation.getCheck(), violation.getDescription());
     }
+    generatorProblems.forEach(problem -> output.println("GENERATOR LIMITED: " + problem));
     ObjectNode json = describeRun();
     json.put("violations", checks.getViolationCount());
     json.setAll(trial.toJson());
+    json.put("generator_limited", !generatorProblems.isEmpty());
     json.put("checked_events", checks.getEventCount());
     json.put("audited_keys", audit.keyCount());
     json.put("unreadable_keys", audit.unreadableKeyCount());
@@ -205,7 +235,7 @@ final class BenchRun {
     if (checks.getViolationCount() + audit.unreadableKeyCount() + audit.undrainedQueueCount() > 0) {
       return BenchCommand.EXIT_VIOLATION;
     }
-    return trial.isOnSchedule() ? 0 : BenchCommand.EXIT_BEHIND_SCHEDULE;
+    return generatorProblems.isEmpty() ? 0 : BenchCommand.EXIT_GENERATOR_LIMITED;
   }
 
   private ObjectNode describeRun() {

@@ -10,6 +10,8 @@ import dev.wayline.bench.load.Protocol;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.bench.workload.WorkloadReader;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -17,6 +19,7 @@ import picocli.CommandLine.Option;
 /** The flags that say what load to generate. All generators of a run must have the same ones. */
 final class RunOptions {
   private static final int MAX_JOB_KEY_BYTES = 32;
+  private static final int MAX_OVERLOAD_FACTOR = 100;
 
   @Option(
       names = "--workload",
@@ -95,6 +98,21 @@ final class RunOptions {
       description = "Shortens --find-max, which then starts at X times the workload's rate.")
   double expectedRateFactor;
 
+  @Option(
+      names = "--overload",
+      paramLabel = "X",
+      split = ",",
+      description =
+          "After --find-max, offers each of these multiples of the highest rate for 40 s.")
+  List<Double> overloadFactors = new ArrayList<>();
+
+  @Option(
+      names = "--trial-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "Fails --find-max, with thread dumps, when a trial outlasts its schedule by this long. Default: ${DEFAULT-VALUE}.")
+  int trialTimeoutSeconds = 600;
+
   @Option(names = "--task-queues", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int taskQueueCount = 1;
 
@@ -128,6 +146,14 @@ final class RunOptions {
     checkArgument(
         auditFraction <= 1, "--audit-fraction is %s; it must be at most 1", auditFraction);
     checkArgument(findsMaximum || expectedRateFactor == 0, "--expected-factor needs --find-max");
+    checkArgument(findsMaximum || overloadFactors.isEmpty(), "--overload needs --find-max");
+    for (Double factor : overloadFactors) {
+      checkArgument(
+          factor >= 1 && factor <= MAX_OVERLOAD_FACTOR,
+          "--overload has %s; each factor must be from 1 to %s",
+          factor,
+          MAX_OVERLOAD_FACTOR);
+    }
     checkArgument(
         expectedRateFactor <= RateSearch.MAX_FACTOR,
         "--expected-factor is %s; it must be at most %s",

@@ -12,6 +12,7 @@ import dev.wayline.bench.load.Generator;
 import dev.wayline.bench.load.Trial;
 import dev.wayline.bench.measure.Figures;
 import dev.wayline.bench.measure.Measurements;
+import dev.wayline.bench.measure.Overload;
 import dev.wayline.bench.measure.Snapshot;
 import dev.wayline.bench.measure.Timeline;
 import dev.wayline.bench.measure.TrialReport;
@@ -22,6 +23,8 @@ import dev.wayline.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class TrialRunner {
   /** The time in which the logical clients start, before the warm-up. */
   private static final int START_DELAY_SECONDS = 2;
+
+  /** Every generator must know a window's end before it draws the arrivals of that second. */
+  private static final int END_NOTICE_SECONDS = 3;
 
   private static final int PROBE_WARMUP_SECONDS = 10;
   private static final int PROBE_SECONDS = 8;
@@ -45,6 +51,10 @@ final class TrialRunner {
   private final @Nullable Timeline timeline;
   private final long coldStartMicros;
   private final int serverCount;
+  private final List<String> generatorProblems = new ArrayList<>();
+
+  /** The last full trial of a search. Only the coordinator has a {@code report}. */
+  record Maximum(Workload workload, @Nullable TrialReport report) {}
 
   TrialRunner(
       Generator generator,
@@ -64,17 +74,33 @@ final class TrialRunner {
     clock = environment.clock();
   }
 
-  /** Returns the last trial of a {@link RateSearch}, and adds each step to {@code summaries}. */
-  @Nullable TrialReport findMaximum(Workload workload, RateSearch search, ArrayNode summaries)
-      throws InterruptedException {
-    TrialReport trial = null;
+  /** Describes how the generators affected the results that this runner has returned. */
+  List<String> getGeneratorProblems() {
+    return generatorProblems;
+  }
+
+  @Nullable TrialReport runSingleTrial(Workload workload, int rampSeconds) {
+    TrialReport trial = runTrial(workload, rampSeconds, UnaryOperator.identity(), _ -> {});
+    addGeneratorProblems("the trial", trial);
+    return trial;
+  }
+
+  /** Runs a {@link RateSearch}, and adds each step to {@code summaries}. */
+  Maximum findMaximum(
+      Workload workload, RateSearch search, TrialWatchdog watchdog, ArrayNode summaries) {
     long seed = workload.seed();
-    RateSearch.Step step = search.getFirstStep();
-    while (step != null) {
+    TrialReport lastFailure = null;
+    for (RateSearch.Step step = search.getFirstStep(); ; ) {
       boolean isFull = step.kind() == RateSearch.Kind.FULL;
       Workload scaled = scaleLoad(scheduleStep(workload, step.kind(), seed++), step.factor());
+      watchdog.watchTrial(scaled);
       // A step from idle to nearly the capacity would leave a backlog for the measured time.
-      trial = runTrial(scaled, /* rampSeconds= */ scaled.warmupSeconds() / 2);
+      TrialReport trial =
+          runTrial(
+              scaled,
+              /* rampSeconds= */ scaled.warmupSeconds() / 2,
+              UnaryOperator.identity(),
+              _ -> {});
       if (trial != null) {
         ObjectNode summary = summaries.addObject();
         summary.put("kind", step.kind().name().toLowerCase(Locale.ROOT));
@@ -85,13 +111,76 @@ final class TrialRunner {
       boolean hasPassed =
           trial != null
               && (isFull ? trial.meetsLimits() : trial.meetsProbeLimits())
-              && trial.isOnSchedule();
-      step = search.chooseNextStep(step, group.broadcastValue(hasPassed ? 1 : 0) == 1);
+              && trial.listGeneratorProblems().isEmpty();
+      if (!hasPassed && step.kind() != RateSearch.Kind.COLD_PROBE) {
+        lastFailure = trial;
+      }
+      RateSearch.Step next =
+          search.chooseNextStep(step, group.broadcastValue(hasPassed ? 1 : 0) == 1);
+      if (next == null) {
+        // The last failure is the result's upper bound, so it must be the servers' failure.
+        addGeneratorProblems("the search's last failed trial", lastFailure);
+        addGeneratorProblems("the search's last trial", trial);
+        return new Maximum(scaled, trial);
+      }
+      step = next;
     }
-    return trial;
   }
 
-  @Nullable TrialReport runTrial(Workload workload, int rampSeconds) throws InterruptedException {
+  /** Runs an {@link Overload} for each of {@code factors}, and adds it to {@code reports}. */
+  void runOverloads(
+      Maximum maximum, List<Double> factors, TrialWatchdog watchdog, ArrayNode reports) {
+    TrialReport highest = maximum.report;
+    long seed = maximum.workload.seed();
+    for (double factor : factors) {
+      Overload overload = new Overload(factor);
+      Workload workload =
+          maximum.workload.withSchedule(
+              ++seed, 0, Overload.LOAD_SECONDS + Overload.MAX_DRAIN_SECONDS, List.of());
+      watchdog.watchTrial(workload);
+      TrialReport trial =
+          runTrial(
+              workload,
+              0,
+              overload::shapeRate,
+              measurements -> endAfterBacklog(measurements, highest));
+      if (trial != null && highest != null) {
+        ObjectNode report = overload.toJson(trial, highest);
+        reports.add(report);
+        environment.log().println("Overload: " + report);
+      }
+      addGeneratorProblems("the overload of factor " + factor, trial);
+    }
+  }
+
+  private void endAfterBacklog(Measurements measurements, @Nullable TrialReport highest) {
+    int startSecond = measurements.getWindow().startSecond();
+    int endSecond = startSecond + measurements.getWindow().durationSeconds();
+    if (timeline != null && highest != null) {
+      int second = startSecond + Overload.LOAD_SECONDS;
+      while (second < endSecond
+          && !Overload.isBacklogGone(timeline.awaitRows(startSecond, second), highest)) {
+        second++;
+      }
+    }
+    measurements.shortenWindow(
+        (int) group.broadcastValue(clock.getSecond() + (long) END_NOTICE_SECONDS));
+  }
+
+  private void addGeneratorProblems(String trialName, @Nullable TrialReport trial) {
+    if (trial != null) {
+      trial
+          .listGeneratorProblems()
+          .forEach(problem -> generatorProblems.add("in " + trialName + ", " + problem));
+    }
+  }
+
+  /** {@code chooseEnd} runs during the load, and may shorten the window. */
+  private @Nullable TrialReport runTrial(
+      Workload workload,
+      int rampSeconds,
+      UnaryOperator<List<Workload.RateStep>> shapeRate,
+      Consumer<Measurements> chooseEnd) {
     group.awaitBarrier();
     int warmupSecond = (int) group.broadcastValue(clock.getSecond() + (long) START_DELAY_SECONDS);
     Window window =
@@ -101,21 +190,30 @@ final class TrialRunner {
     if (timeline != null) {
       timeline.setPhase(warmupSecond, "warm-up");
       timeline.setPhase(window.startSecond(), "measure");
-      timeline.setPhase(window.startSecond() + window.durationSeconds(), "drain");
+
       for (Fault fault : workload.faults()) {
         faults.add(scheduleFault(window, fault, faults.size()));
       }
     }
     Measurements measurements = new Measurements(window, environment.counters());
     new Trial(generator, workload, connections, measurements, coldStartMicros)
-        .runTrial(rampSeconds);
+        .runTrial(
+            rampSeconds,
+            shapeRate,
+            () -> {
+              chooseEnd.accept(measurements);
+              if (timeline != null) {
+                timeline.setPhase(
+                    window.startSecond() + measurements.getWindow().durationSeconds(), "drain");
+              }
+            });
     Supervisor.joinThreads(faults);
     List<byte[]> frames = group.gatherFrames(measurements.takeSnapshot().encodeFrame());
     return timeline == null
         ? null
         : new TrialReport(
             workload,
-            window,
+            measurements.getWindow(),
             Snapshot.mergeFrames(frames),
             timeline.awaitRows(window.startSecond(), clock.getSecond() + 1),
             serverCount);

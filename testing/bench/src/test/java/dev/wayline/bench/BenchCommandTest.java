@@ -13,6 +13,8 @@ class BenchCommandTest {
   @CsvSource({
     "--scale=0, --scale is 0.0",
     "--servers=-1, --servers is -1",
+    "--overload=2, --overload needs --find-max",
+    "--find-max --overload=0.5, --overload has 0.5",
     "--duration=0, duration_seconds is 0",
     "--generator-index=1, --generator-addresses has 0 entries",
     "--endpoints=no-port, is not host:port",

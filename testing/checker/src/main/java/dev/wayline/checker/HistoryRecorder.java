@@ -36,7 +36,7 @@ public final class HistoryRecorder {
 
   private final LongSupplier clockMicros;
   private final long maxClockOffsetMicros;
-  private final List<Consumer<Event>> shards;
+  private final EventRouter router;
   private final Set<Attempt> openAttempts = ConcurrentHashMap.newKeySet();
   private final TaskConfirmations taskConfirmations = new TaskConfirmations();
   private volatile KeyExpectations keyExpectations = KeyExpectations.NONE;
@@ -54,7 +54,7 @@ public final class HistoryRecorder {
       LongSupplier clockMicros, long maxClockOffsetMicros, List<? extends Consumer<Event>> shards) {
     this.clockMicros = clockMicros;
     this.maxClockOffsetMicros = maxClockOffsetMicros;
-    this.shards = List.copyOf(shards);
+    router = new EventRouter(List.copyOf(shards));
   }
 
   /**
@@ -87,14 +87,6 @@ public final class HistoryRecorder {
       watermarkMicros = Math.min(watermarkMicros, attempt.sendMicros);
     }
     return watermarkMicros;
-  }
-
-  private void routeEvent(Event event) {
-    if (event.getKind() == Kind.PURGE) {
-      shards.forEach(shard -> shard.accept(event));
-    } else {
-      shards.get((int) (Events.hashSubject(event) >>> 33) % shards.size()).accept(event);
-    }
   }
 
   /** One transmission of a request, or one call of a client library that retries by itself. */
@@ -160,10 +152,10 @@ public final class HistoryRecorder {
       for (Event observation :
           Iterables.concat(
               observations, keyExpectations.listObservations(template, request, response))) {
-        routeEvent(keyExpectations.addPolicy(observation));
+        router.accept(keyExpectations.addPolicy(observation));
       }
       replays.recordResponse(template, request, response);
-      replays.checkAttempt(events.getObservations()).ifPresent(HistoryRecorder.this::routeEvent);
+      replays.checkAttempt(events.getObservations()).ifPresent(router);
       openAttempts.remove(this);
     }
 
@@ -184,11 +176,11 @@ public final class HistoryRecorder {
           settledEffects[index] = Events.isFinal(effect) ? effect : null;
           // A failed acquisition says nothing, and pollers produce them without limit.
           if (effect.getKind() != Kind.GRANT || Events.isApplied(effect)) {
-            routeEvent(effect);
+            router.accept(effect);
           }
         } else if (Events.isFinal(effect) && !hasSameResult(settled, effect)) {
           boolean isRefused = settled.getOutcome() != effect.getOutcome();
-          routeEvent(
+          router.accept(
               Events.createViolation(
                   isRefused ? Check.UNEXPLAINED_EFFECT : Check.APPLIED_TWICE,
                   Events.describeViolation(
@@ -197,7 +189,7 @@ public final class HistoryRecorder {
                       settled,
                       effect)));
         } else if (effect.getOutcome() == Outcome.APPLIED && effect.getValidityMicros() > 0) {
-          routeEvent(effect);
+          router.accept(effect);
         }
       }
     }

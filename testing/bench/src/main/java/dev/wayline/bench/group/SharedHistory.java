@@ -3,30 +3,32 @@ package dev.wayline.bench.group;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.wayline.checker.EventRouter;
 import dev.wayline.checker.HistoryChecker;
 import dev.wayline.checker.HistoryRecorder;
 import dev.wayline.checker.proto.Event;
 import dev.wayline.checker.proto.EventBatch;
 import dev.wayline.checker.proto.Report;
 import dev.wayline.checker.proto.Violation;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The history of all generators. Each checks some shards of the keys and messages, and sends the
- * others their events in rounds, together with its watermark.
+ * The history of all generators. During the run each only writes its events to a file, in rounds
+ * with a watermark. Afterwards each checks some shards of the keys and messages, and sends the
+ * others their events, round by round.
  */
 public final class SharedHistory {
-  private static final int ROUND_MILLIS = 50;
+  private static final long ROUND_MICROS = RunClock.MICROS_PER_SECOND / 2;
 
   /** One thread can check only about 30,000 cycles a second. */
-  private static final int SHARDS_PER_GENERATOR = 8;
+  private static final int SHARDS_PER_GENERATOR = 16;
 
   /** Most messages are acknowledged within this time, and then need only one pass. */
   private static final long CHECK_DELAY_MICROS = 2 * RunClock.MICROS_PER_SECOND;
@@ -37,32 +39,28 @@ public final class SharedHistory {
           .limit(SHARDS_PER_GENERATOR)
           .toList();
 
-  /** Local events are queued too, so that no client waits for a checker's lock. */
-  private final List<Queue<Event>> outboxes = new ArrayList<>();
-
+  private final HistoryFile file;
   private final HistoryRecorder recorder;
-  private final Thread exchanger;
+  private final Thread writer;
   private volatile boolean isFinishing;
 
+  /**
+   * The file is in {@code directory}, and is deleted when it has been checked or the process ends.
+   */
   public SharedHistory(
-      GeneratorGroup group, RunClock clock, long maxDriftMicros, Supervisor supervisor) {
+      GeneratorGroup group,
+      RunClock clock,
+      long maxDriftMicros,
+      Supervisor supervisor,
+      Path directory)
+      throws IOException {
     this.group = group;
-    List<Consumer<Event>> shards = new ArrayList<>();
-    for (int index = 0; index < group.getSize() * SHARDS_PER_GENERATOR; index++) {
-      Queue<Event> outbox = new ConcurrentLinkedQueue<>();
-      outboxes.add(outbox);
-      shards.add(outbox::add);
-    }
+    file = new HistoryFile(directory);
     long errorMicros = group.isCoordinator() ? 0 : clock.errorMicros() + maxDriftMicros;
-    recorder = new HistoryRecorder(clock::getMicros, errorMicros, shards);
-    exchanger =
-        supervisor.startPlatformThread(
-            "history-checker",
-            () -> {
-              while (runRound()) {
-                clock.sleepMillis(ROUND_MILLIS);
-              }
-            });
+    recorder =
+        new HistoryRecorder(
+            clock::getMicros, errorMicros, List.<Consumer<Event>>of(file::addEvent));
+    writer = supervisor.startPlatformThread("history-writer", () -> writeRounds(clock));
   }
 
   public HistoryRecorder getRecorder() {
@@ -84,10 +82,18 @@ public final class SharedHistory {
     return checkers.stream().mapToLong(HistoryChecker::getViolationCount).sum();
   }
 
-  /** Waits until every generator has called this, and returns the report on the whole history. */
-  public Report finishChecks(boolean isDrained) {
+  /**
+   * Call this after the last call has ended. Waits until every generator has called it, and returns
+   * the report on the whole history.
+   */
+  public Report checkHistory(boolean isDrained) throws IOException {
     isFinishing = true;
-    Uninterruptibles.joinUninterruptibly(exchanger);
+    Uninterruptibles.joinUninterruptibly(writer);
+    try (file) {
+      file.writeRound(Long.MAX_VALUE);
+      file.rewindFile();
+      while (checkRound(file.readRound())) {}
+    }
     List<Report> reports =
         checkers.parallelStream().map(checker -> checker.finish(isDrained)).toList();
     return HistoryChecker.merge(
@@ -97,48 +103,73 @@ public final class SharedHistory {
             .toList());
   }
 
+  /** Every generator's n-th round has the same time, so that the check needs little memory. */
+  private void writeRounds(RunClock clock) {
+    try {
+      for (long round = 1; !isFinishing; round++) {
+        clock.sleepUntil(round * ROUND_MICROS);
+        // Every event that precedes the watermark has been added when the watermark is read.
+        file.writeRound(recorder.getWatermarkMicros());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write the history: " + e.getMessage(), e);
+    }
+  }
+
   /** Returns false once every generator has sent its last event. */
-  private boolean runRound() {
-    // Read first: every event that precedes the watermark is then already in an outbox.
-    long watermarkMicros = isFinishing ? Long.MAX_VALUE : recorder.getWatermarkMicros();
-    List<List<Event>> events = outboxes.parallelStream().map(SharedHistory::drainOutbox).toList();
-    List<List<Event>> ownEvents =
-        events.subList(group.getIndex() * SHARDS_PER_GENERATOR, events.size());
-    for (int index = 0; index < outboxes.size(); index++) {
-      int receiverIndex = index / SHARDS_PER_GENERATOR;
-      EventBatch.Builder batch = EventBatch.newBuilder().setWatermarkMicros(watermarkMicros);
-      if (receiverIndex != group.getIndex()) {
-        batch.addAllEvents(events.get(index));
-      }
-      group.sendFrame(receiverIndex, Topic.HISTORY, batch.build().toByteArray());
+  private boolean checkRound(HistoryFile.Round round) {
+    List<List<List<Event>>> routedBatches =
+        round.batches().parallelStream().map(this::routeBatch).toList();
+    List<EventBatch> batchesByShard =
+        IntStream.range(0, group.getSize() * SHARDS_PER_GENERATOR)
+            .mapToObj(
+                shard -> {
+                  var batch = EventBatch.newBuilder().setWatermarkMicros(round.watermarkMicros());
+                  routedBatches.forEach(
+                      eventsByShard -> batch.addAllEvents(eventsByShard.get(shard)));
+                  return batch.build();
+                })
+            .toList();
+    List<byte[]> frames = batchesByShard.parallelStream().map(EventBatch::toByteArray).toList();
+    for (int shard = 0; shard < frames.size(); shard++) {
+      group.sendFrame(shard / SHARDS_PER_GENERATOR, Topic.HISTORY, frames.get(shard));
     }
-    for (int shard = 0; shard < SHARDS_PER_GENERATOR; shard++) {
-      for (byte[] frame : group.receiveFromAll(Topic.HISTORY)) {
-        EventBatch batch = parseFrame(EventBatch.parser(), frame);
-        ownEvents.get(shard).addAll(batch.getEventsList());
-        watermarkMicros = Math.min(watermarkMicros, batch.getWatermarkMicros());
-      }
-    }
-    checkEvents(ownEvents, watermarkMicros);
+    List<List<byte[]>> framesByShard =
+        Stream.generate(() -> group.receiveFromAll(Topic.HISTORY))
+            .limit(SHARDS_PER_GENERATOR)
+            .toList();
+    long watermarkMicros =
+        IntStream.range(0, SHARDS_PER_GENERATOR)
+            .parallel()
+            .mapToLong(shard -> checkFrames(checkers.get(shard), framesByShard.get(shard)))
+            .min()
+            .orElseThrow();
     return watermarkMicros != Long.MAX_VALUE;
   }
 
-  private void checkEvents(List<List<Event>> eventsByShard, long watermarkMicros) {
-    IntStream.range(0, SHARDS_PER_GENERATOR)
-        .parallel()
-        .forEach(
-            shard -> {
-              eventsByShard.get(shard).forEach(checkers.get(shard));
-              checkers.get(shard).advance(watermarkMicros);
-            });
+  /** Returns the events of {@code batch} for each shard of each generator. */
+  private List<List<Event>> routeBatch(byte[] batch) {
+    List<List<Event>> eventsByShard =
+        Stream.<List<Event>>generate(ArrayList::new)
+            .limit((long) group.getSize() * SHARDS_PER_GENERATOR)
+            .toList();
+    var router =
+        new EventRouter(
+            eventsByShard.stream().<Consumer<Event>>map(events -> events::add).toList());
+    parseFrame(EventBatch.parser(), batch).getEventsList().forEach(router);
+    return eventsByShard;
   }
 
-  private static List<Event> drainOutbox(Queue<Event> outbox) {
-    List<Event> events = new ArrayList<>();
-    for (Event event; (event = outbox.poll()) != null; ) {
-      events.add(event);
+  /** Checks one frame of every generator, and returns their lowest watermark. */
+  private static long checkFrames(HistoryChecker checker, List<byte[]> frames) {
+    long watermarkMicros = Long.MAX_VALUE;
+    for (byte[] frame : frames) {
+      EventBatch batch = parseFrame(EventBatch.parser(), frame);
+      batch.getEventsList().forEach(checker);
+      watermarkMicros = Math.min(watermarkMicros, batch.getWatermarkMicros());
     }
-    return events;
+    checker.advance(watermarkMicros);
+    return watermarkMicros;
   }
 
   private static <T> T parseFrame(Parser<T> parser, byte[] frame) {

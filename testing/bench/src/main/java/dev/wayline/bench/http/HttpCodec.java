@@ -1,12 +1,8 @@
 package dev.wayline.bench.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.util.JsonFormat;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
@@ -23,14 +19,12 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringEncoder;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /** Converts the operations that the load uses to HTTP requests, and their responses back. */
 final class HttpCodec {
-  private static final JsonFormat.Printer PRINTER =
-      JsonFormat.printer().preservingProtoFieldNames().omittingInsignificantWhitespace();
-  private static final JsonFormat.Parser PARSER = JsonFormat.parser().ignoringUnknownFields();
 
   private HttpCodec() {}
 
@@ -42,12 +36,13 @@ final class HttpCodec {
     FieldDescriptor field = getOperationField(request);
     Message operation = (Message) request.getField(field);
     return switch (request.getOperationCase()) {
-      case ACQUIRE, RENEW, RELEASE -> createPost("/v1/leases/" + field.getName(), operation);
+      case ACQUIRE, RENEW, RELEASE -> createPost("/v1/leases/" + field.getName(), operation, 0);
       case ENQUEUE, DEQUEUE, ACK, NACK, EXTEND, COMPLETE -> {
         FieldDescriptor queue = operation.getDescriptorForType().findFieldByName("queue");
         yield createPost(
             "/v1/queues/" + operation.getField(queue) + "/" + field.getName(),
-            operation.toBuilder().clearField(queue).build());
+            operation,
+            queue.getNumber());
       }
       case PUT_STATE ->
           createRequest(
@@ -83,14 +78,16 @@ final class HttpCodec {
     }
     FieldDescriptor field =
         Response.getDescriptor()
-            .findFieldByName(isSuccess ? getOperationField(request).getName() : "failure");
-    Message.Builder result = response.newBuilderForField(field);
+            .findFieldByNumber(
+                isSuccess ? request.getOperationCase().getNumber() : Response.FAILURE_FIELD_NUMBER);
     try {
-      PARSER.merge(http.content().toString(UTF_8), result);
-    } catch (InvalidProtocolBufferException e) {
+      return response
+          .setField(
+              field, JsonMessages.parseMessage(http.content(), response.newBuilderForField(field)))
+          .build();
+    } catch (IOException e) {
       throw new UncheckedIOException("Cannot parse the HTTP response " + http.status(), e);
     }
-    return response.setField(field, result.build()).build();
   }
 
   private static FieldDescriptor getOperationField(Request request) {
@@ -109,16 +106,15 @@ final class HttpCodec {
     return createRequest(HttpMethod.GET, uri, Unpooled.EMPTY_BUFFER);
   }
 
-  private static FullHttpRequest createPost(String path, Message operation) {
+  private static FullHttpRequest createPost(
+      String path, Message operation, int omittedFieldNumber) {
     try {
       FullHttpRequest request =
           createRequest(
-              HttpMethod.POST,
-              path,
-              Unpooled.wrappedBuffer(PRINTER.print(operation).getBytes(UTF_8)));
+              HttpMethod.POST, path, JsonMessages.printMessage(operation, omittedFieldNumber));
       request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
       return request;
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }

@@ -12,6 +12,7 @@ import dev.wayline.bench.measure.IntervalCounters;
 import dev.wayline.bench.measure.Measurements;
 import dev.wayline.bench.measure.Window;
 import dev.wayline.bench.workload.Workload;
+import dev.wayline.client.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -83,7 +84,7 @@ public final class BulkPhases implements AutoCloseable {
               && ThreadLocalRandom.current().nextDouble() < keyFraction) {
             String key = generator.topology.formatJobKey(keyIndex);
             keyCount.increment();
-            if (!retryAction(session -> !Session.hasFailed(session.readState(key).response()))) {
+            if (!retryAction(session -> readKey(session, key))) {
               unreadableCount.increment();
             }
           }
@@ -136,11 +137,18 @@ public final class BulkPhases implements AutoCloseable {
         Requests.createAcquire(key, Limits.DEFAULT_TTL_MILLIS, Limits.MAX_WAIT_MILLIS, "");
     Response grant = session.runCall(acquire).response();
     var put = PutStateRequest.newBuilder().setKey(key).setToken(grant.getAcquire().getToken());
-    return grant.hasAcquire()
-        && session
-            .writeState(put.setRelease(true), generator.payloads.createCheckpoint(size))
-            .response()
-            .hasPutState();
+    if (!grant.hasAcquire()) {
+      return false;
+    }
+    ByteString data = generator.payloads.createCheckpoint(size);
+    Reply reply =
+        session.awaitResult(callback -> session.writeState(put.setRelease(true), data, callback));
+    return reply.response().hasPutState();
+  }
+
+  private static boolean readKey(Session session, String key) {
+    Reply reply = session.awaitResult(callback -> session.readState(key, callback));
+    return !Session.hasFailed(reply.response());
   }
 
   private void enqueueMessages(long[] countsByQueue) {

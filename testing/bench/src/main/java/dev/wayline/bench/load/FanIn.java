@@ -7,7 +7,6 @@ import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.api.v1.CloseGroupRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
-import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.GetGroupRequest;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.Request;
@@ -116,13 +115,14 @@ public final class FanIn implements AutoCloseable {
             1,
             /* isWorker= */ false,
             stop);
-    while (reader.isOpen()) {
-      List<Delivery> messages = reader.receiveMessages(Requests.LONG_POLL_MILLIS).messages();
-      if (!messages.isEmpty()) {
-        deliveryTimesMicros.add(generator.clock.getMicros());
-        reader.acknowledgeMessages(messages);
-      }
-    }
+    session.awaitEnd(
+        onEnd ->
+            reader.consumeBatches(
+                (batch, onHandled) -> {
+                  deliveryTimesMicros.add(generator.clock.getMicros());
+                  reader.acknowledgeBatch(batch, onHandled);
+                },
+                onEnd));
   }
 
   @CanIgnoreReturnValue

@@ -14,7 +14,7 @@ import dev.wayline.bench.target.Credentials;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.bench.workload.ZipfDistribution;
 import dev.wayline.client.EventLoops;
-import dev.wayline.client.Reply;
+import io.netty.channel.EventLoopGroup;
 import io.netty.util.HashedWheelTimer;
 import java.io.PrintWriter;
 import java.util.List;
@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What all logical clients of one process share, from the preload to the audit. */
 public final class Generator implements AutoCloseable {
-  private static final int MIN_BACKOFF_MILLIS = 100;
-  private static final int MAX_EVENT_LOOP_COUNT = 10;
+
+  private static final int MAX_EVENT_LOOP_COUNT = 12;
 
   final Workload workload;
   final Api api;
@@ -56,6 +56,7 @@ public final class Generator implements AutoCloseable {
       new HashedWheelTimer(
           Thread.ofPlatform().daemon().name("renewal-timer").factory(), 10, TimeUnit.MILLISECONDS);
 
+  final EventLoopGroup loopGroup;
   final EventLoops eventLoops;
   final Credentials credentials;
   final PrintWriter log;
@@ -87,7 +88,8 @@ public final class Generator implements AutoCloseable {
     taskBatchSize = calls.taskBatchSize;
     this.topology = topology;
     group = environment.group;
-    eventLoops = new EventLoops(group.computeThreadCount(MAX_EVENT_LOOP_COUNT));
+    loopGroup = new PollingLoopGroup(group.computeThreadCount(MAX_EVENT_LOOP_COUNT));
+    eventLoops = new EventLoops(loopGroup);
     clock = environment.clock;
     supervisor = environment.supervisor;
     history = environment.history;
@@ -143,14 +145,6 @@ public final class Generator implements AutoCloseable {
     return payloads.createMessage(
         new Payloads.Header(payloads.createId(), scheduledMicros, 0),
         workload.queues().messageBytes().drawValue(random));
-  }
-
-  /** Keeps a loop from spinning on a failure that the client library does not retry. */
-  void backOffIfFailed(Reply reply) {
-    if (Session.hasFailed(reply.response())) {
-      clock.sleepMillis(
-          Math.max(MIN_BACKOFF_MILLIS, reply.response().getFailure().getRetryAfterMs()));
-    }
   }
 
   /** Prints the first failure of each operation with each code. */

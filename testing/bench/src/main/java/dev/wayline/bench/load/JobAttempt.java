@@ -21,15 +21,15 @@ import dev.wayline.client.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
  * One worker's attempt at one job cycle: its steps, its deliberate crash or pause, and its wait.
+ * Confined to the session's event loop.
  */
 abstract class JobAttempt {
   /** After this time past the window, work and pauses are accelerated to shorten the drain. */
@@ -46,8 +46,8 @@ abstract class JobAttempt {
   final String key;
   final RandomGenerator random;
 
-  /** Each returns whether it succeeded. */
-  final List<BooleanSupplier> steps = new ArrayList<>();
+  /** Each must lead to one call of {@link #endStep}. */
+  final List<Runnable> steps = new ArrayList<>();
 
   long token;
 
@@ -56,6 +56,10 @@ abstract class JobAttempt {
   private final int keyIndex;
   private final boolean isInitialTask;
   private final List<Renewer> renewers = new ArrayList<>(2);
+  private Runnable onEnd = () -> {};
+  private int stepIndex;
+  private int disruptedIndex = -1;
+  private boolean crashes;
   private long callMicros;
   private long sleptMicros;
   private long writeSequence;
@@ -72,7 +76,7 @@ abstract class JobAttempt {
       Session session,
       QueueReader reader,
       long coldStartMicros,
-      Consumer<JobAttempt> crashListener) {}
+      BiConsumer<JobAttempt, Runnable> crashListener) {}
 
   JobAttempt(Worker worker, Delivery task) {
     this.worker = worker;
@@ -94,7 +98,8 @@ abstract class JobAttempt {
   abstract void planSteps(Reply dequeueReply);
 
   /** Runs the attempt of a worker that has been dequeuing since {@code idleSinceMicros}. */
-  final void runAttempt(Reply dequeueReply, long idleSinceMicros) {
+  final void runAttempt(Reply dequeueReply, long idleSinceMicros, Runnable onEnd) {
+    this.onEnd = onEnd;
     long startMicros = generator.clock.getMicros();
     addEvent(
         new TaskEvent.Delivered(
@@ -104,74 +109,96 @@ abstract class JobAttempt {
       measurements.recordBacklogDelivery(startMicros - worker.coldStartMicros);
     }
     planSteps(dequeueReply);
-    boolean isFinished = runSteps(startMicros < measurements.getWindow().getEndMicros());
-    recordResult(isFinished);
-    renewers.forEach(Renewer::awaitTermination);
+    if (startMicros < measurements.getWindow().getEndMicros()) {
+      planDisruption();
+    }
+    startStep();
   }
 
-  /** Returns whether the last step, which acknowledges the task, succeeded. */
-  private boolean runSteps(boolean allowsDisruption) {
-    double draw = allowsDisruption ? random.nextDouble() : Double.POSITIVE_INFINITY;
-    boolean crashes = draw < job.crashFraction();
-    boolean pauses = !crashes && draw < job.crashFraction() + job.pauseFraction();
-    // A pause tests an old token, so it follows the step that acquires one.
-    int disruptedIndex =
-        crashes || pauses ? random.nextInt(pauses && token == 0 ? 1 : 0, steps.size()) : -1;
-    boolean hasSucceeded = false;
-    for (int index = 0; index < steps.size(); index++) {
-      if (index == disruptedIndex) {
-        isDisrupted = true;
-        renewers.forEach(Renewer::stopRenewing);
-        if (crashes) {
-          worker.crashListener.accept(this);
-          return false;
-        }
-        sleepMicros(job.pauseMillis() * 1000L);
-      }
-      hasSucceeded = awaitLeases() > 0 && steps.get(index).getAsBoolean();
-      if (!hasSucceeded && !isDisrupted) {
-        return false;
-      }
+  private void planDisruption() {
+    double draw = random.nextDouble();
+    crashes = draw < job.crashFraction();
+    if (draw < job.crashFraction() + job.pauseFraction()) {
+      // A pause tests an old token, so it follows the step that acquires one.
+      disruptedIndex = random.nextInt(!crashes && token == 0 ? 1 : 0, steps.size());
     }
-    return hasSucceeded;
+  }
+
+  private void startStep() {
+    if (stepIndex != disruptedIndex) {
+      runStep();
+      return;
+    }
+    isDisrupted = true;
+    renewers.forEach(Renewer::stopRenewing);
+    if (crashes) {
+      worker.crashListener.accept(this, () -> endAttempt(/* isFinished= */ false));
+    } else {
+      sleepMicros(job.pauseMillis() * 1000L, this::runStep);
+    }
+  }
+
+  private void runStep() {
+    awaitLeases(_ -> steps.get(stepIndex).run());
+  }
+
+  /** The attempt is finished if its last step, which acknowledges the task, has succeeded. */
+  final void endStep(boolean hasSucceeded) {
+    if (++stepIndex < steps.size() && (hasSucceeded || isDisrupted)) {
+      startStep();
+    } else {
+      endAttempt(hasSucceeded);
+    }
+  }
+
+  private void endAttempt(boolean isFinished) {
+    recordResult(isFinished);
+    renewers.forEach(Renewer::stopRenewing);
+    awaitRenewers(0);
+  }
+
+  private void awaitRenewers(int fromIndex) {
+    if (fromIndex == renewers.size()) {
+      onEnd.run();
+    } else {
+      renewers.get(fromIndex).awaitTermination(() -> awaitRenewers(fromIndex + 1));
+    }
   }
 
   /**
-   * Blocks while a lease is suspended, which is part of the wait. Returns the microseconds for
-   * which the worker may then act, or 0 if a lease is lost. A paused worker ignores its leases.
+   * Waits while a lease is suspended, which is part of the wait. Then {@code onValid} gets the
+   * microseconds for which the worker may act; if a lease is lost, the step fails instead. A paused
+   * worker ignores its leases.
    */
-  private long awaitLeases() {
-    long validNanos;
-    // One lease may lapse while the worker waits for the other.
-    do {
-      long startNanos = System.nanoTime();
-      validNanos = Long.MAX_VALUE;
-      for (Renewer renewer : renewers) {
-        if (renewer.hasLapsed()) {
-          recordLostLease();
-        }
-        validNanos = Math.min(validNanos, timeCall(renewer::awaitValidity));
-        if (validNanos == 0) {
-          recordLostLease();
-          return 0;
-        }
+  private void awaitLeases(LongConsumer onValid) {
+    long validNanos = Long.MAX_VALUE;
+    for (Renewer renewer : renewers) {
+      validNanos = Math.min(validNanos, renewer.getValidNanos());
+      if (renewer.hasLapsed()) {
+        recordLostLease();
       }
-      validNanos -= System.nanoTime() - startNanos;
-    } while (validNanos <= 0);
-    return Math.ceilDiv(validNanos, 1000);
+      if (validNanos == 0) {
+        endStep(/* hasSucceeded= */ false);
+        return;
+      } else if (validNanos == Renewer.SUSPENDED) {
+        renewer.awaitResumption(timeCall(_ -> awaitLeases(onValid)));
+        return;
+      }
+    }
+    onValid.accept(Math.ceilDiv(validNanos, 1000));
   }
 
-  /** Works only while the leases are valid. Returns false if one is lost. */
-  private boolean runWork(long durationMicros) {
-    for (long remainingMicros = durationMicros; remainingMicros > 0; ) {
-      long sliceMicros = Math.min(remainingMicros, awaitLeases());
-      if (sliceMicros == 0) {
-        return false;
-      }
-      sleepMicros(sliceMicros);
-      remainingMicros -= sliceMicros;
+  /** Works only while the leases are valid. */
+  private void runWork(long remainingMicros) {
+    if (remainingMicros == 0) {
+      endStep(/* hasSucceeded= */ true);
+      return;
     }
-    return true;
+    awaitLeases(
+        validMicros -> {
+          long sliceMicros = Math.min(remainingMicros, validMicros);
+          sleepMicros(sliceMicros, () -> runWork(remainingMicros - sliceMicros));
+        });
   }
 
   private void recordResult(boolean isFinished) {
@@ -198,7 +225,7 @@ abstract class JobAttempt {
 
   final Renewer addRenewer(
       int periodMillis, Function<Consumer<Reply>, Call> renewal, LongConsumer expiryListener) {
-    renewers.add(new Renewer(generator, periodMillis, renewal, expiryListener));
+    renewers.add(new Renewer(generator, session, periodMillis, renewal, expiryListener));
     return renewers.getLast();
   }
 
@@ -219,15 +246,22 @@ abstract class JobAttempt {
   }
 
   /** Ends the leases of a crashed attempt, instead of waiting for their expiry. */
-  final void releaseLeases() {
+  final void releaseLeases(Runnable onReleased) {
+    Runnable nack =
+        () ->
+            session.startCall(
+                Requests.createNack(worker.reader.getQueue(), task),
+                List.of(task),
+                _ -> onReleased.run());
     long nowMicros = generator.clock.getMicros();
     if (nowMicros < keyHeldUntilMicros) {
       setKeyHeldUntil(nowMicros);
       if (task.getKey().isEmpty()) {
-        session.runCall(Requests.createRelease(key, token));
+        session.startCall(Requests.createRelease(key, token), _ -> nack.run());
+        return;
       }
     }
-    session.runCall(Requests.createNack(worker.reader.getQueue(), task), List.of(task));
+    nack.run();
   }
 
   final void setKeyHeldUntil(long micros) {
@@ -247,7 +281,7 @@ abstract class JobAttempt {
   final boolean addWorkSteps() {
     int checkpointCount = job.checkpointsPerCycle().drawValue(random);
     long sliceMicros = job.workMillis().drawValue(random) * 1000L / Math.max(1, checkpointCount);
-    BooleanSupplier work = () -> runWork(sliceMicros);
+    Runnable work = () -> runWork(sliceMicros);
     steps.add(work);
     for (int count = 1; count < checkpointCount; count++) {
       steps.add(this::writeCheckpoint);
@@ -256,15 +290,16 @@ abstract class JobAttempt {
     return checkpointCount > 0;
   }
 
-  final boolean readCheckpoint(State state) {
-    return !Session.needsDownload(state)
-        || checkSuccess(timeCall(() -> session.downloadState(key, /* isResumable= */ true)));
+  final void readCheckpoint(State state) {
+    if (Session.needsDownload(state)) {
+      session.downloadState(key, /* isResumable= */ true, timeStep());
+    } else {
+      endStep(/* hasSucceeded= */ true);
+    }
   }
 
-  final boolean writeCheckpoint() {
-    ByteString data = createCheckpoint();
-    return checkSuccess(
-        timeCall(() -> session.writeState(createPut().setSequence(++writeSequence), data)));
+  final void writeCheckpoint() {
+    session.writeState(createPut().setSequence(++writeSequence), createCheckpoint(), timeStep());
   }
 
   final ByteString createCheckpoint() {
@@ -288,12 +323,18 @@ abstract class JobAttempt {
     return followUps;
   }
 
-  /** Adds the duration of {@code call} to the wait. */
-  final <T> T timeCall(Supplier<T> call) {
+  /** Returns {@code callback}, preceded by adding the time from now to the wait. */
+  final <T> Consumer<T> timeCall(Consumer<T> callback) {
     long startMicros = generator.clock.getMicros();
-    T result = call.get();
-    callMicros += generator.clock.getMicros() - startMicros;
-    return result;
+    return result -> {
+      callMicros += generator.clock.getMicros() - startMicros;
+      callback.accept(result);
+    };
+  }
+
+  /** Returns the callback of a step that is one call, which starts now. */
+  final Consumer<Reply> timeStep() {
+    return timeCall(reply -> endStep(checkSuccess(reply)));
   }
 
   /** Returns whether the call succeeded, and counts it if it was fenced. */
@@ -310,7 +351,7 @@ abstract class JobAttempt {
     return failure.getCode() == FailureCode.FAILURE_CODE_UNSPECIFIED;
   }
 
-  private void sleepMicros(long durationMicros) {
+  private void sleepMicros(long durationMicros, Runnable onWake) {
     long nowMicros = generator.clock.getMicros();
     long wakeMicros = nowMicros + durationMicros;
     long accelerationMicros =
@@ -320,7 +361,7 @@ abstract class JobAttempt {
       wakeMicros = accelerationMicros + (wakeMicros - accelerationMicros) / ACCELERATION_FACTOR;
     }
     sleptMicros += wakeMicros - nowMicros;
-    generator.clock.sleepUntil(wakeMicros);
+    session.scheduleAt(wakeMicros, onWake);
   }
 
   private void recordLostLease() {

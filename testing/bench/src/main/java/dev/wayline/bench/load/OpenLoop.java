@@ -5,6 +5,7 @@ import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.bench.measure.Counter;
 import dev.wayline.bench.measure.Measurements;
 import dev.wayline.bench.measure.TaskEvent;
 import dev.wayline.bench.measure.TaskEventExchange;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -55,22 +57,23 @@ final class OpenLoop {
   }
 
   /** Returns threads that end when the schedule has ended and all its calls have returned. */
-  List<Thread> startSchedules(SplittableRandom random) {
+  List<Thread> startSchedules(
+      SplittableRandom random, UnaryOperator<List<Workload.RateStep>> shapeRate) {
     ToIntFunction<RandomGenerator> drawOldKey = generator.keyDistribution::drawIndex;
     return List.of(
         startSchedule(
             "task-producer",
-            workload.rate(),
+            shapeRate.apply(workload.rate()),
             random.split(),
             new Source(generator::drawTaskKey, generator.enqueueBatchSize, this::enqueueTasks)),
         startSchedule(
             "message-producer",
-            createConstantRate(workload.queues().enqueuesPerSecond()),
+            shapeRate.apply(createConstantRate(workload.queues().enqueuesPerSecond())),
             random.split(),
             new Source(drawOldKey, 1, batch -> enqueueMessage(batch.getFirst()))),
         startSchedule(
             "state-reader",
-            createConstantRate(workload.stateReadsPerSecond()),
+            shapeRate.apply(createConstantRate(workload.stateReadsPerSecond())),
             random.split(),
             new Source(drawOldKey, 1, batch -> readState(batch.getFirst()))));
   }
@@ -97,9 +100,15 @@ final class OpenLoop {
       if (Double.isInfinite(seconds)) {
         break;
       }
+      long scheduledMicros = originMicros + (long) (seconds * MICROS_PER_SECOND);
+      // The window may be shortened, and every generator must draw the same arrivals.
+      generator.clock.sleepUntil(scheduledMicros / MICROS_PER_SECOND * MICROS_PER_SECOND);
+      if (scheduledMicros >= measurements.getWindow().getEndMicros()) {
+        break;
+      }
       batch.add(
           new Arrival(
-              originMicros + (long) (seconds * MICROS_PER_SECOND),
+              scheduledMicros,
               source.drawKey.applyAsInt(random),
               random.nextLong(),
               sessions.apply(random.nextInt())));
@@ -140,7 +149,7 @@ final class OpenLoop {
       events.addEvent(
           task.keyIndex, new TaskEvent.EnqueueSent(sentMicros, header.id(), last.scheduledMicros));
     }
-    openCallCount.incrementAndGet();
+    beginEnqueue(tasks.size());
     last.session.startCall(
         Request.newBuilder().setEnqueue(enqueue).build(),
         reply -> {
@@ -151,27 +160,34 @@ final class OpenLoop {
                 new TaskEvent.EnqueueAnswered(
                     nowMicros, Payloads.deriveTaskId(task.seed), reply.response().hasEnqueue()));
           }
-          openCallCount.decrementAndGet();
+          endEnqueue(tasks.size());
         });
   }
 
-  private void enqueueMessage(Arrival arrival) {
+  private void beginEnqueue(int messageCount) {
     openCallCount.incrementAndGet();
+    measurements.addCount(Counter.MESSAGES_OFFERED, messageCount);
+  }
+
+  private void endEnqueue(int messageCount) {
+    measurements.addCount(Counter.MESSAGES_ANSWERED, messageCount);
+    openCallCount.decrementAndGet();
+  }
+
+  private void enqueueMessage(Arrival arrival) {
+    beginEnqueue(1);
     RandomGenerator random = new SplittableRandom(arrival.seed);
     ByteString body = generator.createMessage(arrival.scheduledMicros, random);
     arrival.session.startCall(
         Requests.createEnqueue(generator.drawFollowUpQueue(random), List.of(body)),
-        _ -> openCallCount.decrementAndGet());
+        _ -> endEnqueue(1));
   }
 
   /** Draws another key, so that generators also read what the others write. */
   private void readState(Arrival arrival) {
     int keyIndex = generator.keyDistribution.drawIndex(new SplittableRandom(arrival.seed));
     openCallCount.incrementAndGet();
-    generator.supervisor.startVirtualThread(
-        () -> {
-          arrival.session.readState(generator.topology.formatJobKey(keyIndex));
-          openCallCount.decrementAndGet();
-        });
+    arrival.session.readState(
+        generator.topology.formatJobKey(keyIndex), _ -> openCallCount.decrementAndGet());
   }
 }

@@ -7,18 +7,17 @@ import java.util.List;
 /** A consumer of a follow-up queue, which acknowledges each batch at once. */
 record QueueConsumer(
     Generator generator, Measurements measurements, Session session, long coldStartMicros) {
-  void consumeQueue(Topology.QueueSpec queue, int readerIndex, StopSignal stop) {
+  void consumeQueue(Topology.QueueSpec queue, int readerIndex, StopSignal stop, Runnable onEnd) {
     int batchSize = generator.workload.queues().dequeueBatch();
     QueueReader reader =
         new QueueReader(
             generator, session, queue, readerIndex, batchSize, /* isWorker= */ false, stop);
-    while (reader.isOpen()) {
-      List<Delivery> messages = reader.receiveMessages(Requests.LONG_POLL_MILLIS).messages();
-      if (!messages.isEmpty()) {
-        recordDeliveries(messages);
-        reader.acknowledgeMessages(messages);
-      }
-    }
+    reader.consumeBatches(
+        (batch, onHandled) -> {
+          recordDeliveries(batch.messages());
+          reader.acknowledgeBatch(batch, onHandled);
+        },
+        onEnd);
   }
 
   /** A redelivery counts too: the first delivery may never have reached a consumer. */

@@ -2,7 +2,6 @@ package dev.wayline.bench.load;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.TextFormat;
-import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.Response;
@@ -39,12 +38,9 @@ record QueueDrain(Generator generator, IntFunction<Session> sessions) {
             AUDIT_BATCH_SIZE,
             /* isWorker= */ false,
             new StopSignal());
-    return () -> {
-      List<Delivery> messages = reader.receiveMessages(POLL_MILLIS).messages();
-      if (!messages.isEmpty()) {
-        reader.acknowledgeMessages(messages);
-      }
-    };
+    return () ->
+        session.awaitEnd(
+            onEnd -> reader.consumeBatch(POLL_MILLIS, reader::acknowledgeBatch, onEnd));
   }
 
   @CanIgnoreReturnValue

@@ -1,6 +1,5 @@
 package dev.wayline.bench.load;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
@@ -10,11 +9,14 @@ import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.Request;
 import dev.wayline.client.Reply;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Receives one logical client's messages as the libraries' workers do: it follows hints and stays
- * in the last partition named, and takes the next messages with each acknowledgement.
+ * in the last partition named, and takes the next messages with each acknowledgement. Confined to
+ * the session's event loop.
  */
 final class QueueReader {
   private final Generator generator;
@@ -23,7 +25,7 @@ final class QueueReader {
   private final DequeueRequest.Builder dequeue;
   private final NextMessages next;
 
-  /** Whether several threads end the messages of a batch, so that no call can take the next. */
+  /** Whether several attempts end the messages of a batch, so that no call can take the next. */
   private final boolean endsConcurrently;
 
   private @Nullable Batch nextBatch;
@@ -64,56 +66,85 @@ final class QueueReader {
     return dequeue.getQueue();
   }
 
-  /** Returns false once the client must stop and has no delivered message left. */
-  boolean isOpen() {
-    return hasMessages() || !stop.isRaised();
+  /**
+   * Passes each batch to {@code handler}, with a callback that it must run when it wants the next.
+   * Runs {@code onEnd} once the client must stop and has no delivered message left.
+   */
+  void consumeBatches(BiConsumer<Batch, Runnable> handler, Runnable onEnd) {
+    if (nextBatch == null && stop.isRaised()) {
+      onEnd.run();
+    } else {
+      consumeBatch(Requests.LONG_POLL_MILLIS, handler, () -> consumeBatches(handler, onEnd));
+    }
   }
 
-  boolean hasMessages() {
-    return nextBatch != null;
-  }
-
-  /** Returns what the last acknowledgement delivered, or else makes one dequeue call. */
-  Batch receiveMessages(int waitMillis) {
-    Batch batch = nextBatch;
+  /**
+   * Takes what the last acknowledgement delivered, or else makes one dequeue call. {@code handler}
+   * gets no empty batch.
+   */
+  void consumeBatch(int waitMillis, BiConsumer<Batch, Runnable> handler, Runnable onEnd) {
+    Batch retained = nextBatch;
     nextBatch = null;
-    if (batch != null) {
-      return batch;
+    if (retained != null) {
+      handler.accept(retained, onEnd);
+      return;
     }
     long startMicros = generator.clock.getMicros();
-    Request request = Request.newBuilder().setDequeue(dequeue.setWaitMs(waitMillis)).build();
-    Reply reply = session.runLongPoll(request, stop);
-    generator.backOffIfFailed(reply);
-    return readBatch(reply.response().getDequeue(), reply, startMicros);
+    session.startLongPoll(
+        Request.newBuilder().setDequeue(dequeue.setWaitMs(waitMillis)).build(),
+        stop,
+        reply -> {
+          Batch batch = readBatch(reply.response().getDequeue(), reply, startMicros);
+          if (batch.messages.isEmpty()) {
+            session.backOffIfFailed(reply, onEnd);
+          } else {
+            handler.accept(batch, onEnd);
+          }
+        });
   }
 
-  @CanIgnoreReturnValue
-  Reply acknowledgeMessages(List<Delivery> messages) {
+  void acknowledgeBatch(Batch batch, Runnable onEnd) {
+    acknowledgeMessages(batch.messages, _ -> onEnd.run());
+  }
+
+  void acknowledgeMessages(List<Delivery> messages, Consumer<Reply> callback) {
     var ack = AckRequest.newBuilder().setQueue(getQueue());
     messages.forEach(message -> ack.addReceipts(message.getReceipt()));
     if (requestsNext()) {
       ack.setNext(next);
     }
     long startMicros = generator.clock.getMicros();
-    Reply reply = session.runCall(Request.newBuilder().setAck(ack).build(), messages);
-    retainBatch(readBatch(reply.response().getAck().getNext(), reply, startMicros));
-    return reply;
+    session.startCall(
+        Request.newBuilder().setAck(ack).build(),
+        messages,
+        reply -> {
+          retainBatch(readBatch(reply.response().getAck().getNext(), reply, startMicros));
+          callback.accept(reply);
+        });
   }
 
   /** {@code stagedSha256} is the digest of the request's {@code staged_state}, or empty. */
-  Reply completeTask(CompleteRequest.Builder complete, Delivery task, String stagedSha256) {
+  void completeTask(
+      CompleteRequest.Builder complete,
+      Delivery task,
+      String stagedSha256,
+      Consumer<Reply> callback) {
     complete.setQueue(getQueue()).setReceipt(task.getReceipt());
     if (requestsNext()) {
       complete.setNext(next);
     }
     long startMicros = generator.clock.getMicros();
-    Reply reply =
-        session.runComplete(Request.newBuilder().setComplete(complete).build(), task, stagedSha256);
-    if (reply.response().hasComplete()) {
-      generator.lastCompletionMicros.accumulate(startMicros);
-    }
-    retainBatch(readBatch(reply.response().getComplete().getNext(), reply, startMicros));
-    return reply;
+    session.startComplete(
+        Request.newBuilder().setComplete(complete).build(),
+        task,
+        stagedSha256,
+        reply -> {
+          if (reply.response().hasComplete()) {
+            generator.lastCompletionMicros.accumulate(startMicros);
+          }
+          retainBatch(readBatch(reply.response().getComplete().getNext(), reply, startMicros));
+          callback.accept(reply);
+        });
   }
 
   private boolean requestsNext() {

@@ -6,6 +6,7 @@ import dev.wayline.client.Call;
 import dev.wayline.client.Reply;
 import io.netty.util.Timeout;
 import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Renews one lease at a third of its period, and tracks its validity by the holder's clock. As in
- * the libraries, a lease that lapses is suspended until a renewal succeeds or is refused.
+ * the libraries, a lease that lapses is suspended until a renewal succeeds or is refused. Confined
+ * to the session's event loop.
  */
 final class Renewer {
+  /** A result of {@link #getValidNanos}. */
+  static final long SUSPENDED = -1;
+
   /** The libraries' default. */
   private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(5);
 
@@ -34,12 +39,14 @@ final class Renewer {
   }
 
   private final Generator generator;
+  private final Session session;
   private final int periodMillis;
   private final Function<Consumer<Reply>, Call> renewal;
   private final LongConsumer expiryListener;
   private @Nullable Timeout timeout;
   private Call newestCall = () -> {};
   private int openCallCount;
+  private @Nullable Runnable replyListener;
   private long renewAtNanos;
   private Phase phase = Phase.HELD;
   private long validUntilNanos;
@@ -54,27 +61,29 @@ final class Renewer {
    */
   Renewer(
       Generator generator,
+      Session session,
       int periodMillis,
       Function<Consumer<Reply>, Call> renewal,
       LongConsumer expiryListener) {
     this.generator = generator;
+    this.session = session;
     this.periodMillis = periodMillis;
     this.renewal = renewal;
     this.expiryListener = expiryListener;
   }
 
-  synchronized void startRenewing(Reply grant, int validForMillis) {
+  void startRenewing(Reply grant, int validForMillis) {
     setValidity(grant.getValidUntilNanos(validForMillis));
     scheduleRenewal(validUntilNanos - 2 * getIntervalNanos());
   }
 
-  synchronized void beginEnding() {
+  void beginEnding() {
     if (phase == Phase.HELD) {
       phase = Phase.ENDING;
     }
   }
 
-  synchronized void stopRenewing() {
+  void stopRenewing() {
     phase = Phase.STOPPED;
     newestCall.cancel();
     if (timeout != null) {
@@ -83,37 +92,52 @@ final class Renewer {
   }
 
   /** Stops, and waits for the renewals in flight, whose results belong in the history. */
-  synchronized void awaitTermination() {
+  void awaitTermination(Runnable callback) {
     stopRenewing();
-    while (openCallCount > 0) {
-      awaitReply(Long.MAX_VALUE);
+    if (openCallCount == 0) {
+      callback.run();
+    } else {
+      replyListener = () -> awaitTermination(callback);
     }
   }
 
   /** Returns whether the holder has at any time been unable to rely on the lease. */
-  synchronized boolean hasLapsed() {
+  boolean hasLapsed() {
     hasLapsed |=
         phase == Phase.LOST || (phase == Phase.HELD && System.nanoTime() - validUntilNanos >= 0);
     return hasLapsed;
   }
 
   /**
-   * Blocks while the lease is suspended. Returns the nanoseconds for which the holder may then act:
-   * 0 if the lease is lost, and {@link Long#MAX_VALUE} if the holder has ended it.
+   * Returns the nanoseconds for which the holder may act: 0 if the lease is lost, {@link
+   * Long#MAX_VALUE} if the holder has ended it, or {@link #SUSPENDED}.
    */
-  synchronized long awaitValidity() {
-    while (phase == Phase.HELD) {
+  long getValidNanos() {
+    if (phase == Phase.HELD) {
       long remainingNanos = validUntilNanos - System.nanoTime();
       if (remainingNanos > 0) {
         return remainingNanos;
+      } else if (remainingNanos + RESUME_TIMEOUT.toNanos() > 0) {
+        return SUSPENDED;
       }
-      long timeoutNanos = remainingNanos + RESUME_TIMEOUT.toNanos();
-      if (timeoutNanos <= 0) {
-        phase = Phase.LOST;
-      }
-      awaitReply(timeoutNanos);
+      phase = Phase.LOST;
     }
     return phase == Phase.LOST ? 0 : Long.MAX_VALUE;
+  }
+
+  /**
+   * Passes this renewer to {@code callback} after the next reply, or when the suspended lease is
+   * lost.
+   */
+  void awaitResumption(Consumer<Renewer> callback) {
+    long timeoutNanos = validUntilNanos + RESUME_TIMEOUT.toNanos() - System.nanoTime();
+    Future<?> resumeTimer =
+        session.scheduleAt(generator.clock.getMicros() + timeoutNanos / 1000, this::notifyListener);
+    replyListener =
+        () -> {
+          resumeTimer.cancel(false);
+          callback.accept(this);
+        };
   }
 
   private boolean isRenewing() {
@@ -124,11 +148,11 @@ final class Renewer {
     return periodMillis * 1_000_000L / 3;
   }
 
-  private void awaitReply(long timeoutNanos) {
-    try {
-      TimeUnit.NANOSECONDS.timedWait(this, timeoutNanos);
-    } catch (InterruptedException e) {
-      throw new IllegalStateException("The holder of a lease was interrupted", e);
+  private void notifyListener() {
+    Runnable listener = replyListener;
+    replyListener = null;
+    if (listener != null) {
+      listener.run();
     }
   }
 
@@ -146,11 +170,17 @@ final class Renewer {
     renewAtNanos = atNanos;
     timeout =
         generator.timer.newTimeout(
-            _ -> startRenewal(), atNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            expired -> session.execute(() -> startRenewal(expired)),
+            atNanos - System.nanoTime(),
+            TimeUnit.NANOSECONDS);
   }
 
   /** A slow renewal is not waited for: it stops retrying, and its reply still counts. */
-  private synchronized void startRenewal() {
+  private void startRenewal(Timeout expired) {
+    // A reply may have replaced the timer after it expired.
+    if (!expired.equals(timeout)) {
+      return;
+    }
     long halfValidityNanos = validUntilNanos - getIntervalNanos() * 3 / 2;
     if (phase == Phase.ENDING && halfValidityNanos - renewAtNanos > 0) {
       scheduleRenewal(halfValidityNanos);
@@ -162,12 +192,15 @@ final class Renewer {
     }
   }
 
-  private synchronized void handleReply(Reply reply) {
+  private void handleReply(Reply reply) {
     openCallCount--;
-    notifyAll();
-    if (!isRenewing()) {
-      return;
+    if (isRenewing()) {
+      applyReply(reply);
     }
+    notifyListener();
+  }
+
+  private void applyReply(Reply reply) {
     Response response = reply.response();
     FailureCode code = response.getFailure().getCode();
     int validForMillis = response.getRenew().getValidForMs();

@@ -28,14 +28,20 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** One connection. Every call is recorded and measured. */
+/**
+ * One connection. Every call is recorded and measured. Logical clients are chains of callbacks on
+ * the connection's event loop, so that no call wakes a thread. Callbacks must not block.
+ */
 final class Session {
   /** A larger checkpoint is streamed, so that it does not delay the connection's other calls. */
   static final int MAX_UNSTREAMED_BYTES = 1 << 20;
 
+  private static final int MIN_BACKOFF_MILLIS = 100;
   private static final Map<Request.OperationCase, String> OPERATION_NAMES =
       Maps.toMap(
           List.of(Request.OperationCase.values()),
@@ -57,24 +63,32 @@ final class Session {
     this.recorder = generator.history.getRecorder();
   }
 
-  /** A call that is about to be sent. {@link #endCall} must be called exactly once. */
-  private final class RecordedCall {
+  /** A call that is about to be sent. {@link #sendCall} must be called exactly once. */
+  private final class RecordedCall implements Call {
     private final Request request;
     private final HistoryRecorder.Attempt attempt;
     private final long startMicros = generator.clock.getMicros();
+    private Call call = () -> {};
+    private volatile boolean isCancelled;
 
     RecordedCall(Request request, HistoryRecorder.Attempt attempt) {
       this.request = request;
       this.attempt = attempt;
     }
 
-    Reply runCall() {
-      CompletableFuture<Reply> reply = new CompletableFuture<>();
-      sendRequest(request, reply::complete);
-      return endCall(reply.join(), /* isCancelled= */ false);
+    @CanIgnoreReturnValue
+    Call sendCall(Consumer<Reply> callback) {
+      call = sendRequest(request, reply -> runGuarded(() -> callback.accept(endCall(reply))));
+      return this;
     }
 
-    Reply endCall(Reply reply, boolean isCancelled) {
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      call.cancel();
+    }
+
+    private Reply endCall(Reply reply) {
       boolean mayBlock = request.hasDequeue() || request.getAcquire().getWaitMs() > 0;
       String operation = requireNonNull(OPERATION_NAMES.get(request.getOperationCase()));
       // A cancelled call is not retried, so its failure is not the cluster's.
@@ -88,64 +102,85 @@ final class Session {
             /* mayBlock= */ false,
             /* hasFailed= */ false);
       }
+      if (request.hasAck() || request.hasComplete()) {
+        measurements.addCount(Counter.ACK_CALLS, 1);
+        measurements.addCount(Counter.ACK_CALL_MICROS, generator.clock.getMicros() - startMicros);
+      }
       countMessages(request, reply.response());
       attempt.end(reply.response());
       return reply;
     }
   }
 
-  /**
-   * Starts a call. {@code callback} runs on the event loop, which saves waking a thread, and must
-   * not block.
-   */
+  /** Runs {@code task} on the event loop. */
+  void execute(Runnable task) {
+    client.getEventLoop().execute(() -> runGuarded(task));
+  }
+
+  /** Runs {@code task} on the event loop, at {@code dueMicros} of the run's clock. */
+  @CanIgnoreReturnValue
+  Future<?> scheduleAt(long dueMicros, Runnable task) {
+    long delayMicros = dueMicros - generator.clock.getMicros();
+    return client
+        .getEventLoop()
+        .schedule(() -> runGuarded(task), delayMicros, TimeUnit.MICROSECONDS);
+  }
+
+  /** Starts {@code operation} on the event loop, and blocks until it has called back. */
+  @CanIgnoreReturnValue
+  <T> T awaitResult(Consumer<Consumer<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    execute(() -> operation.accept(result::complete));
+    return result.join();
+  }
+
+  /** As {@link #awaitResult}, for an {@code operation} without a result. */
+  void awaitEnd(Consumer<Runnable> operation) {
+    awaitResult(callback -> operation.accept(() -> callback.accept(true)));
+  }
+
+  /** Keeps a client from spinning on a failure that the client library does not retry. */
+  void backOffIfFailed(Reply reply, Runnable callback) {
+    if (hasFailed(reply.response())) {
+      int delayMillis =
+          Math.max(MIN_BACKOFF_MILLIS, reply.response().getFailure().getRetryAfterMs());
+      scheduleAt(generator.clock.getMicros() + delayMillis * 1000L, callback);
+    } else {
+      callback.run();
+    }
+  }
+
   @CanIgnoreReturnValue
   Call startCall(Request request, Consumer<Reply> callback) {
     return startCall(request, List.of(), callback);
   }
 
   /** Starts a call that carries the receipts of {@code deliveries}. */
+  @CanIgnoreReturnValue
   Call startCall(Request request, List<Delivery> deliveries, Consumer<Reply> callback) {
-    RecordedCall recorded = new RecordedCall(request, recorder.begin(request, deliveries));
-    AtomicBoolean isCancelled = new AtomicBoolean();
-    Call call =
-        sendRequest(
-            request,
-            reply -> {
-              try {
-                callback.accept(recorded.endCall(reply, isCancelled.get()));
-              } catch (RuntimeException e) {
-                generator.supervisor.failRun(e);
-              }
-            });
-    return () -> {
-      isCancelled.set(true);
-      call.cancel();
-    };
+    return new RecordedCall(request, recorder.begin(request, deliveries)).sendCall(callback);
   }
 
+  /** Blocks the calling thread. */
   @CanIgnoreReturnValue
   Reply runCall(Request request) {
-    return runCall(request, List.of());
+    return awaitResult(callback -> startCall(request, callback));
   }
 
-  /** Runs a call that carries the receipts of {@code deliveries}. */
-  @CanIgnoreReturnValue
-  Reply runCall(Request request, List<Delivery> deliveries) {
-    return new RecordedCall(request, recorder.begin(request, deliveries)).runCall();
+  void startComplete(Request request, Delivery task, String sha256, Consumer<Reply> callback) {
+    new RecordedCall(request, recorder.beginStagedComplete(request, task, sha256))
+        .sendCall(callback);
   }
 
-  Reply runComplete(Request request, Delivery task, String sha256) {
-    return new RecordedCall(request, recorder.beginStagedComplete(request, task, sha256)).runCall();
-  }
-
-  Reply runLongPoll(Request request, StopSignal stop) {
-    RecordedCall recorded = new RecordedCall(request, recorder.begin(request));
-    CompletableFuture<Reply> future = new CompletableFuture<>();
-    Call call = sendRequest(request, future::complete);
+  /** Call this on the event loop. */
+  void startLongPoll(Request request, StopSignal stop, Consumer<Reply> callback) {
+    RecordedCall call = new RecordedCall(request, recorder.begin(request));
+    call.sendCall(
+        reply -> {
+          stop.removeCall(call);
+          callback.accept(reply);
+        });
     stop.addCall(call);
-    Reply reply = future.join();
-    stop.removeCall(call);
-    return recorded.endCall(reply, stop.isRaised());
   }
 
   /** The calls that outlast an outage are those of the Java library's workers. */
@@ -157,10 +192,15 @@ final class Session {
     };
   }
 
-  Reply writeState(PutStateRequest.Builder put, ByteString data) {
+  void writeState(PutStateRequest.Builder put, ByteString data, Consumer<Reply> callback) {
     if (data.size() <= MAX_UNSTREAMED_BYTES) {
-      return runCall(Request.newBuilder().setPutState(put.setData(data)).build());
+      startCall(Request.newBuilder().setPutState(put.setData(data)).build(), callback);
+    } else {
+      startBlockingCall(() -> runUpload(put, data), callback);
     }
+  }
+
+  private Reply runUpload(PutStateRequest.Builder put, ByteString data) {
     long startMicros = generator.clock.getMicros();
     Hasher hasher = Hashing.sha256().newHasher();
     data.asReadOnlyByteBufferList().forEach(hasher::putBytes);
@@ -175,19 +215,27 @@ final class Session {
   }
 
   /** Reads the whole value, with a second call if it is too large for the first. */
-  @CanIgnoreReturnValue
-  Reply readState(String key) {
-    Reply reply = runCall(Requests.createGetState(key));
-    return needsDownload(reply.response().getGetState())
-        ? downloadState(key, /* isResumable= */ false)
-        : reply;
+  void readState(String key, Consumer<Reply> callback) {
+    startCall(
+        Requests.createGetState(key),
+        reply -> {
+          if (needsDownload(reply.response().getGetState())) {
+            downloadState(key, /* isResumable= */ false, callback);
+          } else {
+            callback.accept(reply);
+          }
+        });
   }
 
   static boolean needsDownload(State state) {
     return state.getSize() > 0 && !state.hasData();
   }
 
-  Reply downloadState(String key, boolean isResumable) {
+  void downloadState(String key, boolean isResumable, Consumer<Reply> callback) {
+    startBlockingCall(() -> runDownload(key, isResumable), callback);
+  }
+
+  private Reply runDownload(String key, boolean isResumable) {
     long startMicros = generator.clock.getMicros();
     Reply reply =
         runTransfer(
@@ -209,6 +257,23 @@ final class Session {
       case LEASE_HELD, FENCED, NOT_FOUND -> false;
       default -> response.hasFailure();
     };
+  }
+
+  /** The event loop would only log an exception, and its logical client would never end. */
+  private void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      generator.supervisor.failRun(e);
+    }
+  }
+
+  private void startBlockingCall(Supplier<Reply> call, Consumer<Reply> callback) {
+    generator.supervisor.startVirtualThread(
+        () -> {
+          Reply reply = call.get();
+          execute(() -> callback.accept(reply));
+        });
   }
 
   private Reply runTransfer(String operation, Request request, Transfer transfer) {
@@ -245,10 +310,13 @@ final class Session {
     switch (response.getResultCase()) {
       case ENQUEUE ->
           measurements.addCount(Counter.MESSAGES_ENQUEUED, request.getEnqueue().getMessagesCount());
-      case ACK ->
-          measurements.addCount(
-              Counter.MESSAGES_ACKNOWLEDGED,
-              response.getAck().getResultsList().stream().filter(ReceiptResult::getOk).count());
+      case ACK -> {
+        int acknowledgedCount = 0;
+        for (ReceiptResult result : response.getAck().getResultsList()) {
+          acknowledgedCount += result.getOk() ? 1 : 0;
+        }
+        measurements.addCount(Counter.MESSAGES_ACKNOWLEDGED, acknowledgedCount);
+      }
       case COMPLETE -> {
         measurements.addCount(Counter.MESSAGES_ENQUEUED, request.getComplete().getFollowUpsCount());
         measurements.addCount(Counter.MESSAGES_ACKNOWLEDGED, 1);

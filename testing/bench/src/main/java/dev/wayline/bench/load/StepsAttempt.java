@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A job cycle with a call of its own for each step. */
@@ -42,19 +42,30 @@ final class StepsAttempt extends JobAttempt {
     steps.add(this::acknowledgeTask);
   }
 
-  private boolean acquireKey() {
+  private void acquireKey() {
     int ttlMillis = generator.workload.job().leaseTtlMillis();
     Request acquire =
         Requests.createAcquire(key, ttlMillis, Requests.LONG_POLL_MILLIS, session.createWaiterId());
-    long startMicros = generator.clock.getMicros();
-    Reply reply;
-    do {
-      reply = session.runCall(acquire);
-    } while (reply.response().getFailure().getCode() == FailureCode.LEASE_HELD);
-    addEvent(new TaskEvent.KeyAcquired(generator.clock.getMicros(), attemptId, startMicros));
-    if (!checkSuccess(reply)) {
-      return false;
-    }
+    sendAcquire(acquire, generator.clock.getMicros());
+  }
+
+  private void sendAcquire(Request acquire, long startMicros) {
+    session.startCall(
+        acquire,
+        reply -> {
+          if (reply.response().getFailure().getCode() == FailureCode.LEASE_HELD) {
+            sendAcquire(acquire, startMicros);
+            return;
+          }
+          addEvent(new TaskEvent.KeyAcquired(generator.clock.getMicros(), attemptId, startMicros));
+          if (reply.response().hasAcquire()) {
+            holdKey(reply, acquire.getAcquire().getTtlMs());
+          }
+          endStep(checkSuccess(reply));
+        });
+  }
+
+  private void holdKey(Reply reply, int ttlMillis) {
     AcquireResponse grant = reply.response().getAcquire();
     token = grant.getToken();
     state = grant.getState();
@@ -64,40 +75,40 @@ final class StepsAttempt extends JobAttempt {
             callback -> session.startCall(Requests.createRenew(key, grant.getToken()), callback),
             this::setKeyHeldUntil);
     keyRenewer.startRenewing(reply, grant.getValidForMs());
-    return true;
   }
 
   /** Makes one call for each destination queue, all at the same time. */
-  private boolean enqueueFollowUps() {
+  private void enqueueFollowUps() {
     Map<String, List<ByteString>> bodiesByQueue = new HashMap<>();
     for (FollowUp followUp : createFollowUps()) {
       bodiesByQueue
           .computeIfAbsent(followUp.getQueue(), _ -> new ArrayList<>())
           .add(followUp.getBody());
     }
-    return timeCall(
-        () -> {
-          List<CompletableFuture<Reply>> replies = new ArrayList<>();
-          bodiesByQueue.forEach(
-              (queue, bodies) -> {
-                CompletableFuture<Reply> reply = new CompletableFuture<>();
-                replies.add(reply);
-                session.startCall(Requests.createEnqueue(queue, bodies), reply::complete);
-              });
-          boolean hasSucceeded = true;
-          for (CompletableFuture<Reply> reply : replies) {
-            hasSucceeded &= checkSuccess(reply.join());
-          }
-          return hasSucceeded;
-        });
+    if (bodiesByQueue.isEmpty()) {
+      endStep(/* hasSucceeded= */ true);
+      return;
+    }
+    Consumer<Boolean> onReplies = timeCall(this::endStep);
+    List<Boolean> successes = new ArrayList<>();
+    bodiesByQueue.forEach(
+        (queue, bodies) ->
+            session.startCall(
+                Requests.createEnqueue(queue, bodies),
+                reply -> {
+                  successes.add(checkSuccess(reply));
+                  if (successes.size() == bodiesByQueue.size()) {
+                    onReplies.accept(!successes.contains(false));
+                  }
+                }));
   }
 
-  private boolean releaseKey() {
+  private void releaseKey() {
     recordRelease(requireNonNull(keyRenewer));
-    return checkSuccess(timeCall(() -> session.runCall(Requests.createRelease(key, token))));
+    session.startCall(Requests.createRelease(key, token), timeStep());
   }
 
-  private boolean acknowledgeTask() {
-    return checkSuccess(timeCall(() -> worker.reader().acknowledgeMessages(List.of(task))));
+  private void acknowledgeTask() {
+    worker.reader().acknowledgeMessages(List.of(task), timeStep());
   }
 }

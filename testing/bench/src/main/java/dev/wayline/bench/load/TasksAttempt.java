@@ -25,23 +25,27 @@ final class TasksAttempt extends JobAttempt {
     steps.add(() -> completeTask(renewer));
   }
 
-  private boolean prepareCheckpoint() {
+  private void prepareCheckpoint() {
     ByteString data = createCheckpoint();
     if (data.size() <= Session.MAX_UNSTREAMED_BYTES) {
       complete.setState(data);
-      return true;
+      endStep(/* hasSucceeded= */ true);
+    } else {
+      session.writeState(createPut().setStage(true), data, timeCall(this::endStaging));
     }
-    Reply reply = timeCall(() -> session.writeState(createPut().setStage(true), data));
+  }
+
+  private void endStaging(Reply reply) {
     if (reply.response().hasPutState()) {
       stagedSha256 = reply.response().getPutState().getSha256();
       complete.setStagedState(reply.response().getPutState().getStagedState());
     }
-    return checkSuccess(reply);
+    endStep(checkSuccess(reply));
   }
 
-  private boolean completeTask(Renewer renewer) {
+  private void completeTask(Renewer renewer) {
     complete.addAllFollowUps(createFollowUps());
     recordRelease(renewer);
-    return checkSuccess(timeCall(() -> worker.reader().completeTask(complete, task, stagedSha256)));
+    worker.reader().completeTask(complete, task, stagedSha256, timeStep());
   }
 }

@@ -2,7 +2,6 @@ package dev.wayline.bench.load;
 
 import static dev.wayline.bench.group.RunClock.MICROS_PER_SECOND;
 
-import dev.wayline.api.v1.Delivery;
 import dev.wayline.bench.group.Supervisor;
 import dev.wayline.bench.measure.Measurements;
 import dev.wayline.bench.measure.TaskEventExchange;
@@ -12,10 +11,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** This generator's share of one warm-up, measured window and drain. */
@@ -40,16 +40,19 @@ public final class Trial {
   /** Logical clients that stop together. */
   private final class ClientGroup {
     final StopSignal stop = new StopSignal();
-    private final List<Thread> threads = new ArrayList<>();
+    private final List<CompletableFuture<Boolean>> ends = new ArrayList<>();
 
-    void startClient(Consumer<Session> client) {
+    /** {@code client} starts on its event loop, and must run its second argument when it ends. */
+    void startClient(BiConsumer<Session, Runnable> client) {
       Session session = sessions.apply(clientCount++);
-      threads.add(generator.supervisor.startVirtualThread(() -> client.accept(session)));
+      CompletableFuture<Boolean> end = new CompletableFuture<>();
+      ends.add(end);
+      session.execute(() -> client.accept(session, () -> end.complete(true)));
     }
 
     void stopClients() {
       stop.raiseSignal();
-      Supervisor.joinThreads(threads);
+      ends.forEach(CompletableFuture::join);
     }
   }
 
@@ -69,15 +72,23 @@ public final class Trial {
         new TaskEventExchange(generator.group, generator.clock, generator.ledger, measurements);
   }
 
-  /** Returns when the queues of all generators are drained, or have stopped shrinking. */
-  public void runTrial(int rampSeconds) {
+  /**
+   * Returns when the queues of all generators are drained, or have stopped shrinking.
+   *
+   * @param shapeRate turns each of the workload's rates into the one to offer
+   * @param beforeEnd runs during the load, and may shorten the window
+   */
+  public void runTrial(
+      int rampSeconds, UnaryOperator<List<Workload.RateStep>> shapeRate, Runnable beforeEnd) {
+    Thread monitor = new DelayMonitor(generator, measurements).startMonitoring();
     Thread exchanger = generator.supervisor.startPlatformThread("task-ledger", events::runRounds);
     ClientGroup consumers = startConsumers();
     ClientGroup workers = startWorkers();
     ClientGroup contenders = startContenders();
     List<Thread> schedules =
         new OpenLoop(generator, workload, rampSeconds, measurements, events, sessions)
-            .startSchedules(new SplittableRandom(workload.seed()));
+            .startSchedules(new SplittableRandom(workload.seed()), shapeRate);
+    beforeEnd.run();
     generator.clock.sleepUntil(measurements.getWindow().getEndMicros());
     contenders.stopClients();
     Supervisor.joinThreads(schedules);
@@ -97,18 +108,21 @@ public final class Trial {
     drain.awaitDrain(generator.topology.followUpQueues(), 0);
     generator.group.awaitBarrier();
     consumers.stopClients();
-    Supervisor.joinThreads(List.of(exchanger));
+    Supervisor.joinThreads(List.of(exchanger, monitor));
   }
 
-  private void recordCrash(JobAttempt attempt) {
+  private void recordCrash(JobAttempt attempt, Runnable onEnd) {
     long leaseMicros =
         1000L * Math.max(workload.queues().visibilityMillis(), workload.job().leaseTtlMillis());
     long nowMicros = generator.clock.getMicros();
     if (nowMicros >= getReleaseMicros()) {
-      attempt.releaseLeases();
-    } else if (nowMicros + leaseMicros > getReleaseMicros()) {
+      attempt.releaseLeases(onEnd);
+      return;
+    }
+    if (nowMicros + leaseMicros > getReleaseMicros()) {
       crashedAttempts.add(attempt);
     }
+    onEnd.run();
   }
 
   /** Their leases would expire on an idle cluster, which measures nothing and lengthens the run. */
@@ -117,7 +131,9 @@ public final class Trial {
       generator.clock.sleepUntil(getReleaseMicros());
       List<JobAttempt> attempts = List.copyOf(crashedAttempts);
       generator.supervisor.runInParallel(
-          attempts.size(), RELEASE_CONCURRENCY, index -> attempts.get(index).releaseLeases());
+          attempts.size(),
+          RELEASE_CONCURRENCY,
+          index -> attempts.get(index).session.awaitEnd(attempts.get(index)::releaseLeases));
     }
   }
 
@@ -137,48 +153,26 @@ public final class Trial {
     Collections.shuffle(indexes, new SplittableRandom(workload.seed()));
     for (int index : indexes) {
       workers.startClient(
-          session ->
+          (session, onEnd) ->
               runWorker(
-                  session, queues.get(index % queues.size()), index / queues.size(), workers.stop));
+                  session,
+                  queues.get(index % queues.size()),
+                  index / queues.size(),
+                  workers.stop,
+                  onEnd));
     }
     return workers;
   }
 
-  private void runWorker(Session session, Topology.QueueSpec queue, int index, StopSignal stop) {
+  private void runWorker(
+      Session session, Topology.QueueSpec queue, int index, StopSignal stop, Runnable onEnd) {
     QueueReader reader =
         new QueueReader(
             generator, session, queue, index, generator.taskBatchSize, /* isWorker= */ true, stop);
     var worker =
         new JobAttempt.Worker(
             generator, measurements, events, session, reader, coldStartMicros, this::recordCrash);
-    long idleSinceMicros = generator.clock.getMicros();
-    while (reader.isOpen()) {
-      QueueReader.Batch batch = reader.receiveMessages(Requests.LONG_POLL_MILLIS);
-      if (!batch.messages().isEmpty()) {
-        // A call that ends one task and delivers the next counts toward the waits of both.
-        runAttempts(worker, batch, Math.min(idleSinceMicros, batch.startMicros()));
-        idleSinceMicros = generator.clock.getMicros();
-      }
-    }
-  }
-
-  private void runAttempts(
-      JobAttempt.Worker worker, QueueReader.Batch batch, long idleSinceMicros) {
-    IntConsumer runAttempt =
-        index -> {
-          Delivery task = batch.messages().get(index);
-          JobAttempt attempt =
-              generator.api == Api.TASKS
-                  ? new TasksAttempt(worker, task)
-                  : new StepsAttempt(worker, task);
-          attempt.runAttempt(batch.reply(), idleSinceMicros);
-        };
-    int taskCount = batch.messages().size();
-    if (taskCount == 1) {
-      runAttempt.accept(0);
-    } else {
-      generator.supervisor.runInParallel(taskCount, taskCount, runAttempt);
-    }
+    reader.consumeBatches(new WorkerLoop(worker)::runAttempts, onEnd);
   }
 
   private ClientGroup startConsumers() {
@@ -194,9 +188,9 @@ public final class Trial {
         int readerIndex = index;
         if (generator.group.ownsIndex(consumerCount++)) {
           consumers.startClient(
-              session ->
+              (session, onEnd) ->
                   new QueueConsumer(generator, measurements, session, coldStartMicros)
-                      .consumeQueue(queue, readerIndex, consumers.stop));
+                      .consumeQueue(queue, readerIndex, consumers.stop, onEnd));
         }
       }
     }
@@ -220,10 +214,9 @@ public final class Trial {
         for (int index = 0; index < settings.contenders(); index++) {
           long startMicros = originMicros + rampMicros * index / settings.contenders();
           contenders.startClient(
-              session -> {
-                generator.clock.sleepUntil(startMicros);
-                key.runContender(session, settings);
-              });
+              (session, onEnd) ->
+                  session.scheduleAt(
+                      startMicros, () -> key.runContender(session, settings, onEnd)));
         }
       }
     }

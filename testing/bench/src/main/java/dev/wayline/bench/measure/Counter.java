@@ -19,7 +19,16 @@ public enum Counter {
   CALLS,
   RETRIED_CALLS,
   /** Calls that had no definite answer after the client library's retries. */
-  FAILED_CALLS;
+  FAILED_CALLS,
+  /** Messages whose scheduled enqueue was started. */
+  MESSAGES_OFFERED,
+  /** Messages whose scheduled enqueue has ended, with any result. */
+  MESSAGES_ANSWERED,
+  /**
+   * Calls of {@code ack} and {@code complete}, whose duration is compared with the servers' own.
+   */
+  ACK_CALLS,
+  ACK_CALL_MICROS;
 
   String getColumnName() {
     return name().toLowerCase(Locale.ROOT);

@@ -26,26 +26,37 @@ public final class Measurements {
   static final String LARGE_WRITE = "50 MB write";
   static final String LARGE_READ = "50 MB read";
   static final String SCHEDULE_LAG = "generator lag";
+  static final String LOOP_DELAY = "generator delay";
+  static final String CALM_LOOP_DELAY = "generator delay (calm)";
   static final String BACKLOG_DELIVERY = "delivery (initial backlog)";
 
   // Series, with one count for each bucket of the window.
   static final String HEALTHY_CALLS = "healthy calls";
   static final String DISTURBED_CALLS = "disturbed calls";
+  static final String PAUSED_MICROS_PREFIX = "paused microseconds of generator ";
   static final String GRANTS_PREFIX = "grants of ";
   static final String FIFO_VIOLATIONS_PREFIX = "FIFO violations of ";
 
-  private final Window window;
+  private volatile Window window;
+  private final int bucketCount;
   private final IntervalCounters counters;
   private final Map<String, Recorder> recorders = new ConcurrentHashMap<>();
   private final Map<String, AtomicLongArray> series = new ConcurrentHashMap<>();
 
   public Measurements(Window window, IntervalCounters counters) {
     this.window = window;
+    bucketCount = window.durationSeconds() * BUCKETS_PER_SECOND;
     this.counters = counters;
   }
 
   public Window getWindow() {
     return window;
+  }
+
+  /** Ends the window at {@code endSecond} of the run, which must still be in the future. */
+  public void shortenWindow(int endSecond) {
+    int durationSeconds = Math.min(window.durationSeconds(), endSecond - window.startSecond());
+    window = new Window(window.startSecond(), durationSeconds, window.faults());
   }
 
   public void addCount(Counter counter, long count) {
@@ -72,6 +83,19 @@ public final class Measurements {
   /** Records that an action that was due at {@code dueMicros} began at {@code actualMicros}. */
   public void recordScheduleLag(long dueMicros, long actualMicros) {
     recordDuration(SCHEDULE_LAG, dueMicros, actualMicros);
+  }
+
+  /** Records that an event loop ran a task that was due at {@code dueMicros}. */
+  public void recordLoopDelay(long dueMicros, long actualMicros) {
+    recordFigure(LOOP_DELAY, CALM_LOOP_DELAY, dueMicros, actualMicros, actualMicros - dueMicros);
+  }
+
+  /** Records that the whole process did not run from {@code fromMicros}, which is in the window. */
+  public void recordPause(int generatorIndex, long fromMicros, long toMicros) {
+    addToSeries(
+        PAUSED_MICROS_PREFIX + generatorIndex,
+        fromMicros,
+        Math.min(toMicros, window.getEndMicros()) - fromMicros);
   }
 
   public void recordTransfer(boolean isWrite, long byteCount, long startMicros, long endMicros) {
@@ -151,12 +175,15 @@ public final class Measurements {
   }
 
   private void incrementSeries(String name, long micros) {
+    addToSeries(name, micros, 1);
+  }
+
+  private void addToSeries(String name, long micros, long amount) {
     if (window.overlapsInterval(micros, micros)) {
       long bucket = (micros - window.getStartMicros()) * BUCKETS_PER_SECOND / MICROS_PER_SECOND;
-      int bucketCount = window.durationSeconds() * BUCKETS_PER_SECOND;
       series
           .computeIfAbsent(name, _ -> new AtomicLongArray(bucketCount))
-          .incrementAndGet((int) bucket);
+          .addAndGet((int) bucket, amount);
     }
   }
 }

@@ -1,19 +1,6 @@
 package dev.wayline.bench.measure;
 
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-
 /** What a producer or a worker tells the {@link TaskLedger} that has the task's key. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-@JsonSubTypes({
-  @JsonSubTypes.Type(TaskEvent.EnqueueSent.class),
-  @JsonSubTypes.Type(TaskEvent.EnqueueAnswered.class),
-  @JsonSubTypes.Type(TaskEvent.Delivered.class),
-  @JsonSubTypes.Type(TaskEvent.TaskHidden.class),
-  @JsonSubTypes.Type(TaskEvent.KeyAcquired.class),
-  @JsonSubTypes.Type(TaskEvent.KeyHeld.class),
-  @JsonSubTypes.Type(TaskEvent.AttemptEnded.class)
-})
 public sealed interface TaskEvent {
   long micros();
 

@@ -1,12 +1,11 @@
 package dev.wayline.bench.measure;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.wayline.bench.group.GeneratorGroup;
 import dev.wayline.bench.group.RunClock;
 import dev.wayline.bench.group.Topic;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -19,12 +18,10 @@ import java.util.stream.Stream;
  * therefore run in any generator, and all of them can share one queue. Thread-safe.
  */
 public final class TaskEventExchange {
-  private static final int ROUND_MILLIS = 50;
+  private static final int ROUND_MILLIS = 100;
 
   /** The time that a thread has from an event's timestamp to {@link #addEvent}. */
   private static final long REORDERING_MICROS = 200_000;
-
-  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final GeneratorGroup group;
   private final RunClock clock;
@@ -32,8 +29,6 @@ public final class TaskEventExchange {
   private final List<Queue<TaskEvent>> outboxes;
   private final List<TaskEvent> pendingEvents = new ArrayList<>();
   private volatile boolean isFinishing;
-
-  record Batch(long watermarkMicros, List<TaskEvent> events) {}
 
   public TaskEventExchange(
       GeneratorGroup group, RunClock clock, TaskLedger ledger, Measurements measurements) {
@@ -52,12 +47,8 @@ public final class TaskEventExchange {
 
   /** Returns when every generator has called {@link #finishRounds}, and every event is applied. */
   public void runRounds() {
-    try {
-      while (runRound()) {
-        clock.sleepMillis(ROUND_MILLIS);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    while (runRound()) {
+      clock.sleepMillis(ROUND_MILLIS);
     }
   }
 
@@ -66,20 +57,22 @@ public final class TaskEventExchange {
     isFinishing = true;
   }
 
-  private boolean runRound() throws IOException {
+  private boolean runRound() {
     long watermarkMicros = isFinishing ? Long.MAX_VALUE : clock.getMicros() - REORDERING_MICROS;
     for (int index = 0; index < group.getSize(); index++) {
-      Batch batch = new Batch(watermarkMicros, new ArrayList<>());
-      List<TaskEvent> events = index == group.getIndex() ? pendingEvents : batch.events;
+      List<TaskEvent> sentEvents = new ArrayList<>();
+      List<TaskEvent> events = index == group.getIndex() ? pendingEvents : sentEvents;
       for (TaskEvent event; (event = outboxes.get(index).poll()) != null; ) {
         events.add(event);
       }
-      group.sendFrame(index, Topic.TASKS, MAPPER.writeValueAsBytes(batch));
+      group.sendFrame(index, Topic.TASKS, encodeFrame(watermarkMicros, sentEvents));
     }
     for (byte[] frame : group.receiveFromAll(Topic.TASKS)) {
-      Batch batch = MAPPER.readValue(frame, Batch.class);
-      pendingEvents.addAll(batch.events);
-      watermarkMicros = Math.min(watermarkMicros, batch.watermarkMicros);
+      ByteBuffer input = ByteBuffer.wrap(frame);
+      watermarkMicros = Math.min(watermarkMicros, input.getLong());
+      while (input.hasRemaining()) {
+        pendingEvents.add(TaskEventCodec.readEvent(input));
+      }
     }
     // The sort is stable, which keeps the order of one thread's events.
     pendingEvents.sort(Comparator.comparingLong(TaskEvent::micros));
@@ -90,5 +83,13 @@ public final class TaskEventExchange {
     }
     pendingEvents.subList(0, dueCount).clear();
     return watermarkMicros != Long.MAX_VALUE;
+  }
+
+  private static byte[] encodeFrame(long watermarkMicros, List<TaskEvent> events) {
+    ByteBuffer output =
+        ByteBuffer.allocate(Long.BYTES + events.size() * TaskEventCodec.MAX_EVENT_BYTES);
+    output.putLong(watermarkMicros);
+    events.forEach(event -> TaskEventCodec.writeEvent(event, output));
+    return Arrays.copyOf(output.array(), output.position());
   }
 }

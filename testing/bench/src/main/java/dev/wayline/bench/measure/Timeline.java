@@ -59,9 +59,14 @@ public final class Timeline implements AutoCloseable {
   }
 
   /** Waits for the rows from {@code fromSecond} to before {@code toSecond}. */
-  public synchronized Rows awaitRows(int fromSecond, int toSecond) throws InterruptedException {
+  public synchronized Rows awaitRows(int fromSecond, int toSecond) {
     while (rows.size() < toSecond) {
-      wait();
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        throw new IllegalStateException(
+            "Interrupted before second " + toSecond + " of the timeline", e);
+      }
     }
     return new Rows(List.copyOf(rows.subList(fromSecond, toSecond)));
   }

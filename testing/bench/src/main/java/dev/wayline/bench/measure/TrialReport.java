@@ -19,7 +19,7 @@ public final class TrialReport {
   private static final double FLAT_BACKLOG_FRACTION = 0.01;
 
   private static final double PROBE_BACKLOG_FRACTION = 0.02;
-  private static final long MAX_LAG_MILLIS = 1000;
+
   private static final int STEP_END_SECONDS = 60;
 
   private final Workload workload;
@@ -57,8 +57,13 @@ public final class TrialReport {
         && rowsWithDrain.getSum(Counter.FAILED_CALLS) <= 0.01 * rows.getSum(Counter.CALLS);
   }
 
-  public boolean isOnSchedule() {
-    return isWithinLimit(Measurements.SCHEDULE_LAG, 100, MAX_LAG_MILLIS);
+  /** Describes how the generators affected the result. Empty if they did not. */
+  public List<String> listGeneratorProblems() {
+    return new GeneratorReport(snapshot, rows).listExceededLimits();
+  }
+
+  Rows getRows() {
+    return rows;
   }
 
   public void printLatencies(PrintWriter output) {
@@ -103,7 +108,7 @@ public final class TrialReport {
     putFigure(report, "interrupted_jobs", rowsWithDrain.getSum(Counter.MISSED_ATTEMPTS));
     putPercentile(report, "slowest_50mb_write_ms", Measurements.LARGE_WRITE, 100);
     putPercentile(report, "slowest_50mb_read_ms", Measurements.LARGE_READ, 100);
-    putPercentile(report, "generator_lag_max_ms", Measurements.SCHEDULE_LAG, 100);
+    new GeneratorReport(snapshot, rows).addFigures(report);
     addBacklog(report);
     addResources(report);
     addRateSteps(report.putArray("rate_steps"));
@@ -131,7 +136,11 @@ public final class TrialReport {
             "store_cpu_cores",
             "generator_cpu_cores",
             "steal_fraction",
-            "generator_lag_max_ms");
+            "generator_lag_max_ms",
+            "generator_paused_fraction",
+            "generator_delay_p90_ms",
+            "generator_limited",
+            "client_extra_latency_mean_ms");
   }
 
   private ObjectNode summarizeRows(

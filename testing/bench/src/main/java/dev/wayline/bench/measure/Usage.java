@@ -20,6 +20,8 @@ public record Usage(Map<String, Double> totals, Map<String, Double> gauges) {
   public static final String SERVER_TCP_SEGMENTS = "server_tcp_segments";
   public static final String STORE_CPU_MS = "store_cpu_ms";
   public static final String SERVER_CPU_MS = "server_cpu_ms";
+  public static final String SERVER_ACK_CALLS = "server_ack_calls";
+  public static final String SERVER_ACK_CALL_MS = "server_ack_call_ms";
   public static final String HOT_KEY_REQUESTS_PREFIX = "store_requests_";
 
   public static final String STORED_BYTES = "stored_bytes";

@@ -222,6 +222,11 @@ public final class LocalTarget implements Target {
   }
 
   @Override
+  public void dumpServerThreads() {
+    cluster.dumpServerThreads();
+  }
+
+  @Override
   public void describeCluster(ObjectNode report) {
     report.put("layout", options.layout.toString());
     report.put("servers", options.serverCount);

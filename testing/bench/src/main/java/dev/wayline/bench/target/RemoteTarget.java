@@ -52,6 +52,9 @@ public final class RemoteTarget implements Target {
   public void runFault(Fault fault, int faultIndex) {}
 
   @Override
+  public void dumpServerThreads() {}
+
+  @Override
   public void describeCluster(ObjectNode report) {
     report.put("layout", monitor.getLayout());
     report.put("servers", endpoints.size());

@@ -39,8 +39,14 @@ final class ServerMonitor implements AutoCloseable {
 
   private static final String CPU_SECONDS = "process_cpu_seconds_total";
   private static final String HEAP_BYTES = "wayline_heap_after_gc_bytes";
+  private static final String CALL_COUNT = "wayline_call_duration_seconds_count";
+  private static final String CALL_SECONDS = "wayline_call_duration_seconds_sum";
+
+  /** Of the calls, it matches only those of {@link Usage#SERVER_ACK_CALLS}. */
   private static final Pattern METRIC =
-      Pattern.compile("(?m)^(" + CPU_SECONDS + "|" + HEAP_BYTES + ")(?:\\{.*})? (\\S+)$");
+      Pattern.compile(
+          "(?m)^(%s|%s|(?:%s|%s)(?=\\{operation=\"(?:ack|complete)\"))(?:\\{.*})? (\\S+)$"
+              .formatted(CPU_SECONDS, HEAP_BYTES, CALL_COUNT, CALL_SECONDS));
 
   /** Short enough that a paused server does not delay the timeline's next row. */
   private static final Duration TIMEOUT = Duration.ofMillis(400);
@@ -67,7 +73,7 @@ final class ServerMonitor implements AutoCloseable {
     http = builder.build();
   }
 
-  /** Sets the servers' CPU time and heap in {@code usage}. */
+  /** Sets the servers' CPU time, call durations and heap in {@code usage}. */
   void sampleMetrics(List<String> endpoints, Usage usage) {
     DoubleStream.Builder heapBytes = DoubleStream.builder();
     for (var entry : fetchBodies(endpoints, "/metrics").entrySet()) {
@@ -76,9 +82,15 @@ final class ServerMonitor implements AutoCloseable {
           entry.getKey(),
           Usage.SERVER_CPU_MS,
           1000 * metrics.getOrDefault(CPU_SECONDS, Double.NaN));
+      addIncrease(entry.getKey(), Usage.SERVER_ACK_CALLS, metrics.getOrDefault(CALL_COUNT, 0.0));
+      addIncrease(
+          entry.getKey(), Usage.SERVER_ACK_CALL_MS, 1000 * metrics.getOrDefault(CALL_SECONDS, 0.0));
       heapBytes.add(metrics.getOrDefault(HEAP_BYTES, Double.NaN));
     }
-    usage.totals().put(Usage.SERVER_CPU_MS, totals.getOrDefault(Usage.SERVER_CPU_MS, 0.0));
+    for (String column :
+        List.of(Usage.SERVER_CPU_MS, Usage.SERVER_ACK_CALLS, Usage.SERVER_ACK_CALL_MS)) {
+      usage.totals().put(column, totals.getOrDefault(column, 0.0));
+    }
     usage.gauges().put(Usage.SERVER_HEAP_BYTES, heapBytes.build().max().orElse(Double.NaN));
   }
 

@@ -28,6 +28,9 @@ public interface Target extends AutoCloseable {
   /** Injects {@code fault} now, and returns when it has been undone. */
   void runFault(Fault fault, int faultIndex);
 
+  /** Makes each server that this process has started write its threads to its log. */
+  void dumpServerThreads();
+
   /** Adds the cluster's configuration to {@code report}. */
   void describeCluster(ObjectNode report);
 

@@ -177,6 +177,15 @@ public record Workload(
 
   /** Returns a copy with these values, without the faults that would begin after its end. */
   public Workload withSchedule(long newSeed, int newWarmupSeconds, int newDurationSeconds) {
+    return withSchedule(
+        newSeed,
+        newWarmupSeconds,
+        newDurationSeconds,
+        faults.stream().filter(fault -> fault.atSecond() < newDurationSeconds).toList());
+  }
+
+  public Workload withSchedule(
+      long newSeed, int newWarmupSeconds, int newDurationSeconds, List<Fault> newFaults) {
     return new Workload(
         name,
         newSeed,
@@ -192,7 +201,7 @@ public record Workload(
         queues,
         stateReadsPerSecond,
         store,
-        faults.stream().filter(fault -> fault.atSecond() < newDurationSeconds).toList());
+        newFaults);
   }
 
   /**

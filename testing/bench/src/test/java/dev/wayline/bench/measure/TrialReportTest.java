@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TrialReportTest {
   private static final long SECOND = MICROS_PER_SECOND;
@@ -108,6 +110,53 @@ class TrialReportTest {
     assertThat(report.at("/faults/0/lost_leases").asDouble()).isEqualTo(1);
   }
 
+  @Test
+  void slowServersDoNotCountAgainstTheGenerator() throws Exception {
+    measurements.recordWait(11 * SECOND, 41 * SECOND, 30 * SECOND);
+    measurements.recordLoopDelay(11 * SECOND, 11 * SECOND + 1000);
+    JsonNode report =
+        createReport(
+            100,
+            _ -> {
+              counters.addCount(Counter.ACK_CALLS, 10);
+              counters.addCount(Counter.ACK_CALL_MICROS, 10 * 5 * SECOND);
+            });
+    assertThat(report.get("meets_limits").asBoolean()).isFalse();
+    assertThat(report.get("server_latency_mean_ms").asDouble()).isEqualTo(140);
+    assertThat(report.get("client_extra_latency_mean_ms").asDouble()).isEqualTo(4860);
+    assertThat(report.get("generator_limited").asBoolean()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0.075, false", "5, 0.125, true"})
+  void judgesTheGeneratorThatWasPausedLongest(int pausedSeconds, double fraction, boolean isLimited)
+      throws Exception {
+    measurements.recordPause(0, 11 * SECOND, 13 * SECOND);
+    measurements.recordPause(1, (50 - pausedSeconds) * SECOND, 60 * SECOND);
+    JsonNode report = createReport(500);
+    assertThat(report.get("generator_paused_fraction").asDouble()).isEqualTo(fraction);
+    assertThat(report.get("generator_limited").asBoolean()).isEqualTo(isLimited);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10, 50, 20, false",
+    "10, 50, 40, true",
+    "12, 13, 200, false",
+    "12, 13, 400, true",
+    // A burst of handshakes during the fault, and saturation throughout it.
+    "21, 22, 400, false",
+    "21, 38, 400, true"
+  })
+  void judgesTheEventLoopsDelay(int fromSecond, int toSecond, int delayMillis, boolean isLimited)
+      throws Exception {
+    for (long micros = 10 * SECOND; micros < 50 * SECOND; micros += 10_000) {
+      boolean isDelayed = micros >= fromSecond * SECOND && micros < toSecond * SECOND;
+      measurements.recordLoopDelay(micros, micros + (isDelayed ? delayMillis * 1000L : 0));
+    }
+    assertThat(createReport(500).get("generator_limited").asBoolean()).isEqualTo(isLimited);
+  }
+
   private JsonNode createReport(int acknowledgedPerSecond) throws Exception {
     return createReport(acknowledgedPerSecond, _ -> {});
   }
@@ -124,6 +173,8 @@ class TrialReportTest {
         usage.setTotal(Usage.STORE_READS, 100L * second);
         usage.setTotal(Usage.STORE_LISTS, 10L * second);
         usage.setTotal(Usage.STORE_DELETES, 0);
+        usage.setTotal(Usage.SERVER_ACK_CALLS, 10L * second);
+        usage.setTotal(Usage.SERVER_ACK_CALL_MS, 1400L * second);
         MachineCpu.parseTicks(
             "cpu  %d 0 0 %d 0 0 0 %d 7 0".formatted(60 * second, 37 * second, 3 * second), usage);
         addCounts.accept(second);
