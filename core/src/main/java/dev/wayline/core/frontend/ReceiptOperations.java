@@ -1,5 +1,6 @@
 package dev.wayline.core.frontend;
 
+import dev.wayline.core.runtime.NumberFloors;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.wayline.api.Failures;
@@ -325,7 +326,7 @@ final class ReceiptOperations {
         ? receipt.getGeneration() != queue.format().getGeneration()
             || receipt.getNumberOffset() != queue.format().getNumberOffset()
         : Math.max(receipt.getToken(), receipt.getSequence())
-            <= Root.getNumberFloor(queue.format());
+            <= NumberFloors.getRecoveryFloor(queue.format());
   }
 
   /**

@@ -29,10 +29,10 @@ public final class KeyRules {
 
   record Change(Entry entry, Outcome outcome) {}
 
-  /** Applies {@code command}. A new token or version is above {@code floor}. */
-  static Change applyCommand(Entry entry, Command command, long clockMillis, long floor) {
+  /** Applies {@code command}. A new version is above {@code floor}, and a new token above {@code timeFloor}, which is no lower. */
+  static Change applyCommand(Entry entry, Command command, long clockMillis, long floor, long timeFloor) {
     return switch (command.getOperationCase()) {
-      case ACQUIRE -> acquireLease(entry, command.getAcquire(), clockMillis, floor);
+      case ACQUIRE -> acquireLease(entry, command.getAcquire(), clockMillis, floor, timeFloor);
       default ->
           isHolder(entry.getKey(), getHolder(command), command.hasRevoke())
                   && !isFencedByRecovery(command, floor)
@@ -53,13 +53,13 @@ public final class KeyRules {
     };
   }
 
-  public static Entry grantLease(Entry entry, Lease lease, long clockMillis, long floor) {
+  public static Entry grantLease(Entry entry, Lease lease, long clockMillis, long floor, long timeFloor) {
     KeyState key = entry.getKey();
     // The rollback before a recovery may have removed the name from the index.
     KeyState.Builder granted =
         key.toBuilder().setIsIndexed(key.getIsIndexed() && key.getToken() > floor);
     return entry.toBuilder()
-        .setKey(granted.setToken(Math.max(key.getToken(), floor) + 1).setLease(lease))
+        .setKey(granted.setToken(Math.max(key.getToken(), timeFloor) + 1).setLease(lease))
         .setDeadlineMs(clockMillis + lease.getTtlMs())
         .build();
   }
@@ -151,13 +151,13 @@ public final class KeyRules {
   }
 
   private static Change acquireLease(
-      Entry entry, Command.Acquire request, long clockMillis, long floor) {
+      Entry entry, Command.Acquire request, long clockMillis, long floor, long timeFloor) {
     if (entry.getKey().hasLease()) {
       return refuseCommand(entry, FailureCode.LEASE_HELD);
     }
     Lease lease =
         Lease.newBuilder().setOwner(request.getOwner()).setTtlMs(request.getTtlMs()).build();
-    Entry granted = grantLease(entry, lease, clockMillis, floor);
+    Entry granted = grantLease(entry, lease, clockMillis, floor, timeFloor);
     return new Change(granted, Outcome.newBuilder().setToken(granted.getKey().getToken()).build());
   }
 

@@ -1,5 +1,6 @@
 package dev.wayline.core.node;
 
+import dev.wayline.core.runtime.NumberFloors;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.migration.stored.OldFormats;
@@ -21,9 +22,6 @@ import java.util.function.ObjIntConsumer;
 public final class BucketRecovery {
   /** It keeps the floors below 2^53, which JSON readers represent exactly. */
   public static final int MAX_GENERATION = 8191;
-
-  /** 17 years in milliseconds. It leaves each generation half of its numbers. */
-  private static final long NUMBER_OFFSET_RANGE = 1L << 39;
 
   /** That release knows no witness, so only a starting server can find and fence its servers. */
   private static final String LEGACY_MESSAGE =
@@ -47,11 +45,6 @@ public final class BucketRecovery {
     this.fence = new ServerFence(client, store.getEndpointCount());
     this.onRefused = onRefused;
     this.newBucketId = loop.getRandom().nextLong();
-  }
-
-  /** Orders the numbers of two copies of a bucket that get the same generation. */
-  public static long computeNumberOffset(long wallMillis) {
-    return Math.floorMod(wallMillis, NUMBER_OFFSET_RANGE);
   }
 
   /** Keeps the bucket out of service for {@code waitMillis} before it raises the generation. */
@@ -89,7 +82,7 @@ public final class BucketRecovery {
         OldFormats.migrateFormat(format).toBuilder()
             .setBucketId(newBucketId)
             .setGeneration(generation);
-    recovered.setNumberOffset(computeNumberOffset(loop.getWallMillis()));
+    recovered.setNumberOffset(NumberFloors.computeOffset(loop.getWallMillis()));
     bucket.replaceFormat(
         recovered.build(),
         stored -> {

@@ -184,7 +184,7 @@ final class Partition extends LaneContext implements HostPartition {
 
   /** Returns the first of {@code count} new sequence numbers. */
   long allocateSequences(int count) {
-    long firstSequence = Math.max(state.getLastSequence(), root.getNumberFloor()) + 1;
+    long firstSequence = Math.max(state.getLastSequence(), root.getTimeFloor()) + 1;
     state.setLastSequence(firstSequence + count - 1);
     markChanged();
     return firstSequence;

@@ -1,5 +1,6 @@
 package dev.wayline.core.queue;
 
+import dev.wayline.core.runtime.NumberFloors;
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.catalog.QueueRoutes;
@@ -21,7 +22,7 @@ public final class QueueCounts {
             .build();
     GetQueueResponse sum =
         replies.stream().map(Reply::getCounts).reduce(empty, QueueCounts::mergeCounts);
-    long numberFloor = Root.getNumberFloor(queue.format());
+    long numberFloor = NumberFloors.getRecoveryFloor(queue.format());
     long readyCount =
         sum.getReadyCount()
             + MoveRules.countInTransit(Lists.transform(replies, Reply::getReadyMoves), numberFloor);

@@ -41,8 +41,6 @@ public final class Root {
   /** The longest delay of {@link #expectRelease}, beyond the time for which the key is held. */
   public static final long MAX_LINGER_MILLIS = 10;
 
-  private static final int GENERATION_SHIFT = 40;
-
   /** Limits the writes that the failed reads of a damaged object cause. */
   private static final long MIN_VERSION_CHECK_INTERVAL_MILLIS = 1000;
 
@@ -56,6 +54,7 @@ public final class Root {
   private final Compactor compactor;
   private final ExpiryTimer expiryTimer;
   private final long term;
+  private final long timeFloor;
   private StateMachine machine = _ -> {};
   private CommitWaiters waiters = new CommitWaiters();
   private long committedChangeCount;
@@ -103,6 +102,7 @@ public final class Root {
     deduplicator = new Deduplicator(storage, content.getRecords(), clock, this::confirmReply);
     compactor = new Compactor(content, storage, scope, this::onCompacted);
     term = version.getSequence() + 1;
+    timeFloor = NumberFloors.computeTimeFloor(getFormat(), storage.loop().getWallMillis());
   }
 
   public RootId getId() {
@@ -160,11 +160,15 @@ public final class Root {
 
   /** Returns a number above all tokens, versions and sequences from before the last recovery. */
   public long getNumberFloor() {
-    return getNumberFloor(getFormat());
+    return NumberFloors.getRecoveryFloor(getFormat());
   }
 
-  public static long getNumberFloor(Format format) {
-    return ((long) format.getGeneration() << GENERATION_SHIFT) + format.getNumberOffset();
+  /**
+   * Returns the floor of new tokens and sequence numbers, which follows the time of the load. The
+   * loaded version may lack later numbers that the store has lost.
+   */
+  public long getTimeFloor() {
+    return timeFloor;
   }
 
   /** Returns whether a CAS has succeeded since the load. */

@@ -199,7 +199,7 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
               key.getEntry(),
               request.getLease(),
               root.getClockMillis() + request.getPrefetchMs(),
-              root.getNumberFloor()));
+              root.getNumberFloor(), root.getTimeFloor()));
     }
     return answer;
   }

@@ -248,7 +248,7 @@ class KeyRulesTest {
 
   private Outcome applyCommand(Command.Builder command, long clockMillis) {
     KeyRules.Change change =
-        KeyRules.applyCommand(entry, command.build(), clockMillis, numberFloor);
+        KeyRules.applyCommand(entry, command.build(), clockMillis, numberFloor, numberFloor);
     entry = change.entry();
     return change.outcome();
   }

@@ -151,7 +151,7 @@ class TaskRulesTest {
     KeyAnswer answer = TaskRules.answerAcquire(key, result, request);
     if (answer == KeyAnswer.GRANT) {
       key =
-          KeyRules.grantLease(Entry.newBuilder().setKey(key).build(), request.getLease(), 0, 0)
+          KeyRules.grantLease(Entry.newBuilder().setKey(key).build(), request.getLease(), 0, 0, 0)
               .getKey();
     }
     return answer;

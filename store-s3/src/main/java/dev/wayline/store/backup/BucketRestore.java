@@ -7,7 +7,6 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.migration.stored.OldFormats;
 import dev.wayline.core.node.BucketFormat;
-import dev.wayline.core.node.BucketRecovery;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
@@ -16,6 +15,7 @@ import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.runtime.NumberFloors;
 import dev.wayline.core.table.RootCodec;
 import dev.wayline.store.FutureStore;
 import java.security.SecureRandom;
@@ -106,7 +106,7 @@ public final class BucketRestore {
         OldFormats.migrateFormat(claim.getFormat()).toBuilder()
             .setGeneration(generation)
             .setRequestHorizonMs(horizonMillis)
-            .setNumberOffset(BucketRecovery.computeNumberOffset(wallClock.millis()));
+            .setNumberOffset(NumberFloors.computeOffset(wallClock.millis()));
     return publishFormat(claim, restored.build());
   }
 

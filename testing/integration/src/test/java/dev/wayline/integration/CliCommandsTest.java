@@ -3,6 +3,7 @@ package dev.wayline.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.simulator.model.WriteRule;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -171,19 +172,32 @@ class CliCommandsTest extends CliFixture {
         """
         wayline queue configure single --max-attempts 1
         jq -nc '{body_text: ("a", "b", "c")}' | wayline queue enqueue-batch single
+        """);
+    List<String> ids =
+        shell
+            .runScript("wayline queue messages single --json | jq -r '.messages[].message_id'")
+            .lines()
+            .toList();
+    shell.setVariable("FIRST_ID", ids.get(0));
+    shell.setVariable("SECOND_ID", ids.get(1));
+    shell.runScript(
+        """
         wayline queue dequeue single --max-messages 3 --wait 1m --json | jq -r '.messages[].receipt' |
           xargs wayline queue nack single --error $'bad \\e[2J input\\nat line 7'
-        wayline queue redrive single 0-1 --json | jq -e '.message_ids == ["0-1"]'
-        wayline queue delete-messages single 0-2
+        wayline queue redrive single $FIRST_ID --json | jq -e '.message_ids == [env.FIRST_ID]'
+        wayline queue delete-messages single $SECOND_ID
         wayline queue messages single --json | jq -e '[.messages[].body | @base64d] == ["a"]'
         curl -sS "${WAYLINE_ENDPOINTS%%,*}/v1/queues/single/messages?page_token=AAAA" | grep 'not a next_page_token'
         """);
     assertThat(shell.runScript("wayline queue messages single --state dead").lines().skip(1))
         .singleElement()
         .asString()
-        .startsWith("0-3 ")
+        .startsWith(ids.get(2) + " ")
         .endsWith("bad \\x1b[2J input");
-    shell.assertFailure("wayline queue redrive single 0-1 0-3", 83, "not dead letters: 0-1");
+    shell.assertFailure(
+        "wayline queue redrive single $FIRST_ID " + ids.get(2),
+        83,
+        "not dead letters: " + ids.get(0));
   }
 
   @Test

@@ -175,9 +175,10 @@ class RunbookTest {
   @DisplayName("Workers get `FENCED`")
   void longerTtlOutlastsAPause() throws Exception {
     startCluster(newOptions());
-    shell.runScript(
-        "wayline lease acquire users/7 --ttl 2s; wayline lease acquire users/7 --owner successor --ttl 10m --wait 1m");
-    shell.assertFailure("wayline state put users/7 late --token 1", 81, "FENCED");
+    shell.setVariable(
+        "TOKEN", shell.runScript("wayline lease acquire users/7 --ttl 2s --json | jq -j .token"));
+    shell.runScript("wayline lease acquire users/7 --owner successor --ttl 10m --wait 1m");
+    shell.assertFailure("wayline state put users/7 late --token $TOKEN", 81, "FENCED");
 
     shell.runScript(
         "wayline lease release users/7 --token "
@@ -202,7 +203,7 @@ class RunbookTest {
 
     assertThat(runNextBlock())
         .contains("ready_count: 3", "blocked_count: 1", "consumer_count: 0")
-        .containsPattern("(?s)0-1 +held .*MESSAGE_ID.*0-\\d .*MESSAGE_ID.*database is down");
+        .containsPattern("(?s)0-\\d+ +held .*MESSAGE_ID.*0-\\d+ .*MESSAGE_ID.*database is down");
     writeJob("true");
     runNextBlock();
     assertThat(shell.runScript("wayline queue get imports")).contains("ready_count: 1");

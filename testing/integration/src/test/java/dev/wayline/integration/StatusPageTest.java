@@ -87,11 +87,12 @@ class StatusPageTest {
   @Test
   void deadCountLeadsToTheMessageItsErrorAndItsKey() throws Exception {
     browser.clickElement("#queues a[href$='state=dead']");
-    assertThat(browser.awaitText("#messages", "0-1"))
+    assertThat(browser.awaitText("#messages", "0-[0-9]+"))
         .contains("users/failing", "body " + MARKUP, "trace=7", "error " + MARKUP);
 
     browser.clickElement("#messages a");
-    browser.awaitText("main", "Key users/failing Holder none Token 1 .* The key has no state");
+    browser.awaitText(
+        "main", "Key users/failing Holder none Token [1-9][0-9]* .* The key has no state");
   }
 
   @Test

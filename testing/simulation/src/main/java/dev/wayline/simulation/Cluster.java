@@ -30,8 +30,14 @@ import java.util.function.ToLongFunction;
 
 /** The servers, their network and their store. */
 final class Cluster {
-  /** The Unix time at which a run starts. */
-  static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+  /**
+   * The Unix time at which a directed test starts. It is too early for a time floor, so the test
+   * can name its tokens and message IDs, which count from 1.
+   */
+  static final long WALL_ORIGIN_MILLIS = 1_600_000_000_000L;
+
+  /** The Unix time at which a run starts after {@link #usePresentTime}. */
+  static final long PRESENT_WALL_MILLIS = 1_800_000_000_000L;
 
   static final String OPERATOR_ADDRESS = "operator:1";
 
@@ -55,6 +61,7 @@ final class Cluster {
       (config, resources) ->
           new WaylineNode(config, resources, getMaxFeatureLevel(config.address()));
   private double wrongListingFraction;
+  private long wallOriginMillis = WALL_ORIGIN_MILLIS;
   private long witnessWriteCount;
   private ToLongFunction<String> writeDelayMillis = _ -> 0;
   private boolean createsOnIfMatch;
@@ -240,6 +247,15 @@ final class Cluster {
 
   void setWrongListingFraction(double wrongListingFraction) {
     this.wrongListingFraction = wrongListingFraction;
+  }
+
+  /** Makes tokens and message IDs jump at each load of a root, as they do in production. */
+  void usePresentTime() {
+    wallOriginMillis = PRESENT_WALL_MILLIS;
+  }
+
+  long getWallOriginMillis() {
+    return wallOriginMillis;
   }
 
   long getWallOffsetMillis(String address) {

@@ -253,7 +253,7 @@ final class ServerProcess {
   }
 
   long getWallMillis() {
-    return Cluster.WALL_ORIGIN_MILLIS
+    return cluster.getWallOriginMillis()
         + getLocalMicros() / 1000
         + cluster.getWallOffsetMillis(address);
   }

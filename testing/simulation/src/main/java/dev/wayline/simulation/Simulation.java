@@ -71,15 +71,24 @@ final class Simulation {
         new Simulation(
             new VirtualScheduler(random, traceSink, null),
             Scenario.draw(random),
-            isUpgrade ? Cluster::useRelease04 : _ -> {});
+            cluster -> {
+              cluster.usePresentTime();
+              if (isUpgrade) {
+                cluster.useRelease04();
+              }
+            });
     RuntimeException failure = null;
     try {
       if (seed % RollbackRun.SEED_INTERVAL == 0) {
         new RollbackRun(simulation).runScenario();
+        Scenario scenario = simulation.cluster.getScenario().withSufficientMemory();
         new RecoveryRun(
                 new Simulation(
-                    random, simulation.cluster.getScenario().withSufficientMemory(), traceSink))
+                    new VirtualScheduler(random, traceSink, null),
+                    scenario,
+                    Cluster::usePresentTime))
             .runScenario();
+        new ColdRollbackRun(new Simulation(random, scenario, traceSink)).runScenario();
       } else {
         simulation.runRandomWorkload(isUpgrade);
       }

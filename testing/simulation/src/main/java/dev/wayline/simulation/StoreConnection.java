@@ -124,7 +124,7 @@ final class StoreConnection implements ObjectStore {
     List<ListedObject> objects = new ArrayList<>();
     for (ObjectSummary object : page.objects()) {
       boolean isWrong = random.drawBoolean(cluster.getWrongListingFraction());
-      long modifiedMillis = isWrong ? 0 : Cluster.WALL_ORIGIN_MILLIS + object.modifiedMillis();
+      long modifiedMillis = isWrong ? 0 : cluster.getWallOriginMillis() + object.modifiedMillis();
       objects.addAll(
           Collections.nCopies(
               isWrong ? random.nextInt(3) : 1,

@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RecoveryTest {
   private static final String QUEUE = "retries";
 
-  private final Simulation simulation = Simulations.createSimulation(1);
+  private final Simulation simulation =
+      Simulations.createSimulation(Layout.OBJECTS, 1, Cluster::usePresentTime);
   private final RecoveryRun run = new RecoveryRun(simulation);
 
   @BeforeEach
@@ -44,7 +45,14 @@ final class RecoveryTest {
 
   @Test
   void secondRecoveryOfASnapshotOfRelease03IssuesHigherTokens() {
-    Simulation old = Simulations.createSimulation(Layout.OBJECTS, 1, Cluster::useRelease04);
+    Simulation old =
+        Simulations.createSimulation(
+            Layout.OBJECTS,
+            1,
+            cluster -> {
+              cluster.usePresentTime();
+              cluster.useRelease04();
+            });
     old.scheduler.runForMillis(15_000);
     old.cluster.killAllServers();
     old.scheduler.runForMillis(5_000);

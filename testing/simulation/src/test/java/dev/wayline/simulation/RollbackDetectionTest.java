@@ -38,18 +38,26 @@ final class RollbackDetectionTest {
 
   private final Simulation simulation =
       Simulations.createSimulation(
-          Layout.OBJECTS, 1, prepared -> prepared.getStore().setFaults(RollbackRun.HEALTHY));
+          Layout.OBJECTS,
+          1,
+          prepared -> {
+            prepared.usePresentTime();
+            prepared.getStore().setFaults(RollbackRun.HEALTHY);
+          });
   private final VirtualScheduler scheduler = simulation.scheduler;
   private final Cluster cluster = simulation.cluster;
   private final SimulatedStore store = cluster.getStore();
   private final String rootName = getRootName(KEY);
   private int loadKeyCount;
+  private long firstToken;
+  private long lostToken;
 
   @BeforeEach
   void acquireKey() {
     cluster.getBucket().disableChecks();
     scheduler.runForMillis(10_000);
-    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isOne();
+    firstToken = awaitResponse(createAcquire()).getAcquire().getToken();
+    assertThat(firstToken).isPositive();
   }
 
   @ParameterizedTest
@@ -70,7 +78,7 @@ final class RollbackDetectionTest {
     rollBack(backupMicros);
 
     assertRefusedWithAlarm(
-        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(1)));
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(firstToken)));
   }
 
   /** On any other store, the CAS of a root that was just written is itself the check. */
@@ -81,7 +89,7 @@ final class RollbackDetectionTest {
     restartServer();
     runLoad(3_000);
     Request.Builder renew =
-        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(1));
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(firstToken));
     assertThat(awaitResponse(renew).hasRenew()).isTrue();
     rollBack(BEFORE_FORMAT_MICROS);
 
@@ -95,7 +103,7 @@ final class RollbackDetectionTest {
     releaseKey();
     long backupMicros = scheduler.getMicros();
     scheduler.runForMillis(10_000);
-    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isEqualTo(2);
+    acquireAgain();
     restartServer();
     runLoad(loadMillis);
     long lagMillis = scheduler.getMillis() - backupMicros / 1000 - 1_000;
@@ -123,7 +131,7 @@ final class RollbackDetectionTest {
     runLoad(3_000);
     cluster.setStoreRequestFilter((_, request) -> !isWitnessRequest(request));
     List<Response> responses = new ArrayList<>();
-    var renew = RenewRequest.newBuilder().setKey(KEY).setToken(1);
+    var renew = RenewRequest.newBuilder().setKey(KEY).setToken(firstToken);
     sendRequest(Request.newBuilder().setRenew(renew), responses::add);
     runLoad(150);
     store.setFaults(RollbackRun.HEALTHY.withOutage(true));
@@ -165,7 +173,7 @@ final class RollbackDetectionTest {
     scheduler.runForMillis(1_000);
 
     assertRefusedWithAlarm(
-        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(1)));
+        Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(firstToken)));
   }
 
   @Test
@@ -314,10 +322,10 @@ final class RollbackDetectionTest {
     Map<String, byte[]> oldBodiesByKey = new TreeMap<>();
     for (int index = 0; index < 12; index++) {
       String key = KEY + index;
-      assertThat(awaitResponse(createAcquireOf(key)).hasAcquire()).isTrue();
+      long token = awaitResponse(createAcquireOf(key)).getAcquire().getToken();
       oldBodiesByKey.put(key, requireNonNull(store.readObject(getRootName(key))));
       Request.Builder release = Request.newBuilder();
-      release.getReleaseBuilder().setKey(key).setToken(1);
+      release.getReleaseBuilder().setKey(key).setToken(token);
       assertThat(awaitResponse(release).hasRelease()).isTrue();
       assertThat(awaitResponse(createAcquireOf(key)).hasAcquire()).isTrue();
     }
@@ -333,23 +341,23 @@ final class RollbackDetectionTest {
   }
 
   @Test
-  void rootThatAloneWentBackBeforeARestartIsNotGrantedAgain() {
+  void rootThatAloneWentBackBeforeARestartRepeatsNoToken() {
     rollBackRootAfterSecondGrant();
 
-    expectRepeatedTokenAfterRestart();
+    assertHigherTokenAfterRestart();
   }
 
   @Test
   void rollbackWhileNoServerRanRepeatsNoToken() {
     releaseKey();
     long backupMicros = scheduler.getMicros();
-    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isEqualTo(2);
+    acquireAgain();
     runLoad(5_000);
     cluster.killAllServers();
     scheduler.runForMillis(5_000);
     rollBack(backupMicros);
 
-    expectRepeatedTokenAfterRestart();
+    assertHigherTokenAfterRestart();
   }
 
   @Test
@@ -359,11 +367,11 @@ final class RollbackDetectionTest {
     // Its check precedes the backup, and the next commit follows too soon to have its own.
     awaitResponse(Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(KEY)));
     long backupMicros = scheduler.getMicros();
-    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isEqualTo(2);
+    acquireAgain();
     rollBack(backupMicros);
     scheduler.runForMillis(5_000);
 
-    expectRepeatedTokenAfterRestart();
+    assertHigherTokenAfterRestart();
   }
 
   /** As on SeaweedFS, the acknowledged writes of the last seconds were only in the page cache. */
@@ -383,25 +391,29 @@ final class RollbackDetectionTest {
     KnownIssue.expectFailure(() -> assertThat(response.getDequeue().getMessagesCount()).isOne());
   }
 
-  private void expectRepeatedTokenAfterRestart() {
+  private void assertHigherTokenAfterRestart() {
     restartServer();
-    long token = awaitResponse(createAcquire()).getAcquire().getToken();
-    KnownIssue.expectFailure(() -> assertThat(token).isNotEqualTo(2));
+    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isGreaterThan(lostToken);
   }
 
   private static boolean isWitnessRequest(StoreRequest request) {
     return request.names().getFirst().contains("/witness/");
   }
 
+  private void acquireAgain() {
+    lostToken = awaitResponse(createAcquire()).getAcquire().getToken();
+    assertThat(lostToken).isGreaterThan(firstToken);
+  }
+
   private void releaseKey() {
-    var release = ReleaseRequest.newBuilder().setKey(KEY).setToken(1);
+    var release = ReleaseRequest.newBuilder().setKey(KEY).setToken(firstToken);
     assertThat(awaitResponse(Request.newBuilder().setRelease(release)).hasRelease()).isTrue();
   }
 
   private void rollBackRootAfterSecondGrant() {
     releaseKey();
     byte[] body = requireNonNull(store.readObject(rootName));
-    assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isEqualTo(2);
+    acquireAgain();
     // Marks the alarm as expected.
     rollBack(scheduler.getMicros());
     restoreRoot(rootName, body);
@@ -458,7 +470,7 @@ final class RollbackDetectionTest {
   }
 
   private Request.Builder createWrite() {
-    var put = PutStateRequest.newBuilder().setKey(KEY).setToken(1).setSequence(1);
+    var put = PutStateRequest.newBuilder().setKey(KEY).setToken(firstToken).setSequence(1);
     return Request.newBuilder().setPutState(put.setData(simulation.clients.createPayload(100)));
   }
 

@@ -19,7 +19,7 @@ class StoppedBucket {
   final MemoryStore bucket = new MemoryStore();
   final MemoryStore backup = new MemoryStore();
   final MemoryStore restored = new MemoryStore();
-  Instant wallTime = Instant.ofEpochMilli(Cluster.WALL_ORIGIN_MILLIS);
+  Instant wallTime = Instant.ofEpochMilli(Cluster.PRESENT_WALL_MILLIS);
 
   /** Kills the servers, and copies their bucket once no write is in flight. */
   static StoppedBucket stopServers(ScriptedCluster scripted) {

@@ -8,15 +8,21 @@ import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 
 /** Queues that had one message when they were deleted. */
-record DeletedQueues(BlockingClient client, int count) implements StoredData {
+record DeletedQueues(BlockingClient client, int count, AtomicLongArray lastSequences)
+    implements StoredData {
   private static final String PREFIX = "deleted-";
+
+  DeletedQueues(BlockingClient client, int count) {
+    this(client, count, new AtomicLongArray(count));
+  }
 
   @Override
   public void writeRange(int start, int end) {
-    BlockingClient.runConcurrently(start, end, 1000, index -> useAndDeleteQueue(index, "0-1"));
+    BlockingClient.runConcurrently(start, end, 1000, this::useAndDeleteQueue);
   }
 
   @Override
@@ -36,21 +42,23 @@ record DeletedQueues(BlockingClient client, int count) implements StoredData {
         "reuse",
         () ->
             BlockingClient.runConcurrently(
-                0, count / 100, 100, index -> useAndDeleteQueue(100 * index, "0-2")));
+                0, count / 100, 100, index -> useAndDeleteQueue(100 * index)));
   }
 
-  private void useAndDeleteQueue(int index, String expectedMessageId) {
+  private void useAndDeleteQueue(int index) {
     String name = PREFIX + index;
     var enqueue =
         EnqueueRequest.newBuilder().setQueue(name).addMessages(NewMessage.getDefaultInstance());
     String messageId =
         client.runRequest(Request.newBuilder().setEnqueue(enqueue)).getEnqueue().getMessageIds(0);
+    long sequence = Long.parseLong(messageId.substring(messageId.indexOf('-') + 1));
+    long previousSequence = lastSequences.getAndSet(index, sequence);
     checkState(
-        messageId.equals(expectedMessageId),
-        "queue %s issued message ID %s; expected %s",
+        sequence > previousSequence,
+        "queue %s issued message ID %s after number %s",
         name,
         messageId,
-        expectedMessageId);
+        previousSequence);
     var delete = DeleteQueueRequest.newBuilder().setQueue(name);
     long deletedCount =
         client

@@ -93,14 +93,15 @@ class CorruptionTest extends ClusterFixture {
   void corruptedCheckpointCanBeAcquiredAndReplaced(Layout layout, boolean isInline) {
     startCluster(createOptions(layout).setServerCount(1));
     ByteString value = createRandomBytes(isInline ? 200 : 30_000, 1);
-    client.runRequest(createPutState(KEY, client.acquireToken(KEY), value));
+    long token = client.acquireToken(KEY);
+    client.runRequest(createPutState(KEY, token, value));
     // These commits move a large value from the root to a segment.
     Waits.pollUntil(
-        () -> client.runRequest(createRenew(KEY, 1)),
+        () -> client.runRequest(createRenew(KEY, token)),
         _ ->
             findStoredCopies(value).keySet().stream()
                 .allMatch(name -> ObjectNames.isRootName(name) == isInline));
-    client.runRequest(createRelease(KEY, 1));
+    client.runRequest(createRelease(KEY, token));
     client.runRequest(createEnqueue("tasks", NewMessage.newBuilder().setKey(KEY)));
     corruptStoredCopy(value);
 

@@ -202,7 +202,7 @@ class LargeSegmentTest extends ClusterFixture {
     Waits.pollUntil(this::getMaxObjectBytes, byteCount -> byteCount <= MAX_OBJECT_BYTES);
 
     cluster.restartServer(0);
-    client.runRequest(createRelease(HELD_KEYS.getFirst(), 1));
+    client.runRequest(createRelease(HELD_KEYS.getFirst(), client.readToken(HELD_KEYS.getFirst())));
     Delivery task = client.receiveMessage(QUEUE, LONG_TTL_MILLIS);
     assertThat(task.getKey()).isEqualTo(HELD_KEYS.getFirst());
     client.runRequest(createAck(QUEUE, task));

@@ -62,7 +62,7 @@ class PeerSafetyTest extends ClusterFixture {
       try (TestClient copyClient = TestClient.connectTo(copy.getEndpoints())) {
         for (int index = 0; index < ROOT_COUNT; index++) {
           client.assertRefused(createAcquire("key-" + index), FailureCode.LEASE_HELD);
-          assertThat(copyClient.acquireToken("key-" + index)).isEqualTo(1);
+          assertThat(copyClient.acquireToken("key-" + index)).isPositive();
         }
       }
       assertThat(client.runRequest(createGetClusterStatus()).getGetClusterStatus().getServersList())

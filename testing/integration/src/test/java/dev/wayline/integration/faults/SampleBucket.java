@@ -120,20 +120,25 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
     writeHeldKey();
     client.runRequest(createPutState("large", client.acquireToken("large"), LARGE_VALUE));
     client.runRequest(createPutState("deleted", client.acquireToken("deleted"), "value"));
-    var delete = DeleteStateRequest.newBuilder().setKey("deleted").setToken(1).setSequence(2);
+    var delete =
+        DeleteStateRequest.newBuilder()
+            .setKey("deleted")
+            .setToken(client.readToken("deleted"))
+            .setSequence(2);
     client.runRequest(Request.newBuilder().setDeleteState(delete).build());
     for (int index = 0; index < KEY_COUNT; index++) {
       String key = "größe/" + index;
       client.runRequest(createPutState(key, client.acquireToken(key), key.repeat(4000)));
-      client.runRequest(createRelease(key, 1));
+      client.runRequest(createRelease(key, client.readToken(key)));
     }
   }
 
   private void writeHeldKey() {
     Request.Builder acquire = createAcquire("held").toBuilder();
     acquire.getAcquireBuilder().setOwner("holder");
-    assertThat(runRequest(acquire.build(), "acquire").getAcquire().getToken()).isEqualTo(1);
-    assertThat(runRequest(createPutState("held", 1, "small"), "put").getPutState().getVersion())
+    long token = runRequest(acquire.build(), "acquire").getAcquire().getToken();
+    assertThat(token).isPositive().isEqualTo(client.readToken("held"));
+    assertThat(runRequest(createPutState("held", token, "small"), "put").getPutState().getVersion())
         .isEqualTo(1);
   }
 
@@ -162,22 +167,31 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
 
     assertState("large", LARGE_VALUE);
     client.assertRefused(createGetState("deleted"), FailureCode.NOT_FOUND);
-    Request put = setSequence(createPutState("deleted", 1, "new"), 3);
+    Request put = setSequence(createPutState("deleted", client.readToken("deleted"), "new"), 3);
     assertThat(client.runRequest(put).getPutState().getVersion()).isEqualTo(3);
     for (int index = 0; index < KEY_COUNT; index++) {
       String key = "größe/" + index;
       assertState(key, key.repeat(4000));
-      assertThat(client.acquireToken(key)).isEqualTo(2);
+      assertTokenRises(key);
     }
+  }
+
+  private void assertTokenRises(String key) {
+    long storedToken = client.readToken(key);
+    assertThat(storedToken).isPositive().isLessThan(client.acquireToken(key));
   }
 
   /** Reuses the IDs of {@link #writeHeldKey}. A retry may change the conditions of a write. */
   private void verifyRequestIdsOfHeldKey() {
-    Request.Builder retry = createPutState("held", 1, "small").toBuilder();
+    long token = client.readToken("held");
+    Request.Builder retry = createPutState("held", token, "small").toBuilder();
     retry.getPutStateBuilder().setExpectedVersion(1).setMaxVersion(1);
     assertThat(runRequest(retry.build(), "put").getPutState().getVersion()).isEqualTo(1);
     for (Request other :
-        List.of(createAcquire("held"), createRelease("held", 1), createPutState("held", 1, "x"))) {
+        List.of(
+            createAcquire("held"),
+            createRelease("held", token),
+            createPutState("held", token, "x"))) {
       for (String requestId : List.of("acquire", "put")) {
         client.assertRefused(
             setRequestIdIfAbsent(other, requestId), FailureCode.REQUEST_ID_CONFLICT);
@@ -294,7 +308,7 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
           queue ->
               queue.getReadyCount() + queue.getInFlightCount() + queue.getOutgoingCount() == 0);
       assertOnlyMessage("after-" + name, "follow-up of " + name);
-      assertThat(client.acquireToken(name)).isEqualTo(2);
+      assertTokenRises(name);
     }
   }
 

@@ -51,20 +51,23 @@ class StaleOrAbsentStoreTest extends ClusterFixture {
     }
   }
 
-  private final List<Probe> probes =
-      List.of(
-          new Probe(createGetState("key"), StaleOrAbsentStoreTest::hasNewState),
-          new Probe(createGetState("new-key"), StaleOrAbsentStoreTest::hasNewState),
-          new Probe(createGetLease("key"), response -> response.getGetLease().getToken() == 2),
-          expectRefusal(createPutState("key", 1, "fenced"), FailureCode.FENCED),
-          expectRefusal(createRenew("key", 1), FailureCode.FENCED),
-          expectRefusal(createAcquire("new-key"), FailureCode.LEASE_HELD),
-          new Probe(
-              createGetQueue("queue"),
-              response -> response.getGetQueue().getReadyCount() == 0 && response.hasGetQueue()),
-          new Probe(
-              createDequeue("queue", 1, LONG_TTL_MILLIS, 0),
-              response -> response.hasDequeue() && response.getDequeue().getMessagesCount() == 0));
+  private List<Probe> probes = List.of();
+
+  private static List<Probe> createProbes(long oldToken, long newToken) {
+    return List.of(
+        new Probe(createGetState("key"), StaleOrAbsentStoreTest::hasNewState),
+        new Probe(createGetState("new-key"), StaleOrAbsentStoreTest::hasNewState),
+        new Probe(createGetLease("key"), response -> response.getGetLease().getToken() == newToken),
+        expectRefusal(createPutState("key", oldToken, "fenced"), FailureCode.FENCED),
+        expectRefusal(createRenew("key", oldToken), FailureCode.FENCED),
+        expectRefusal(createAcquire("new-key"), FailureCode.LEASE_HELD),
+        new Probe(
+            createGetQueue("queue"),
+            response -> response.getGetQueue().getReadyCount() == 0 && response.hasGetQueue()),
+        new Probe(
+            createDequeue("queue", 1, LONG_TTL_MILLIS, 0),
+            response -> response.hasDequeue() && response.getDequeue().getMessagesCount() == 0));
+  }
 
   @ParameterizedTest
   @EnumSource
@@ -123,8 +126,11 @@ class StaleOrAbsentStoreTest extends ClusterFixture {
   }
 
   private void writeNewState() {
-    client.runRequest(createRelease("key", 1));
-    client.runRequest(createPutState("key", client.acquireToken("key"), "new"));
+    long oldToken = client.readToken("key");
+    client.runRequest(createRelease("key", oldToken));
+    long newToken = client.acquireToken("key");
+    probes = createProbes(oldToken, newToken);
+    client.runRequest(createPutState("key", newToken, "new"));
     client.runRequest(createPutState("new-key", client.acquireToken("new-key"), "new"));
     client.runRequest(createAck("queue", client.receiveMessage("queue", LONG_TTL_MILLIS)));
     client.runRequest(createEnqueue("new-queue", "new"));

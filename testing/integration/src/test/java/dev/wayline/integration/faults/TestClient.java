@@ -5,6 +5,7 @@ import static dev.wayline.integration.support.Requests.createAck;
 import static dev.wayline.integration.support.Requests.createAcquire;
 import static dev.wayline.integration.support.Requests.createDequeue;
 import static dev.wayline.integration.support.Requests.createGetClusterStatus;
+import static dev.wayline.integration.support.Requests.createGetLease;
 import static dev.wayline.integration.support.Requests.createGetQueue;
 import static dev.wayline.integration.support.Requests.createGetState;
 import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
@@ -83,6 +84,11 @@ final class TestClient implements AutoCloseable {
 
   long acquireToken(String key) {
     return runRequest(createAcquire(key)).getAcquire().getToken();
+  }
+
+  /** Returns the newest token of {@code key}. */
+  long readToken(String key) {
+    return runRequest(createGetLease(key)).getGetLease().getToken();
   }
 
   State readState(String key) {

@@ -24,6 +24,7 @@ import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.Profile;
 import dev.wayline.simulator.model.TagKind;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +43,7 @@ class UnknownOutcomeTest extends ClusterFixture {
   /** Too short for a server to always repair a lost write before it has to answer. */
   private static final int FIRST_ATTEMPT_TIMEOUT_MILLIS = 200;
 
+  private final Map<String, Long> lastTokens = new ConcurrentHashMap<>();
   private final AtomicInteger unknownReplyCount = new AtomicInteger();
 
   @ParameterizedTest
@@ -110,7 +112,9 @@ class UnknownOutcomeTest extends ClusterFixture {
     assertThat(effectCount.getAsLong()).isEqualTo(initialCount + 1);
   }
 
-  /** A second effect would skip a token or a version, refuse a replay, or leave a message. */
+  /**
+   * A second effect would change the token, skip a version, refuse a replay, or leave a message.
+   */
   private void runCycle(String name, int number) {
     String text = "cycle-" + number;
     String messageId = runWithReplays(createEnqueue(name, text)).getEnqueue().getMessageIds(0);
@@ -121,10 +125,12 @@ class UnknownOutcomeTest extends ClusterFixture {
             .getMessages(0);
     assertThat(message.getMessageId()).isEqualTo(messageId);
     assertThat(message.getAttempt()).isEqualTo(1);
-    assertThat(runWithReplays(createAcquire(name)).getAcquire().getToken()).isEqualTo(number);
-    assertThat(runWithReplays(createPutState(name, number, text)).getPutState().getVersion())
+    long token = runWithReplays(createAcquire(name)).getAcquire().getToken();
+    Long previousToken = lastTokens.put(name, token);
+    assertThat(token).isGreaterThan(previousToken == null ? 0 : previousToken);
+    assertThat(runWithReplays(createPutState(name, token, text)).getPutState().getVersion())
         .isEqualTo(number);
-    runWithReplays(createRelease(name, number));
+    runWithReplays(createRelease(name, token));
     runWithReplays(createAck(name, message));
   }
 
@@ -170,7 +176,9 @@ class UnknownOutcomeTest extends ClusterFixture {
     State state = client.readState(name);
     assertThat(state.getVersion()).isEqualTo(CYCLE_COUNT);
     assertThat(state.getData().toStringUtf8()).isEqualTo("cycle-" + CYCLE_COUNT);
-    assertThat(client.acquireToken(name)).isEqualTo(CYCLE_COUNT + 1);
+    assertThat(client.readToken(name))
+        .isEqualTo(lastTokens.get(name))
+        .isLessThan(client.acquireToken(name));
     GetQueueResponse queue = client.runRequest(createGetQueue(name)).getGetQueue();
     assertThat(queue.getReadyCount() + queue.getInFlightCount()).isZero();
   }

@@ -139,9 +139,10 @@ final class StoreScenariosTest {
     long lastToken = releaseIfHeld(client, name);
     Response grant =
         retryLostResponse(scenario, createAcquire(name, LONG_TTL_MILLIS, 0), takeOverKey);
-    assertThat(grant.getAcquire().getToken()).isEqualTo(lastToken + 1);
+    assertThat(grant.getAcquire().getToken()).isGreaterThan(lastToken);
     assertThat(grant.getAcquire().getValidForMs() == 0).isEqualTo(hasInterveningUpdate);
-    assertThat(releaseIfHeld(client, name)).isEqualTo(lastToken + 1 + interveningCount);
+    assertThat(Long.compare(releaseIfHeld(client, name), grant.getAcquire().getToken()))
+        .isEqualTo(interveningCount);
 
     token = scenario.acquireToken(0, name, LONG_TTL_MILLIS);
     Response write = retryLostResponse(scenario, createPutState(name, token, "A"), takeOverKey);

@@ -1,0 +1,45 @@
+package dev.wayline.core.runtime;
+
+import dev.wayline.core.proto.Format;
+
+/**
+ * The lower bounds of new tokens, versions and sequence numbers. Each generation of a bucket has
+ * 2^40 numbers, within which the time orders histories that a rollback or a restore has separated.
+ * See journal/decisions/time-floor.md.
+ */
+public final class NumberFloors {
+  private static final int GENERATION_SHIFT = 40;
+
+  /** In April 2022. Release 0.4.0 counts {@code number_offset} from here too. */
+  private static final long ORIGIN_WALL_MILLIS = 3L << 39;
+
+  /** In September 2039. From here on the offset rises at half the rate, so that it lasts longer. */
+  private static final long HALF_RATE_OFFSET = 1L << 39;
+
+  /** In 2065. No clock can take the last 2^37 numbers of a generation. */
+  private static final long MAX_OFFSET = 7L << 37;
+
+  private NumberFloors() {}
+
+  /** Returns a number above all that were issued before the last recovery or restore. */
+  public static long getRecoveryFloor(Format format) {
+    return getGenerationStart(format) + format.getNumberOffset();
+  }
+
+  /** Returns a number that is also above those of lost writes from before {@code wallMillis}. */
+  public static long computeTimeFloor(Format format, long wallMillis) {
+    return Math.max(
+        getRecoveryFloor(format), getGenerationStart(format) + computeOffset(wallMillis));
+  }
+
+  /** Returns the position of {@code wallMillis} in a generation, or 0 if that time is invalid. */
+  public static long computeOffset(long wallMillis) {
+    long elapsedMillis = Math.max(wallMillis, ORIGIN_WALL_MILLIS) - ORIGIN_WALL_MILLIS;
+    long offset = elapsedMillis - Math.max(0, elapsedMillis - HALF_RATE_OFFSET) / 2;
+    return offset <= MAX_OFFSET ? offset : 0;
+  }
+
+  private static long getGenerationStart(Format format) {
+    return (long) format.getGeneration() << GENERATION_SHIFT;
+  }
+}
