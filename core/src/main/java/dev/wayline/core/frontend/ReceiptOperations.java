@@ -1,6 +1,5 @@
 package dev.wayline.core.frontend;
 
-import dev.wayline.core.runtime.NumberFloors;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.wayline.api.Failures;
@@ -27,8 +26,8 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.queue.Receipts;
+import dev.wayline.core.runtime.NumberFloors;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
 import dev.wayline.core.task.TaskRules;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -190,6 +189,7 @@ final class ReceiptOperations {
     PartitionRef partition = queue.getPartition(receipt.getPartition(), receipt.getInShard());
     return Holder.newBuilder()
         .setToken(receipt.getToken())
+        .setDeliveryNonce(receipt.getDeliveryNonce())
         .setTask(TaskId.newBuilder().setPartition(partition).setSequence(receipt.getSequence()))
         .build();
   }

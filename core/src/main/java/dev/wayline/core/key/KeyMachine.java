@@ -277,7 +277,11 @@ public final class KeyMachine {
                 () -> {
                   KeyRules.Change change =
                       KeyRules.applyCommand(
-                          key.getEntry(), command, root.getClockMillis(), root.getNumberFloor(), root.getTimeFloor());
+                          key.getEntry(),
+                          command,
+                          root.getClockMillis(),
+                          root.getNumberFloor(),
+                          root.getTimeFloor());
                   if (!Outcomes.isRefusal(change.outcome())) {
                     Entry next = recordIfProgress(change.entry(), key, command);
                     replaceEntry(key, recordIfDeletion(next, command), command);

@@ -29,8 +29,12 @@ public final class KeyRules {
 
   record Change(Entry entry, Outcome outcome) {}
 
-  /** Applies {@code command}. A new version is above {@code floor}, and a new token above {@code timeFloor}, which is no lower. */
-  static Change applyCommand(Entry entry, Command command, long clockMillis, long floor, long timeFloor) {
+  /**
+   * Applies {@code command}. A new version is above {@code floor}, and a new token above {@code
+   * timeFloor}, which is no lower.
+   */
+  static Change applyCommand(
+      Entry entry, Command command, long clockMillis, long floor, long timeFloor) {
     return switch (command.getOperationCase()) {
       case ACQUIRE -> acquireLease(entry, command.getAcquire(), clockMillis, floor, timeFloor);
       default ->
@@ -53,7 +57,8 @@ public final class KeyRules {
     };
   }
 
-  public static Entry grantLease(Entry entry, Lease lease, long clockMillis, long floor, long timeFloor) {
+  public static Entry grantLease(
+      Entry entry, Lease lease, long clockMillis, long floor, long timeFloor) {
     KeyState key = entry.getKey();
     // The rollback before a recovery may have removed the name from the index.
     KeyState.Builder granted =
@@ -140,7 +145,15 @@ public final class KeyRules {
     return key.hasLease()
         && key.getToken() == holder.getToken()
         && (allowsRevoked || !key.getLease().getRevoked())
-        && (!holder.hasTask() || holder.getTask().equals(key.getLease().getTask()));
+        && (!holder.hasTask() || holder.getTask().equals(key.getLease().getTask()))
+        && !hasOtherNonce(key.getLease(), holder);
+  }
+
+  /** Only a receipt gives a holder a nonce, and a lease from before feature level 4 has none. */
+  private static boolean hasOtherNonce(Lease lease, Holder holder) {
+    return holder.getDeliveryNonce() != 0
+        && lease.getDeliveryNonce() != 0
+        && holder.getDeliveryNonce() != lease.getDeliveryNonce();
   }
 
   /**

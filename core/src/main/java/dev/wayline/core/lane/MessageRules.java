@@ -102,7 +102,8 @@ public final class MessageRules {
           MessageTraits.newMessage(
                   shared.getSequence() + index, shared.getReadyWallMs(), shared.getTraits())
               .setStatus(shared.getStatus())
-              .setAttempt(shared.getAttempt());
+              .setAttempt(shared.getAttempt())
+              .setDeliveryNonce(shared.getDeliveryNonce());
       if (attributeBytes > 0) {
         message.addAttributeLengths(attributeBytes);
       }
@@ -149,7 +150,7 @@ public final class MessageRules {
     return new TakenMessage(entry.build(), message.body());
   }
 
-  public static Entry claimMessage(Entry entry, long token, long deadlineMillis) {
+  public static Entry claimMessage(Entry entry, long token, long nonce, long deadlineMillis) {
     QueuedMessage message = entry.getMessage();
     return entry.toBuilder()
         .setMessage(
@@ -157,6 +158,7 @@ public final class MessageRules {
                 .setStatus(Status.IN_FLIGHT)
                 .setAttempt(message.getAttempt() + 1)
                 .setToken(token)
+                .setDeliveryNonce(nonce)
                 .clearDueWallMs())
         .setDeadlineMs(deadlineMillis)
         .build();
@@ -170,7 +172,8 @@ public final class MessageRules {
   }
 
   public static Entry endDelivery(Entry entry, QueueSettings settings, long dueWallMillis) {
-    QueuedMessage.Builder message = entry.getMessage().toBuilder().clearHeldGroups();
+    QueuedMessage.Builder message =
+        entry.getMessage().toBuilder().clearHeldGroups().clearDeliveryNonce();
     int maxAttempts = settings.getMaxAttempts();
     if (maxAttempts != 0 && message.getAttempt() - message.getUncountedAttempts() >= maxAttempts) {
       message.setStatus(Status.DEAD);

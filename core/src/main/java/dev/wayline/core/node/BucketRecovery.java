@@ -1,6 +1,5 @@
 package dev.wayline.core.node;
 
-import dev.wayline.core.runtime.NumberFloors;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.migration.stored.OldFormats;
@@ -11,6 +10,7 @@ import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.rollback.ServerFence;
 import dev.wayline.core.rollback.StoredAlarm;
+import dev.wayline.core.runtime.NumberFloors;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 

@@ -313,6 +313,7 @@ final class Claimer {
           MessageRules.claimMessage(
               message.entry(),
               candidate.grant.reply().getToken(),
+              root.getDeliveryNonce(),
               candidate.grant.localKey() == null ? deadlineMillis : 0);
       partition.replaceDelivery(message.entry(), claimed);
       reply.addClaimed(claimed, message.body(), candidate.grant);

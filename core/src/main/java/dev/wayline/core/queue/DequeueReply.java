@@ -133,6 +133,7 @@ final class DequeueReply {
             .setKey(message.getKey())
             .setGroup(message.getTraits().getGroup())
             .setToken(message.getToken())
+            .setDeliveryNonce(message.getDeliveryNonce())
             .setSkipsNext(skipsNext);
     if (!receiptOptions.getOmitsGeneration()) {
       receipt.setGeneration(partition.root.getFormat().getGeneration());

@@ -157,6 +157,7 @@ final class KeyAcquirer {
             .setOwner(dequeue.getOwner())
             .setTtlMs(dequeue.getVisibilityMs())
             .setTask(partition.getTaskId(task.entry()))
+            .setDeliveryNonce(root.getDeliveryNonce())
             .setClaim(ClaimId.newBuilder().setTerm(root.getTerm()).setNumber(++lastClaimNumber));
     long startMillis = root.getLoop().getMonotonicMillis();
     window.recordStart();

@@ -1,11 +1,10 @@
 package dev.wayline.core.queue;
 
-import dev.wayline.core.runtime.NumberFloors;
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.NumberFloors;
 import java.util.List;
 
 /** Counts the messages of queues. */

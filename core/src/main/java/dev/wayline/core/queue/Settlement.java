@@ -203,7 +203,8 @@ final class Settlement {
     for (int index = 0; index < count; index++) {
       Receipt receipt = ack.getReceipts(start + index);
       if (receipt.getSequence() != firstSequence + index
-          || receipt.getAttempt() != batch.getMessage().getAttempt()) {
+          || receipt.getAttempt() != batch.getMessage().getAttempt()
+          || !hasSameNonce(receipt, batch)) {
         return 0;
       }
     }
@@ -251,7 +252,13 @@ final class Settlement {
 
   private @Nullable Entry findPlainDelivery(Receipt receipt) {
     Entry message = partition.findInFlight(receipt.getSequence(), receipt.getAttempt());
-    return message == null || MessageRules.isTask(message) ? null : message;
+    return message == null || MessageRules.isTask(message) || !hasSameNonce(receipt, message)
+        ? null
+        : message;
+  }
+
+  private static boolean hasSameNonce(Receipt receipt, Entry delivery) {
+    return receipt.getDeliveryNonce() == delivery.getMessage().getDeliveryNonce();
   }
 
   private Context createContext(Entry delivery) {

@@ -7,6 +7,7 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.memory.StateMemory;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -55,6 +56,7 @@ public final class Root {
   private final ExpiryTimer expiryTimer;
   private final long term;
   private final long timeFloor;
+  private long deliveryNonce;
   private StateMachine machine = _ -> {};
   private CommitWaiters waiters = new CommitWaiters();
   private long committedChangeCount;
@@ -169,6 +171,14 @@ public final class Root {
    */
   public long getTimeFloor() {
     return timeFloor;
+  }
+
+  /** Returns a random number for this load's deliveries, or 0 below feature level 4. */
+  public long getDeliveryNonce() {
+    if (deliveryNonce == 0 && getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      deliveryNonce = getLoop().getRandom().nextLong();
+    }
+    return deliveryNonce;
   }
 
   /** Returns whether a CAS has succeeded since the load. */

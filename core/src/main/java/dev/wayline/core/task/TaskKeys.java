@@ -199,7 +199,8 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
               key.getEntry(),
               request.getLease(),
               root.getClockMillis() + request.getPrefetchMs(),
-              root.getNumberFloor(), root.getTimeFloor()));
+              root.getNumberFloor(),
+              root.getTimeFloor()));
     }
     return answer;
   }

@@ -61,7 +61,7 @@ final class DeliveryRacesTest {
 
   @Test
   void expiredTaskStaysInFlightUntilItsKeyAnswers() {
-    Entry claimed = MessageRules.claimMessage(TASK, 1, 1000);
+    Entry claimed = MessageRules.claimMessage(TASK, 1, 0, 1000);
 
     // The deadline passes while the key has a completion that it cannot send.
     Entry probed = ((Probe) SettlementRules.expireDelivery(claimed, SENT)).next();
@@ -78,13 +78,13 @@ final class DeliveryRacesTest {
 
   @Test
   void lateEventsOfAnEarlierLeaseDoNotEndTheNextDelivery() {
-    Entry first = MessageRules.claimMessage(TASK, 1, 1000);
+    Entry first = MessageRules.claimMessage(TASK, 1, 0, 1000);
     Command.HandOver expiry = createResult(KEY, 1, false);
 
     // The expiry of token 1 arrives, and the task is claimed again with token 2.
     Entry second =
         MessageRules.claimMessage(
-            getRequeued(SettlementRules.applyResult(first, expiry, SENT)), 2, 2000);
+            getRequeued(SettlementRules.applyResult(first, expiry, SENT)), 2, 0, 2000);
 
     // A copy of that expiry, and the reply to a probe of token 1, arrive only now.
     assertThat(SettlementRules.applyResult(second, expiry, SENT)).isEqualTo(new Ignore());
@@ -94,7 +94,7 @@ final class DeliveryRacesTest {
 
   @Test
   void resultOfAnotherKeyIsIgnoredAfterItsSequenceNumberWasReused() {
-    Entry claimed = MessageRules.claimMessage(TASK, 1, 1000);
+    Entry claimed = MessageRules.claimMessage(TASK, 1, 0, 1000);
 
     assertThat(SettlementRules.applyResult(claimed, createResult("other", 1, true), SENT))
         .isEqualTo(new Ignore());
@@ -125,7 +125,8 @@ final class DeliveryRacesTest {
                 QueuedMessage.newBuilder().setSequence(2).addBodyLengths(1).addBodyLengths(1))
             .build();
     List<Entry> claimed =
-        List.of(MessageRules.claimMessage(TASK, 1, 0), MessageRules.claimMessage(batch, 0, 0));
+        List.of(
+            MessageRules.claimMessage(TASK, 1, 0, 0), MessageRules.claimMessage(batch, 0, 0, 0));
 
     assertThat(ClaimRules.decodeDeliveries(ClaimRules.encodeDeliveries(claimed)))
         .containsExactly(
@@ -135,7 +136,7 @@ final class DeliveryRacesTest {
   }
 
   private static Entry claimAndNack(Entry task, NackReason reason, Context context) {
-    Entry claimed = MessageRules.claimMessage(task, task.getMessage().getToken() + 1, 1000);
+    Entry claimed = MessageRules.claimMessage(task, task.getMessage().getToken() + 1, 0, 1000);
     return getRequeued(SettlementRules.nackDelivery(claimed, 0, reason, context));
   }
 
