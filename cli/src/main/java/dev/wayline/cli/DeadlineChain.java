@@ -6,11 +6,14 @@ import com.google.common.io.Files;
 import java.io.File;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a guard's deadline to the guards that its command starts. Their commands have sessions of
- * their own, which the outer watchdog does not stop. Times are in centiseconds of /proc/uptime.
+ * Passes a guard's deadline to the guards that its command starts. The outer watchdog neither stops
+ * nor continues their commands, because it does not know their leases. Times are in centiseconds of
+ * /proc/uptime.
  */
 final class DeadlineChain {
   private static final String DIRECTORY_VARIABLE = "WAYLINE_GUARD_DIRECTORY";
@@ -28,8 +31,8 @@ final class DeadlineChain {
   /** Links to the guard that {@code environment} names, and names this one there instead. */
   void linkGuards(Map<String, String> environment) {
     String outerDirectory = environment.put(DIRECTORY_VARIABLE, directory.getAbsolutePath());
-    // A daemon inherits the variable too, but has left the session and outlives the outer guard.
-    if (outerDirectory != null && isInSession(readNumber(new File(outerDirectory, "session")))) {
+    // A process may have got the variable in another way, as through at(1).
+    if (outerDirectory != null && isGuardedBy(new File(outerDirectory))) {
       try {
         var _ = new File(outerDirectory, REQUEST_FILE_NAME).createNewFile();
         outerDeadlineFile = new File(outerDirectory, DEADLINE_FILE_NAME);
@@ -66,11 +69,12 @@ final class DeadlineChain {
     }
   }
 
-  private static boolean isInSession(long sessionId) {
-    // A session whose leader is outside this PID namespace also has the ID 0.
-    return sessionId > 0
-        && ProcessStatus.readStatus(Math.toIntExact(ProcessHandle.current().pid()))
-            .filter(status -> status.sessionId() == sessionId)
-            .isPresent();
+  private static boolean isGuardedBy(File guardDirectory) {
+    ProcessTree tree = ProcessTree.readIds(guardDirectory).orElse(null);
+    return tree != null
+        && (LibC.callFunction("getsid", 0) == tree.leaderId()
+            || Stream.iterate(
+                    ProcessHandle.current(), Objects::nonNull, child -> child.parent().orElse(null))
+                .anyMatch(ancestor -> ancestor.pid() == tree.reaperId()));
   }
 }

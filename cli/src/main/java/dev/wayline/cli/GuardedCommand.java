@@ -1,5 +1,7 @@
 package dev.wayline.cli;
 
+import static com.google.common.collect.Comparators.min;
+import static com.google.common.io.Files.asCharSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -13,6 +15,8 @@ import java.io.File;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -21,15 +25,19 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one command in a session that runs only while a lease is valid: it is stopped while the
+ * Runs one command whose processes run only while a lease is valid: they are stopped while the
  * lease is suspended, and killed when the lease is lost.
  *
  * <p>This process can be killed or frozen, so a watchdog process holds the lease's deadline. The
@@ -46,44 +54,40 @@ final class GuardedCommand implements AutoCloseable {
     }
   }
 
+  /**
+   * What to run.
+   *
+   * @param inputFile replaces standard input. Without one, the command may also use the terminal.
+   */
+  record Invocation(
+      List<String> arguments, Map<String, String> environment, Optional<Path> inputFile) {}
+
   private interface EndPoll {
-    /** Waits for up to one poll interval, and returns whether the supervision may end. */
-    boolean awaitEnd() throws IOException, InterruptedException;
+    /** Returns whether the supervision may end. */
+    boolean hasEnded() throws IOException;
   }
 
   private static final Path UPTIME_FILE = Path.of("/proc/uptime");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final int POLLS_PER_GROUP_SCAN = 4;
-  private static final int POLLS_PER_FILE_ACCESS = 20;
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration GROUP_SCAN_INTERVAL = Duration.ofMillis(200);
+  private static final Duration FILE_ACCESS_INTERVAL = Duration.ofSeconds(1);
 
   /** With relatime, a file that is being read has an access time from the last day. */
   private static final Duration MAX_FILE_IDLE_TIME = Duration.ofDays(2);
-
-  /**
-   * Its arguments are the directory, this process's ID, SHELLOPTS, BASHOPTS and the command. The
-   * trap runs only if {@code exec} fails, which the exit status cannot tell from a failure inside
-   * the command. Bash rewrites those two variables, so it takes on their options before {@code
-   * exec}. Under {@code errexit}, a refused {@code exec} outside {@code eval} would skip the trap.
-   */
-  private static final String START_SCRIPT =
-      """
-      wayline_directory=$1
-      trap ': >"$wayline_directory/not-started"' EXIT
-      echo $$ >"$1/session" || exit
-      until test -e "$1/guarded" && test -s "$1/permit"; do kill -0 "$2" && sleep 0.01 || exit; done
-      if test "$4"; then shopt -s ${4//:/ } 2>/dev/null; else shopt -s execfail; fi
-      set +p ${3:+-o ${3//:/ -o }} -- "${@:5}"
-      eval 'exec -- "$@"' || exit
-      """;
 
   private final Supplier<Optional<Duration>> remainingTime;
   private final long marginCentis;
   private final Path directory;
   private final File permitFile;
+  private final File statusFile;
   private final Process watchdog;
   private final PrintStream deadlines;
   private final DeadlineChain deadlineChain;
-  private long deadlineCentis;
+  private final Optional<Cgroup> cgroup;
+  private volatile long deadlineCentis;
+  private @Nullable RemainingProcesses remainingProcesses;
+  private int exitStatus;
 
   /**
    * Starts the watchdog. It stops the command a tenth of {@code ttl} before the lease lapses, and
@@ -97,14 +101,22 @@ final class GuardedCommand implements AutoCloseable {
     marginCentis = toCentis(ttl) / 10;
     directory = Files.createTempDirectory("wayline-");
     permitFile = Files.createFile(directory.resolve("permit")).toFile();
+    statusFile = directory.resolve("status").toFile();
     deadlineChain = new DeadlineChain(directory.toFile());
-    watchdog = startWatchdog(directory, resumeTimeout);
+    cgroup = Cgroup.selectChild(directory.toFile().getName());
+    watchdog = startWatchdog(resumeTimeout);
     deadlines = new PrintStream(watchdog.getOutputStream(), /* autoFlush= */ true, UTF_8);
   }
 
-  static void checkPlatform() {
+  /** Makes this process ready to run commands. */
+  static void prepareProcess() {
     if (!Files.exists(UPTIME_FILE)) {
       throw new IllegalArgumentException("this command needs Linux: /proc/uptime does not exist");
+    }
+    if (Caller.isLauncher()) {
+      Signals.installExitHandlers();
+      JobControl.installHandlers();
+      Subreaper.startReapingChildren();
     }
   }
 
@@ -114,67 +126,45 @@ final class GuardedCommand implements AutoCloseable {
   }
 
   /**
-   * Runs the command and returns its exit status. However this method ends, the session is killed.
+   * Runs the command and returns its exit status. However this method ends, its processes are
+   * killed.
    *
    * @param timeout the limit on the command's running time, which leaves out suspensions
    * @param gracePeriod the time between SIGTERM and SIGKILL after an interrupt or the timeout
    * @throws WaylineException with {@code FENCED} if the lease could not be kept
    */
-  int runCommand(ProcessBuilder builder, Duration timeout, Duration gracePeriod)
+  int runCommand(Invocation invocation, Duration timeout, Duration gracePeriod)
       throws IOException, InterruptedException, TimeoutException {
-    // dash would drop variables whose names are not identifiers. With -p, bash passes on exported
-    // functions and BASH_ENV without using them.
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "setsid",
-                "bash",
-                "--norc",
-                "-p",
-                "-c",
-                START_SCRIPT,
-                "wayline",
-                directory.toString()));
-    command.add(Long.toString(ProcessHandle.current().pid()));
-    command.add(builder.environment().getOrDefault("SHELLOPTS", ""));
-    command.add(builder.environment().getOrDefault("BASHOPTS", ""));
-    command.addAll(builder.command());
-    deadlineChain.linkGuards(builder.environment());
+    Map<String, String> environment = new HashMap<>(invocation.environment);
+    deadlineChain.linkGuards(environment);
     // Not earlier, because the download of a large checkpoint can take longer than the TTL.
     extendDeadline();
     checkLease();
-    Process process = builder.command(command).start();
-    try (SessionKiller session = new SessionKiller(process.pid())) {
-      try {
-        session.guardLeader();
-        Files.createFile(directory.resolve("guarded"));
-        if (superviseSession(
-            session,
-            () -> process.waitFor(POLL_INTERVAL),
-            timeout,
-            () -> permitFile.length() > 0)) {
-          throw new TimeoutException(
-              "the command exceeded --task-timeout of " + timeout.toMillis() + " ms");
-        }
-      } catch (InterruptedException | TimeoutException e) {
-        // A stopped process gets the signal only if the watchdog continues it.
-        session.guardNewGroups();
-        session.signalGroups(SessionKiller.SIGTERM);
-        // A shell ends at once, and its children need the grace period.
-        superviseSession(session, () -> pollSessionEnd(process, session), gracePeriod, () -> true);
-        throw e;
-      } finally {
-        session.signalGroups(SessionKiller.SIGKILL);
-        // The leader is also killed by its ID, in case it has not yet created the session.
-        process.destroyForcibly();
-        awaitUnkillableProcesses(session);
+    boolean sharesTerminal = invocation.inputFile.isEmpty() && JobControl.canShareTerminal();
+    int reaperId =
+        Subreaper.startProcess(
+            createReaperCommand(invocation, sharesTerminal),
+            environment,
+            Caller.BLOCKED_SIGNAL_MASK,
+            /* createsGroup= */ sharesTerminal);
+    try {
+      ProcessTree tree = awaitProcessIds(reaperId);
+      try (JobControl jobControl =
+          new JobControl(tree, sharesTerminal, this::requestContinuation)) {
+        superviseCommand(tree, jobControl, timeout, gracePeriod);
+        jobControl.relayInterrupt(exitStatus);
       }
     } finally {
-      // The kernel may now reuse the session's ID, so the watchdog must not signal it later.
-      Files.deleteIfExists(directory.resolve("session"));
+      // The kernel may soon reuse the IDs, so the watchdog must not signal them later.
+      var _ = new File(directory.toFile(), ProcessTree.IDS_FILE_NAME).delete();
+      if (isRunning(reaperId)) {
+        LibC.sendSignal(reaperId, LibC.SIGKILL);
+        LibC.sendSignal(-reaperId, LibC.SIGKILL);
+      }
+      LibC.callFunction("waitpid", reaperId, MemorySegment.NULL, 0);
     }
     checkLease();
-    return process.waitFor();
+    return exitStatus;
   }
 
   /** Returns whether the command's program may have been executed. */
@@ -189,13 +179,93 @@ final class GuardedCommand implements AutoCloseable {
     watchdog.onExit().join();
   }
 
+  private List<String> createReaperCommand(Invocation invocation, boolean sharesTerminal)
+      throws IOException {
+    String processId = Long.toString(ProcessHandle.current().pid());
+    List<String> command = new ArrayList<>(sharesTerminal ? List.of() : List.of("setsid"));
+    command.addAll(createScriptCommand("reaper.sh", "wayline"));
+    Collections.addAll(
+        command,
+        processId,
+        Long.toString(watchdog.pid()),
+        Caller.DESCRIPTORS,
+        invocation.inputFile.map(Path::toString).orElse(""),
+        sharesTerminal ? "group" : "session");
+    command.addAll(createScriptCommand("start-command.sh", "wayline"));
+    Collections.addAll(
+        command,
+        processId,
+        invocation.environment.getOrDefault("SHELLOPTS", ""),
+        invocation.environment.getOrDefault("BASHOPTS", ""),
+        Caller.formatIgnoredSignals(),
+        Caller.OPEN_FILE_LIMIT);
+    command.addAll(invocation.arguments);
+    return command;
+  }
+
+  /** No interrupt ends this short wait, because only the IDs let the caller kill the processes. */
+  private ProcessTree awaitProcessIds(int reaperId) throws IOException {
+    while (isRunning(reaperId) && !statusFile.exists()) {
+      Optional<ProcessTree> tree = ProcessTree.readIds(directory.toFile());
+      if (tree.isPresent()) {
+        return tree.get();
+      }
+      extendDeadline();
+      checkLease();
+      Uninterruptibles.sleepUninterruptibly(MIN_POLL_INTERVAL);
+    }
+    throw new IOException("bash or setsid failed to start the command in " + directory);
+  }
+
+  private void superviseCommand(
+      ProcessTree tree, JobControl jobControl, Duration timeout, Duration gracePeriod)
+      throws IOException, InterruptedException, TimeoutException {
+    try (SessionKiller session = new SessionKiller(tree)) {
+      try {
+        session.guardLeader();
+        cgroup.ifPresent(group -> group.addProcess(tree.leaderId()));
+        Files.createFile(directory.resolve("guarded"));
+        if (superviseSession(
+            session, () -> pollCommandEnd(tree, jobControl), timeout, this::isPermitted)) {
+          throw new TimeoutException(
+              "the command exceeded --task-timeout of " + timeout.toMillis() + " ms");
+        }
+      } catch (InterruptedException | TimeoutException e) {
+        // A stopped process gets the signal only if the watchdog continues it.
+        session.guardNewGroups();
+        session.signalGroups(LibC.SIGTERM);
+        // A shell ends at once, and its children need the grace period.
+        superviseSession(session, () -> !session.hasLiveProcess(), gracePeriod, () -> true);
+        throw e;
+      } finally {
+        cgroup.ifPresent(Cgroup::killProcesses);
+        session.signalGroups(LibC.SIGKILL);
+        awaitUnkillableProcesses(session);
+      }
+    }
+  }
+
+  private boolean pollCommandEnd(ProcessTree tree, JobControl jobControl) throws IOException {
+    jobControl.pollStops(this::isPermitted);
+    if (remainingProcesses == null && statusFile.length() > 0) {
+      exitStatus = Integer.parseInt(asCharSource(statusFile, UTF_8).read().strip());
+      remainingProcesses = new RemainingProcesses(tree);
+    }
+    if (remainingProcesses == null && !isRunning(tree.reaperId())) {
+      throw new WatchdogEndedException();
+    }
+    return remainingProcesses != null && remainingProcesses.pollEnd();
+  }
+
   /** Returns whether {@code timeout} ended. It advances only while {@code isTimed} holds. */
   private boolean superviseSession(
       SessionKiller session, EndPoll endPoll, Duration timeout, BooleanSupplier isTimed)
       throws IOException, InterruptedException {
     Duration elapsed = Duration.ZERO;
     long polledNanos = System.nanoTime();
-    for (int pollCount = 0; isGuarded() && !endPoll.awaitEnd(); pollCount++) {
+    long scannedNanos = polledNanos;
+    long accessedNanos = polledNanos;
+    for (int pollCount = 0; isGuarded() && !endPoll.hasEnded(); pollCount++) {
       long nowNanos = System.nanoTime();
       elapsed = isTimed.getAsBoolean() ? elapsed.plusNanos(nowNanos - polledNanos) : elapsed;
       polledNanos = nowNanos;
@@ -203,14 +273,35 @@ final class GuardedCommand implements AutoCloseable {
         return true;
       }
       extendDeadline();
-      if (pollCount % POLLS_PER_GROUP_SCAN == 0) {
+      if (nowNanos - scannedNanos >= GROUP_SCAN_INTERVAL.minus(POLL_INTERVAL).toNanos()) {
+        scannedNanos = nowNanos;
         session.guardNewGroups();
       }
-      if ((pollCount + 1) % POLLS_PER_FILE_ACCESS == 0) {
+      if (nowNanos - accessedNanos >= FILE_ACCESS_INTERVAL.toNanos()) {
+        accessedNanos = nowNanos;
         updateAccessTimes();
       }
+      // The interval grows, so that the end of a short command is noticed early.
+      Thread.sleep(min(MIN_POLL_INTERVAL.multipliedBy(1 + pollCount / 4), POLL_INTERVAL));
     }
     return false;
+  }
+
+  /** Has the watchdog continue the command, as soon as the lease is valid. */
+  private void requestContinuation() {
+    try (Arena arena = Arena.ofConfined()) {
+      // Unlike a stream, this does not create a permit that the watchdog has deleted.
+      LibC.callFunction("truncate", arena.allocateFrom(permitFile.getPath()), MemorySegment.NULL);
+    }
+    deadlines.print(deadlineCentis + "\n");
+  }
+
+  private boolean isPermitted() {
+    return permitFile.length() > 0;
+  }
+
+  private static boolean isRunning(int processId) {
+    return ProcessStatus.readStatus(processId).filter(status -> !status.hasExited()).isPresent();
   }
 
   /** Keeps a cleaner of temporary files, such as systemd-tmpfiles, from deleting them by age. */
@@ -244,6 +335,11 @@ final class GuardedCommand implements AutoCloseable {
   /** A release would let the next holder run beside them, so no interrupt ends this wait. */
   private void awaitUnkillableProcesses(SessionKiller session) throws IOException {
     List<Integer> processIds = session.listUnkillableProcessIds();
+    // A cgroup's processes take a moment to exit.
+    if (!processIds.isEmpty() && cgroup.isPresent()) {
+      Uninterruptibles.sleepUninterruptibly(GROUP_SCAN_INTERVAL);
+      processIds = session.listUnkillableProcessIds();
+    }
     if (processIds.isEmpty()) {
       return;
     }
@@ -256,15 +352,9 @@ final class GuardedCommand implements AutoCloseable {
     while (remainingTime.get().isPresent() && !session.listUnkillableProcessIds().isEmpty()) {
       extendDeadline();
       session.guardNewGroups();
-      session.signalGroups(SessionKiller.SIGKILL);
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL.multipliedBy(POLLS_PER_GROUP_SCAN));
+      session.signalGroups(LibC.SIGKILL);
+      Uninterruptibles.sleepUninterruptibly(GROUP_SCAN_INTERVAL);
     }
-  }
-
-  private static boolean pollSessionEnd(Process leader, SessionKiller session)
-      throws IOException, InterruptedException {
-    Thread.sleep(POLL_INTERVAL);
-    return !leader.isAlive() && !session.hasLiveProcess();
   }
 
   private void checkLease() throws IOException {
@@ -299,13 +389,23 @@ final class GuardedCommand implements AutoCloseable {
     deadlineChain.publishDeadline(deadlineCentis);
   }
 
-  private static Process startWatchdog(Path directory, Duration resumeTimeout) throws IOException {
+  /**
+   * dash would drop variables whose names are not identifiers. With -p, bash passes on exported
+   * functions and BASH_ENV without using them.
+   */
+  private List<String> createScriptCommand(String resourceName, String processName)
+      throws IOException {
     String script =
-        Resources.toString(Resources.getResource(GuardedCommand.class, "watchdog.sh"), UTF_8);
+        Resources.toString(Resources.getResource(GuardedCommand.class, resourceName), UTF_8);
+    return List.of("bash", "--norc", "-p", "-c", script, processName, directory.toString());
+  }
+
+  private Process startWatchdog(Duration resumeTimeout) throws IOException {
     // In its own session, it does not get the signals that are sent to this process's group.
-    ProcessBuilder builder =
-        new ProcessBuilder("setsid", "bash", "-c", script, "watchdog", directory.toString());
+    ProcessBuilder builder = new ProcessBuilder("setsid");
+    builder.command().addAll(createScriptCommand("watchdog.sh", "watchdog"));
     builder.command().add(Long.toString(toCentis(resumeTimeout)));
+    builder.command().add(cgroup.map(group -> group.directory().toString()).orElse(""));
     // Variables such as BASH_ENV and TMOUT would change what the shell does.
     builder.environment().keySet().removeIf(name -> !name.equals("PATH"));
     return builder.redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD).start();

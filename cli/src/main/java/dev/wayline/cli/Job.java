@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,16 +47,17 @@ final class Job implements AutoCloseable {
 
   private final Options options;
   private final GuardedCommand guard;
-  private final ProcessBuilder builder;
+  private final List<String> command;
+  private final Map<String, String> environment = new HashMap<>(System.getenv());
   private final Path newStateFile;
   private final Path followUpsFile;
+  private Optional<Path> inputFile = Optional.empty();
 
   Job(Grant grant, Options options, List<String> command, Map<String, String> environment)
       throws IOException {
     this.options = options;
-    builder = new ProcessBuilder(command).inheritIO();
-    builder.environment().putAll(environment);
-    restoreLocale();
+    this.command = command;
+    this.environment.putAll(environment);
     guard = new GuardedCommand(grant::peekRemainingTime, options.ttl, options.resumeTimeout);
     newStateFile = guard.getDirectory().resolve("new-state");
     followUpsFile = guard.getDirectory().resolve("follow-ups.jsonl");
@@ -77,10 +79,18 @@ final class Job implements AutoCloseable {
     setVariable("WAYLINE_STATE_FILE", stateFile);
   }
 
+  /** Call it after {@link #provideKey}, with whether this task wrote that state. */
+  void provideProgress(boolean isProgress) throws IOException {
+    Path directory = guard.getDirectory();
+    setVariable(
+        "WAYLINE_PROGRESS_FILE",
+        isProgress ? directory.resolve("state") : Files.createFile(directory.resolve("progress")));
+  }
+
   void provideMessage(String queue, Delivery delivery) throws IOException {
     Path bodyFile = guard.getDirectory().resolve("body");
     Files.write(bodyFile, delivery.getBody().toByteArray());
-    builder.redirectInput(bodyFile.toFile());
+    inputFile = Optional.of(bodyFile);
     setVariable("WAYLINE_QUEUE", queue);
     setVariable("WAYLINE_MESSAGE_ID", delivery.getMessageId());
     setVariable("WAYLINE_ATTEMPT", delivery.getAttempt());
@@ -92,7 +102,10 @@ final class Job implements AutoCloseable {
 
   /** See {@link GuardedCommand#runCommand}. */
   int runCommand(Duration timeout) throws IOException, InterruptedException, TimeoutException {
-    return guard.runCommand(builder, timeout, options.gracePeriod);
+    return guard.runCommand(
+        new GuardedCommand.Invocation(command, environment, inputFile),
+        timeout,
+        options.gracePeriod);
   }
 
   boolean hasStarted() {
@@ -126,15 +139,7 @@ final class Job implements AutoCloseable {
     return !Files.notExists(outputFile, LinkOption.NOFOLLOW_LINKS);
   }
 
-  /** The launcher replaces LC_ALL for the JVM, and passes the caller's value as a property. */
-  private void restoreLocale() {
-    String locale = System.getProperty("wayline.callerLocale");
-    if (locale != null) {
-      builder.environment().compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale);
-    }
-  }
-
   private void setVariable(String name, Object value) {
-    builder.environment().put(name, value.toString());
+    environment.put(name, value.toString());
   }
 }

@@ -44,7 +44,7 @@ final class LeaseRunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    GuardedCommand.checkPlatform();
+    GuardedCommand.prepareProcess();
     parent.connection.resumeTimeout = options.resumeTimeout;
     return parent.runInterruptibly(this::runJob);
   }

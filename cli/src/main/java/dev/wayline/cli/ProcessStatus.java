@@ -15,7 +15,38 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The fields of /proc/ID/stat that supervision needs. */
-record ProcessStatus(int id, boolean hasExited, int parentId, int groupId, int sessionId) {
+record ProcessStatus(
+    int id,
+    String name,
+    char state,
+    int parentId,
+    int groupId,
+    int foregroundGroupId,
+    int stopSignal) {
+  // Indexes among the fields that follow the name.
+  private static final int FOREGROUND_GROUP_INDEX = 5;
+  private static final int EXIT_CODE_INDEX = 49;
+
+  boolean hasExited() {
+    return state == 'Z' || state == 'X';
+  }
+
+  boolean isStopped() {
+    return state == 'T';
+  }
+
+  boolean hasTerminal() {
+    return foregroundGroupId > 0;
+  }
+
+  boolean isInForeground() {
+    return foregroundGroupId == groupId;
+  }
+
+  static ProcessStatus readOwnStatus() {
+    return readStatus(Math.toIntExact(ProcessHandle.current().pid())).orElseThrow();
+  }
+
   /** Sorts by depth in the process tree. IDs do not give that order, because they wrap around. */
   static List<ProcessStatus> sortAncestorsFirst(List<ProcessStatus> processes) {
     Map<Integer, ProcessStatus> processesById = Maps.uniqueIndex(processes, ProcessStatus::id);
@@ -34,16 +65,18 @@ record ProcessStatus(int id, boolean hasExited, int parentId, int groupId, int s
     try (InputStream input = new FileInputStream("/proc/" + id + "/stat")) {
       String text = new String(input.readAllBytes(), ISO_8859_1);
       // The name, in parentheses, may have any character.
-      String[] fields = text.substring(text.lastIndexOf(')') + 1).strip().split(" ", 5);
-      return fields.length < 5
+      String[] fields = text.substring(text.lastIndexOf(')') + 1).strip().split(" ", -1);
+      return fields.length <= EXIT_CODE_INDEX
           ? Optional.empty()
           : Optional.of(
               new ProcessStatus(
                   id,
-                  fields[0].matches("[ZX]"),
+                  text.substring(text.indexOf('(') + 1, text.lastIndexOf(')')),
+                  fields[0].charAt(0),
                   Integer.parseInt(fields[1]),
                   Integer.parseInt(fields[2]),
-                  Integer.parseInt(fields[3])));
+                  Integer.parseInt(fields[FOREGROUND_GROUP_INDEX]),
+                  Integer.parseInt(fields[EXIT_CODE_INDEX])));
     } catch (IOException _) {
       return Optional.empty();
     }

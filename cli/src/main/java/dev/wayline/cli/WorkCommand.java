@@ -123,7 +123,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
     checkArgument(concurrency > 0, "--concurrency is %s; it must be positive", concurrency);
     checkArgument(maxMessages > 0, "--max-messages is %s; it must be positive", maxMessages);
     checkArgument(taskTimeout.isPositive(), "--task-timeout is 0; it must be positive");
-    GuardedCommand.checkPlatform();
+    GuardedCommand.prepareProcess();
     connection.resumeTimeout = options.resumeTimeout;
     Signals.delayTermination(
         options.gracePeriod,
@@ -157,7 +157,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
         executor.shutdownNow();
       }
     }
-    return sigterm.getCount() == 0 ? Signals.SIGTERM_STATUS : lastFailureStatus;
+    return sigterm.getCount() == 0 ? 0 : lastFailureStatus;
   }
 
   private synchronized void startDrain() {
@@ -321,7 +321,9 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
         case COMPLETED -> failureBackoff.recordSuccess();
         case FAILED -> {
           failureBackoff.recordFailure(delivery.getMessageId());
-          message.nack(computeRetryDelay(delivery.getAttempt()), result.error);
+          message.nack(
+              computeRetryDelay(delivery.getAttempt() - delivery.getUncountedAttempts()),
+              result.error);
         }
         case NOT_STARTED -> {
           failureBackoff.recordFailure(delivery.getReceipt());
@@ -373,6 +375,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
       job.provideMessage(queueName, delivery);
       if (message.isTask()) {
         job.provideKey(delivery.getKey(), delivery.getToken(), message.getCheckpoint());
+        job.provideProgress(delivery.getState().getIsProgress());
       }
       int status = job.runCommand(taskTimeout);
       if (status == 0) {
@@ -388,7 +391,7 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
             Ending.INTERRUPTED, status, "the worker was stopped; exit status " + status);
       }
       return job.hasStarted()
-          ? new JobResult(Ending.FAILED, status, "exit status " + status)
+          ? new JobResult(Ending.FAILED, status, Signals.describeStatus(status))
           : new JobResult(Ending.NOT_STARTED, status, command.getFirst() + " could not be started");
     }
 

@@ -3,10 +3,13 @@ package dev.wayline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.wayline.cli.GuardedCommand.Invocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -79,7 +82,7 @@ class GuardedCommandTest {
         sh -c 'trap "sleep 0.5; touch cleaned; exit" TERM; touch started; while :; do sleep 0.01; done'
         true
         """;
-    ProcessBuilder command = new ProcessBuilder("sh", "-c", script).directory(directory.toFile());
+    Invocation command = createScriptInvocation(script);
     try (GuardedCommand guard = createInterruptedGuard(directory.resolve("started"))) {
       assertThatThrownBy(() -> guard.runCommand(command, TTL, TTL))
           .isInstanceOf(InterruptedException.class);
@@ -104,9 +107,57 @@ class GuardedCommandTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"exit", "loss"})
+  void killsADaemonButNotThatOfAnotherCommand(String cause) throws Exception {
+    String script =
+        "(setsid env -i sh -c 'echo $$ >new$0; mv new$0 $0; exec sleep 600' %1$s &); until test -e finish-%1$s; do sleep 0.01; done";
+    try (GuardedCommand guard = createSuspendingGuard(TTL);
+        GuardedCommand otherGuard = createGuard()) {
+      Future<Integer> otherStatus = startScript(otherGuard, script.formatted("other"));
+      var _ = startScript(guard, script.formatted("daemon"));
+      waitForFile("other");
+      waitForFile("daemon");
+
+      isLost = cause.equals("loss");
+      if (!isLost) {
+        Files.createFile(directory.resolve("finish-daemon"));
+      }
+
+      waitForState("daemon", 'Z');
+      waitForState("other", 'S');
+      Files.createFile(directory.resolve("finish-other"));
+      assertThat(otherStatus.get()).isZero();
+    }
+  }
+
+  @Test
+  void stopsAndContinuesADaemonWithItsLease() throws Exception {
+    try (GuardedCommand guard = createSuspendingGuard(TTL)) {
+      var _ =
+          startScript(
+              guard, "(setsid sh -c 'echo $$ >new; mv new daemon; exec sleep 600' &); sleep 600");
+      waitForFile("daemon");
+
+      isRenewed = false;
+      waitForState("daemon", 'T');
+      isRenewed = true;
+      waitForState("daemon", 'S');
+    }
+  }
+
+  @Test
+  void waitsForAnOutputFilterAfterKillingItsOtherWriter() throws Exception {
+    String script = "exec > >(cat >copy; sleep 1.5; mv copy log); sleep 600 & echo line; exit 3";
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, "bash -c '" + script + "'")).isEqualTo(3);
+    }
+    assertThat(directory.resolve("log")).hasContent("line");
+  }
+
   @Test
   void passesOnExportedFunctionsAndVariablesOfAnyName() throws Exception {
-    ProcessBuilder command = new ProcessBuilder("bash", "-c", "check_variable");
+    Invocation command = createInvocation("bash", "-c", "check_variable");
     command.environment().put("my.variable", "1");
     command.environment().put("BASH_FUNC_check_variable%%", "() { printenv my.variable\n}");
     // The guard's own script must not use them.
@@ -184,7 +235,7 @@ class GuardedCommandTest {
   @Test
   void distinguishesAFailedStartFromTheSameStatusOfTheCommand() throws Exception {
     try (GuardedCommand guard = createGuard()) {
-      assertThat(guard.runCommand(new ProcessBuilder("./missing"), TTL, TTL)).isEqualTo(127);
+      assertThat(guard.runCommand(createInvocation("./missing"), TTL, TTL)).isEqualTo(127);
       assertThat(guard.hasStarted()).isFalse();
     }
     try (GuardedCommand guard = createGuard()) {
@@ -196,12 +247,20 @@ class GuardedCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"braceexpand:hashall:interactive-comments", "errexit:nounset:pipefail"})
   void detectsAFailedStartWithExportedShellOptions(String options) throws Exception {
-    ProcessBuilder command = new ProcessBuilder("./pom.xml");
+    Invocation command = createInvocation("./pom.xml");
     command.environment().put("SHELLOPTS", options);
     try (GuardedCommand guard = createGuard()) {
       assertThat(guard.runCommand(command, TTL, TTL)).isEqualTo(126);
       assertThat(guard.hasStarted()).isFalse();
     }
+  }
+
+  private static Invocation createInvocation(String... arguments) {
+    return new Invocation(List.of(arguments), new HashMap<>(System.getenv()), Optional.empty());
+  }
+
+  private Invocation createScriptInvocation(String script) {
+    return createInvocation("sh", "-c", "cd \"$0\"; " + script, directory.toString());
   }
 
   private static GuardedCommand createGuard() throws IOException {
@@ -239,13 +298,17 @@ class GuardedCommandTest {
 
   private Future<Integer> startAndSuspend(GuardedCommand guard) throws Exception {
     Future<Integer> status = startScript(guard, NESTED_SCRIPT);
-    while (!Files.exists(directory.resolve("child"))) {
-      Thread.sleep(10);
-    }
+    waitForFile("child");
     isRenewed = false;
     waitForState("leader", 'T');
     waitForState("child", 'T');
     return status;
+  }
+
+  private void waitForFile(String name) throws InterruptedException {
+    while (!Files.exists(directory.resolve(name))) {
+      Thread.sleep(10);
+    }
   }
 
   /** Waits for a state of proc(5). A process that has been reaped counts as a zombie. */
@@ -273,9 +336,6 @@ class GuardedCommandTest {
   }
 
   private int runScript(GuardedCommand guard, String script) throws Exception {
-    return guard.runCommand(
-        new ProcessBuilder("sh", "-c", script).directory(directory.toFile()),
-        timeout,
-        Duration.ofMillis(200));
+    return guard.runCommand(createScriptInvocation(script), timeout, Duration.ofMillis(200));
   }
 }

@@ -1,11 +1,8 @@
 package dev.wayline.cli;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.invoke.MethodHandle;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -15,16 +12,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A stopped group runs again if its parent exits first, so children must be killed first. */
 @Timeout(120)
 class SessionKillerTest {
-  private static final MethodHandle DUP2 =
-      SessionKiller.linkFunction("dup2", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
-
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void firstDescriptorThatTheKernelReleasesKillsTheChild(boolean isAscending) throws Exception {
     // timeout calls setpgid. The leader reports the end of its child, unless it is killed first.
     String script = "timeout 100 sh -c 'echo started; exec sleep 100' 2>&1; echo status $?";
     Process leader = new ProcessBuilder("setsid", "sh", "-c", script).start();
-    try (SessionKiller session = new SessionKiller(leader.pid());
+    try (SessionKiller session =
+            new SessionKiller(new ProcessTree(/* reaperId= */ 0, (int) leader.pid()));
         BufferedReader output = leader.inputReader()) {
       assertThat(output.readLine()).isEqualTo("started");
       session.guardLeader();
@@ -33,7 +28,7 @@ class SessionKillerTest {
 
       // dup2 releases the pipe's end, and keeps the descriptor valid for close.
       int released = isAscending ? descriptors.getFirst() : descriptors.getLast();
-      assertThat(SessionKiller.callFunction(DUP2, 2, released)).isEqualTo(released);
+      assertThat(LibC.callFunction("dup2", 2, released)).isEqualTo(released);
 
       assertThat(leader.waitFor()).isZero();
       assertThat(output.lines()).endsWith("status 137");
@@ -42,9 +37,9 @@ class SessionKillerTest {
 
   @Test
   void ancestorsComeFirstAfterProcessIdsHaveWrappedAround() {
-    ProcessStatus leader = new ProcessStatus(32_766, false, 1, 32_766, 32_766);
-    ProcessStatus child = new ProcessStatus(32_767, false, 32_766, 32_767, 32_766);
-    ProcessStatus grandchild = new ProcessStatus(300, false, 32_767, 300, 32_766);
+    ProcessStatus leader = new ProcessStatus(32_766, "sh", 'S', 1, 32_766, -1, 0);
+    ProcessStatus child = new ProcessStatus(32_767, "sh", 'S', 32_766, 32_767, -1, 0);
+    ProcessStatus grandchild = new ProcessStatus(300, "sh", 'S', 32_767, 300, -1, 0);
 
     assertThat(ProcessStatus.sortAncestorsFirst(List.of(grandchild, leader, child)))
         .containsExactly(leader, child, grandchild);

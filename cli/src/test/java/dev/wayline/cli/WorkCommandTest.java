@@ -6,12 +6,16 @@ import static dev.wayline.api.v1.Request.OperationCase.NACK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
+import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,15 +26,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkCommandTest extends CommandTestBase {
   /** Of this process's children, only the watchdog has the job's directory in its arguments. */
   private static final String FIND_WATCHDOG =
       """
-      for file in $(grep -lsx "PPid:.$PPID" /proc/[0-9]*/status); do
+      for file in $(grep -lsx lease-guard /proc/[0-9]*/comm); do
         id=$(basename ${file%/*})
-        if grep -qsaF "${WAYLINE_BODY_FILE%/*}" /proc/$id/cmdline; then watchdog=$id; fi
+        if grep -sazx -A1 watchdog /proc/$id/cmdline | grep -qazxF "${WAYLINE_BODY_FILE%/*}"; then watchdog=$id; fi
       done
+      test "$watchdog" || exit 99
       """;
 
   private final Queue<String> readyIds = new ConcurrentLinkedQueue<>(List.of("first"));
@@ -129,9 +136,42 @@ class WorkCommandTest extends CommandTestBase {
   }
 
   @Test
+  void refundsACommandWhoseParentIsKilled() throws IOException {
+    assertThat(runScript("--max-messages 1", "kill -s KILL $PPID; sleep 100")).isOne();
+    assertRefunded("first");
+  }
+
+  @Test
+  void refundedAttemptsDoNotLengthenTheRetryDelay() throws IOException {
+    deliverOnce(Delivery.newBuilder().setAttempt(12).setUncountedAttempts(10));
+
+    assertThat(runScript("--max-messages 1", "false")).isOne();
+    assertThat(getRequests(NACK).getFirst().getNack().getDelayMs()).isEqualTo(2_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,part 1", "false,''"})
+  void progressFileHasOnlyTheStateOfTheSameMessage(boolean isProgress, String expected)
+      throws IOException {
+    State.Builder state =
+        State.newBuilder().setVersion(1).setSize(6).setData(ByteString.copyFromUtf8("part 1"));
+    state.setSha256(Hashing.sha256().hashBytes(state.getData().toByteArray()).toString());
+    deliverOnce(
+        Delivery.newBuilder().setKey("key").setToken(1).setState(state.setIsProgress(isProgress)));
+
+    runScript(
+        "--max-messages 1", "cp $WAYLINE_PROGRESS_FILE progress; cp $WAYLINE_STATE_FILE state");
+
+    assertThat(directory.resolve("progress")).content().isEqualTo(expected);
+    assertThat(directory.resolve("state")).content().isEqualTo("part 1");
+  }
+
+  @Test
   void countsACommandThatASignalEndsWhileTheWorkerGetsNone() throws IOException {
     assertThat(runScript("--max-messages 1", "kill $$")).isEqualTo(143);
     assertThat(getRequests(NACK).getFirst().getNack().getRefundAttempt()).isFalse();
+    assertThat(getRequests(NACK).getFirst().getNack().getError())
+        .isEqualTo("exit status 143 (SIGTERM)");
   }
 
   @Test
@@ -152,7 +192,7 @@ class WorkCommandTest extends CommandTestBase {
           return Response.newBuilder().setAck(createSuccess().setNext(takeMessage()));
         });
 
-    assertThat(runScript("--grace-period 10h", "true")).isEqualTo(143);
+    assertThat(runScript("--grace-period 10h", "true")).isZero();
     assertRefunded("second");
   }
 
@@ -164,6 +204,13 @@ class WorkCommandTest extends CommandTestBase {
         .noneMatch(thread -> thread.getState() == Thread.State.TIMED_WAITING)) {
       Thread.sleep(10);
     }
+  }
+
+  private void deliverOnce(Delivery.Builder delivery) {
+    delivery.setMessageId("first").setReceipt("first").setValidForMs(30_000);
+    handlers.put(
+        Request.OperationCase.DEQUEUE,
+        _ -> Response.newBuilder().setDequeue(DequeueResponse.newBuilder().addMessages(delivery)));
   }
 
   private void assertRefunded(String receipt) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.collect.MoreCollectors;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -345,16 +344,18 @@ class CliJobsTest extends CliFixture {
                 + command
                 + " $NAME --ttl 5s -- flock lock timeout 100 sh -c 'sleep 3; echo locked; sleep 100'");
     holder.awaitOutput("locked");
-    ProcessHandle watchdog =
-        holder
-            .process()
-            .children()
-            .filter(child -> child.info().command().orElse("").endsWith("/bash"))
-            .collect(MoreCollectors.onlyElement());
+    long watchdogId =
+        Long.parseLong(
+            shell.runScript(
+                """
+                for id in $(cat /proc/%d/task/*/children); do
+                  if grep -qazx watchdog /proc/$id/cmdline; then echo $id; fi
+                done
+                """
+                    .formatted(holder.process().pid())));
 
     shell.runScript(
-        "kill -s STOP %1$d; kill -s KILL %2$d %1$d"
-            .formatted(watchdog.pid(), holder.process().pid()));
+        "kill -s STOP %1$d; kill -s KILL %2$d %1$d".formatted(watchdogId, holder.process().pid()));
 
     shell.runScript("wayline lease run $NAME -- flock --nonblock lock true");
   }
@@ -369,7 +370,7 @@ class CliJobsTest extends CliFixture {
               sh -c 'kill $PPID; sleep 3; echo done >$WAYLINE_NEW_STATE_FILE'
             """);
 
-    assertThat(worker.awaitResult().status()).isEqualTo(143);
+    assertThat(worker.awaitResult().status()).isZero();
     assertThat(shell.runScript("wayline state get drained")).isEqualTo("done");
     assertThat(shell.runScript("wayline queue dequeue drained --wait 1m")).contains("attempt: 1");
   }
@@ -383,14 +384,12 @@ class CliJobsTest extends CliFixture {
       throws Exception {
     shell.setVariable("NAME", queue);
     shell.setVariable("SCRIPT", script);
-    shell.assertFailure(
+    shell.runScript(
         """
         wayline queue configure $NAME --max-attempts 1
         wayline queue enqueue $NAME body
         exec wayline work $NAME -- sh -c "$SCRIPT"
-        """,
-        143,
-        "");
+        """);
 
     assertThat(shell.runScript("wayline queue get $NAME --json | jq -r .dead_count"))
         .isEqualTo("0");

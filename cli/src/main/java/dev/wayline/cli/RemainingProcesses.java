@@ -1,0 +1,86 @@
+package dev.wayline.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Ends the processes that remain after a command's exit. Output filters, as in {@code exec > >(gzip
+ * >log)}, may finish, because they end by themselves once their writers have. The others are
+ * killed.
+ */
+final class RemainingProcesses {
+  /** A filter that has just been forked has not yet made its pipe its standard input. */
+  private static final Duration KILL_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration NOTICE_DELAY = Duration.ofSeconds(10);
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final int FIFO_TYPE = 0x1000;
+
+  private final ProcessTree tree;
+  private final long startNanos = System.nanoTime();
+  private final Set<Integer> filterIds = new HashSet<>();
+  private final Set<Integer> killedIds = new HashSet<>();
+  private boolean hasPrintedNotice;
+
+  RemainingProcesses(ProcessTree tree) {
+    this.tree = tree;
+  }
+
+  /** Returns whether no process is left to wait for. */
+  boolean pollEnd() throws IOException {
+    List<ProcessStatus> processes =
+        ProcessStatus.sortAncestorsFirst(tree.listProcesses()).stream()
+            .filter(process -> !process.hasExited())
+            .toList();
+    filterIds.retainAll(processes.stream().map(ProcessStatus::id).toList());
+    for (ProcessStatus process : processes) {
+      if (filterIds.contains(process.parentId())
+          || (process.groupId() == tree.leaderId() && readsOwnPipe(process.id()))) {
+        filterIds.add(process.id());
+      }
+    }
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (elapsed.compareTo(KILL_DELAY) < 0) {
+      return processes.isEmpty();
+    }
+    List<ProcessStatus> killed =
+        processes.reversed().stream()
+            .filter(process -> !filterIds.contains(process.id()))
+            .filter(process -> LibC.sendSignal(process.id(), LibC.SIGKILL))
+            .filter(process -> killedIds.add(process.id()))
+            .toList();
+    if (!killed.isEmpty()) {
+      printNotice("killed the processes that the command left running", killed);
+    } else if (!filterIds.isEmpty() && !hasPrintedNotice && elapsed.compareTo(NOTICE_DELAY) > 0) {
+      hasPrintedNotice = true;
+      printNotice("the command has exited; waiting for the readers of its pipes", processes);
+    }
+    return filterIds.isEmpty();
+  }
+
+  /** Returns whether standard input is a pipe that the process has not inherited from this one. */
+  private static boolean readsOwnPipe(int processId) {
+    Path input = Path.of("/proc/" + processId + "/fd/0");
+    try {
+      return ((int) Files.getAttribute(input, "unix:mode") & FILE_TYPE_MASK) == FIFO_TYPE
+          && !Files.isSameFile(input, Path.of("/proc/self/fd/0"));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static void printNotice(String text, List<ProcessStatus> processes) {
+    String names =
+        processes.stream()
+            .map(process -> process.name() + " (" + process.id() + ")")
+            .collect(joining(", "));
+    System.err.println("wayline: " + text + ": " + Output.escapeControls(names));
+  }
+}
