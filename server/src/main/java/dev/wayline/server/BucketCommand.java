@@ -10,7 +10,9 @@ import dev.wayline.store.S3StoreFactory;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreOptions;
 import dev.wayline.store.StoreProbe;
+import dev.wayline.store.StoreRisk;
 import io.netty.channel.EventLoopGroup;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,16 @@ abstract class BucketCommand implements Callable<Integer> {
 
   /** Throws {@link IllegalArgumentException} if a flag is invalid. */
   abstract void validateFlags();
+
+  /** Only warns, so that no flag stands between an operator and existing data. */
+  void checkRisks(Set<StoreRisk> risks) throws UnusableBucketException {
+    for (StoreRisk risk : risks) {
+      requireNonNull(command)
+          .commandLine()
+          .getErr()
+          .println("wayline: warning: " + risk.getDescription());
+    }
+  }
 
   /** Returns the text that follows the bucket's URL in the output. */
   abstract String changeBucket(Loop loop, ObjectStore store)
@@ -79,7 +91,7 @@ abstract class BucketCommand implements Callable<Integer> {
             throw new UnusableBucketException("The store is not safe to use: " + reason);
         case ProbeResult.Unreachable(String reason) ->
             throw new UnusableBucketException("The store is unreachable: " + reason);
-        case ProbeResult.Safe _ -> {}
+        case ProbeResult.Safe safe -> checkRisks(safe.risks());
       }
     }
     ServerRunner.checkRouting(stores, loop);

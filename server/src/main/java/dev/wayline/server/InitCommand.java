@@ -3,6 +3,9 @@ package dev.wayline.server;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
+import dev.wayline.store.StoreRisk;
+import java.util.Optional;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -17,6 +20,7 @@ import picocli.CommandLine.Mixin;
     modelTransformer = ServerCommand.OptionRules.class)
 public final class InitCommand extends BucketCommand {
   @Mixin private FormatOptions formatOptions = new FormatOptions();
+  @Mixin private StoreRisk.Options riskOptions = new StoreRisk.Options();
 
   public InitCommand() {
     this(/* probesStore= */ true);
@@ -30,6 +34,14 @@ public final class InitCommand extends BucketCommand {
   @Override
   void validateFlags() {
     formatOptions.validateFlags();
+  }
+
+  @Override
+  void checkRisks(Set<StoreRisk> risks) throws UnusableBucketException {
+    Optional<String> refusal = riskOptions.findRefusal(risks);
+    if (refusal.isPresent()) {
+      throw new UnusableBucketException("The store is not safe to use: " + refusal.get());
+    }
   }
 
   @Override

@@ -106,8 +106,11 @@ record ServerRunner(
       LOGGER.error("The store is not safe to use: {}", reason);
       return ExitCode.SOFTWARE;
     }
+    ProbeResult.Safe safe = (ProbeResult.Safe) probe;
+    // Only `wayline init` creates a bucket, and refuses these.
+    safe.risks().forEach(risk -> LOGGER.warn("The store is at risk: {}", risk.getDescription()));
     checkRouting(stores, loops.getFirst());
-    NodeConfig nodeConfig = createNodeConfig.apply(format, ((ProbeResult.Safe) probe).hasMd5Tags());
+    NodeConfig nodeConfig = createNodeConfig.apply(format, safe.hasMd5Tags());
     Node node =
         hooks.decorateNode(
             new WaylineNode(nodeConfig, resources, FeatureLevel.LATEST, config.memory()));

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class DoctorCommand implements Callable<Integer> {
 
   @Spec private @Nullable CommandSpec command;
   @Mixin private StoreOptions storeOptions = new StoreOptions();
+  @Mixin private StoreRisk.Options riskOptions = new StoreRisk.Options();
 
   @Option(names = "--json", description = "Print the report as one JSON object.")
   private boolean printsJson;
@@ -89,31 +91,42 @@ public final class DoctorCommand implements Callable<Integer> {
     StoreProbe probe = StoreProbe.start(standalone.getStore());
     probe.awaitCleanup();
     return switch (probe.awaitResult()) {
-      case Safe(boolean hasMd5Tags) -> measureStore(url, hasMd5Tags, standalone);
+      case Safe safe -> {
+        Optional<String> refusal = riskOptions.findRefusal(safe.risks());
+        yield refusal.isPresent()
+            ? new Report(url, "unsafe", refusal.get(), null, List.of(), List.of())
+            : measureStore(url, safe, standalone);
+      }
       case Unsafe(String reason) -> new Report(url, "unsafe", reason, null, List.of(), List.of());
       case Unreachable(String reason) ->
           new Report(url, "unreachable", reason, null, List.of(), List.of());
     };
   }
 
-  private Report measureStore(String url, boolean hasMd5Tags, StandaloneStore standalone)
+  private Report measureStore(String url, Safe result, StandaloneStore standalone)
       throws InterruptedException {
     ScratchObjects objects = new ScratchObjects(standalone.getStore());
     List<Summary> summaries = new ArrayList<>();
     Set<String> warnings = new LinkedHashSet<>();
+    result.risks().forEach(risk -> warnings.add(risk.getDescription()));
     for (int index = 0; index < standalone.getStore().getEndpointCount(); index++) {
       summaries.addAll(
           new StoreMeasurement(standalone.getStore(), objects, index, notFoundTimeout)
               .measureOperations());
       String name = objects.createName(objects.selectShard(index, 0));
-      warnings.addAll(BucketSettings.listWarnings(standalone.fetchWriteHeaders(name)));
+      standalone
+          .getStore()
+          .fetchWriteHeaders(name)
+          .join()
+          .map(BucketSettings::listWarnings)
+          .ifPresent(warnings::addAll);
     }
     if (objects.deleteObjects() instanceof Failed failed) {
       getCommandLine()
           .getErr()
           .println("Cannot delete the objects under */probe/: " + failed.reason());
     }
-    return new Report(url, "safe", null, hasMd5Tags, summaries, List.copyOf(warnings));
+    return new Report(url, "safe", null, result.hasMd5Tags(), summaries, List.copyOf(warnings));
   }
 
   private CommandLine getCommandLine() {

@@ -8,7 +8,10 @@ import dev.wayline.core.port.ObjectStore.ListResult;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +53,13 @@ public final class FutureStore {
     return store instanceof S3ObjectStore s3Store
         ? callOnLoop(callback -> s3Store.fetchMinioWriteQuorum(name, callback))
         : CompletableFuture.completedFuture(OptionalInt.of(0));
+  }
+
+  /** As {@link S3ObjectStore#fetchWriteHeaders}. */
+  CompletableFuture<Optional<HttpHeaders>> fetchWriteHeaders(String name) {
+    return store instanceof S3ObjectStore s3Store
+        ? callOnLoop(callback -> s3Store.fetchWriteHeaders(name, callback))
+        : CompletableFuture.completedFuture(Optional.of(EmptyHttpHeaders.INSTANCE));
   }
 
   private <T> CompletableFuture<T> callOnLoop(Consumer<Consumer<T>> call) {

@@ -29,13 +29,13 @@ import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.store.S3Request.Header;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -141,13 +141,17 @@ final class S3ObjectStore implements ObjectStore {
         callback::accept);
   }
 
-  /** Writes an empty object, and reports the response's headers, or none after a failure. */
-  void fetchWriteHeaders(String name, Consumer<HttpHeaders> callback) {
+  /** Writes an empty object, and reports the response's headers, unless the write fails. */
+  void fetchWriteHeaders(String name, Consumer<Optional<HttpHeaders>> callback) {
+    List<Header> headers = new ArrayList<>(encryptionHeaders);
+    // The trials have shown that the bucket's policy allows a conditional write.
+    headers.add(new Header("if-none-match", "*"));
     sendRequest(
         name,
-        new S3Request("PUT", encodeKey(name), "", encryptionHeaders, ByteString.EMPTY, 0),
-        response -> callback.accept(response.headers()),
-        _ -> callback.accept(EmptyHttpHeaders.INSTANCE));
+        new S3Request("PUT", encodeKey(name), "", headers, ByteString.EMPTY, 0),
+        response ->
+            callback.accept(Optional.of(response.headers()).filter(_ -> response.status() == 200)),
+        _ -> callback.accept(Optional.empty()));
   }
 
   /**

@@ -2,13 +2,16 @@ package dev.wayline.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Sets;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,7 +36,7 @@ public final class StoreProbe {
   /** For each endpoint, since the passes of one prove nothing about another. */
   private static final int WORKER_COUNT = 16;
 
-  private static final int MAX_DRIVE_CHECK_COUNT = 20;
+  private static final int MAX_CHECK_ATTEMPT_COUNT = 20;
   private static final long HEDGE_DELAY_MILLIS = 500;
   private static final long MIN_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 1000;
@@ -125,7 +128,7 @@ public final class StoreProbe {
   /** No trial shows this defect, which needs an object whose drives disagree. */
   private ProbeResult checkDrives(int endpointIndex, Safe trialResult) {
     boolean isQuorumHidden = false;
-    for (int attemptCount = 0; attemptCount < MAX_DRIVE_CHECK_COUNT; attemptCount++) {
+    for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
       OptionalInt quorum = store.fetchMinioWriteQuorum(name).join();
       if (quorum.equals(OptionalInt.of(S3ObjectStore.UNKNOWN_QUORUM))) {
@@ -133,7 +136,7 @@ public final class StoreProbe {
         isQuorumHidden = true;
       } else if (quorum.isPresent()) {
         return quorum.getAsInt() <= 1
-            ? trialResult
+            ? addRisks(endpointIndex, trialResult)
             : new Unsafe(
                 "the store is MinIO with several drives, which accepts a write with a false"
                     + " condition when a crash has left an object without a read quorum");
@@ -152,6 +155,17 @@ public final class StoreProbe {
             + Endpoint.MINIO_HEALTH_PATH);
   }
 
+  private ProbeResult addRisks(int endpointIndex, Safe trialResult) {
+    for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
+      String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
+      Optional<HttpHeaders> headers = store.fetchWriteHeaders(name).join();
+      if (headers.isPresent()) {
+        return new Safe(trialResult.hasMd5Tags(), StoreRisk.findRisks(headers.get()));
+      }
+    }
+    return new Unreachable("the store accepted no write of the check for versioning");
+  }
+
   private synchronized void recordResult(int endpointIndex, ProbeResult endpointResult) {
     String suffix =
         store.getEndpointCount() == 1 ? "" : ", on the endpoint at index " + endpointIndex;
@@ -161,7 +175,12 @@ public final class StoreProbe {
       case Safe safe -> safeResults.add(safe);
     }
     if (safeResults.size() == store.getEndpointCount()) {
-      result.complete(new Safe(safeResults.stream().allMatch(Safe::hasMd5Tags)));
+      result.complete(
+          new Safe(
+              safeResults.stream().allMatch(Safe::hasMd5Tags),
+              safeResults.stream()
+                  .flatMap(safe -> safe.risks().stream())
+                  .collect(Sets.toImmutableEnumSet())));
     }
   }
 

@@ -33,6 +33,7 @@ final class DoctorCommandTest {
   private boolean supportsRanges = true;
   private final StringWriter output = new StringWriter();
   private boolean requiresConditions;
+  private String flag = "--allow-versioning=false";
   private String writeHeaders = "x-amz-version-id: null";
 
   @Test
@@ -49,10 +50,24 @@ final class DoctorCommandTest {
   }
 
   @Test
-  void versioningAndKmsWithoutABucketKeyAreReported() throws Exception {
+  void allowedVersioningAndKmsWithoutABucketKeyAreReported() throws Exception {
     writeHeaders = "x-amz-version-id: 3HL4\r\nx-amz-server-side-encryption: aws:kms";
+    flag = "--allow-versioning";
     assertThat(runDoctor()).isZero();
-    assertThat(output.toString()).contains("Versioning is enabled", "no Bucket Key");
+    assertThat(output.toString()).contains("versioning enabled", "no Bucket Key");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "x-amz-version-id: 3HL4, --allow-unsynced-store, --allow-versioning",
+    "Server: SeaweedFS 30GB 4.49, --allow-versioning, --allow-unsynced-store"
+  })
+  void riskyStoreFailsWithoutItsOwnFlag(String header, String otherFlag, String expectedFlag)
+      throws Exception {
+    writeHeaders = header;
+    flag = otherFlag;
+    assertThat(runDoctor()).isOne();
+    assertThat(output.toString()).contains("is unsafe", expectedFlag);
   }
 
   @Test
@@ -219,7 +234,7 @@ final class DoctorCommandTest {
   private int runDoctor(String endpoints) {
     return new CommandLine(new DoctorCommand(Duration.ZERO))
         .setOut(new PrintWriter(output))
-        .execute("--store=s3://bucket", "--store-endpoint=" + endpoints);
+        .execute("--store=s3://bucket", "--store-endpoint=" + endpoints, flag);
   }
 
   /** The last of four endpoints denies the requests whose head matches {@code isDenied}. */

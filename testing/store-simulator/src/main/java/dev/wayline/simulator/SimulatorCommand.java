@@ -16,6 +16,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +98,14 @@ public final class SimulatorCommand implements Callable<Integer> {
   private boolean closesConnections;
 
   @Option(
+      names = "--response-header",
+      paramLabel = "NAME=VALUE",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description =
+          "Adds a header to each response, such as Server=SeaweedFS or x-amz-version-id=1.")
+  private Map<String, String> responseHeaders = new LinkedHashMap<>();
+
+  @Option(
       names = "--tls-cert",
       paramLabel = "FILE",
       description = "Serves S3 over TLS only, with this PEM certificate chain.")
@@ -141,7 +151,8 @@ public final class SimulatorCommand implements Callable<Integer> {
         allowsRemoteControl,
         processCount,
         createTlsContext(),
-        closesConnections);
+        closesConnections,
+        responseHeaders);
   }
 
   private @Nullable SslContext createTlsContext() {

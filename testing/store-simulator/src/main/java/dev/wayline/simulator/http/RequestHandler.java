@@ -163,6 +163,7 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
     runOnLoop(
         () -> {
           responseCount++;
+          options.responseHeaders().forEach(response.headers()::set);
           boolean isLast =
               options.closesConnections()
                   && (responseCount == MAX_REQUESTS_PER_CONNECTION

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param processCount the number of processes that share a rate limit for the whole bucket
  * @param tls what S3 requests must use, or null for plain HTTP
  * @param closesConnections whether a connection ends after 100 requests and after a 503
+ * @param responseHeaders what every response has, to imitate another store or a bucket setting
  */
 public record SimulatorOptions(
     InetSocketAddress address,
@@ -30,13 +32,26 @@ public record SimulatorOptions(
     boolean allowsRemoteControl,
     int processCount,
     @Nullable SslContext tls,
-    boolean closesConnections) {
+    boolean closesConnections,
+    Map<String, String> responseHeaders) {
 
   /** Returns the settings of an instant store in memory, on a free loopback port. */
   public static SimulatorOptions createEphemeral(TagKind tagKind) {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     return new SimulatorOptions(
-        address, Profile.INSTANT, tagKind, Faults.NONE, 1, "", null, 1, false, 1, null, false);
+        address,
+        Profile.INSTANT,
+        tagKind,
+        Faults.NONE,
+        1,
+        "",
+        null,
+        1,
+        false,
+        1,
+        null,
+        false,
+        Map.of());
   }
 
   /** Returns these settings with connections like S3's: TLS, and closed by the server. */
@@ -53,6 +68,7 @@ public record SimulatorOptions(
         allowsRemoteControl,
         processCount,
         serverTls,
-        true);
+        true,
+        responseHeaders);
   }
 }
