@@ -29,6 +29,7 @@ final class ConnectionOptions {
       scope = INHERIT,
       paramLabel = "DURATION",
       defaultValue = "${env:WAYLINE_TIMEOUT}",
+      converter = DurationConverter.PositiveConverter.class,
       description = "How long a call and its retries may take, beyond --wait. Default: 30s.")
   @Nullable Duration timeout;
 

@@ -25,6 +25,18 @@ final class DurationConverter implements ITypeConverter<Duration> {
     }
   }
 
+  /** Parses a duration whose zero a server would refuse or, in release 0.4.0, replace. */
+  static final class PositiveConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      Duration duration = parseDuration(text, Integer.MAX_VALUE);
+      if (duration.isZero()) {
+        throw new TypeConversionException("'" + text + "' is not positive");
+      }
+      return duration;
+    }
+  }
+
   @Override
   public Duration convert(String text) {
     return parseDuration(text, Integer.MAX_VALUE);

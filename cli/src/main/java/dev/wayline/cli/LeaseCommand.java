@@ -10,6 +10,7 @@ import dev.wayline.api.v1.RevokeRequest;
 import dev.wayline.client.Lease;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,17 +70,17 @@ final class LeaseCommand extends ClientCommand {
       @Option(
               names = "--ttl",
               paramLabel = "DURATION",
-              defaultValue = "0",
+              converter = DurationConverter.PositiveConverter.class,
               description = "How long the lease lasts from now. Default: as acquired.")
-          Duration ttl,
+          Optional<Duration> ttl,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
     RenewRequest.Builder request =
         RenewRequest.newBuilder()
             .setKey(lease.key)
             .setToken(lease.token)
-            .setTtlMs(toMillis(ttl))
             .setRequestId(requestId.value);
+    ttl.map(DurationConverter::toMillis).ifPresent(request::setTtlMs);
     printResult(sendRequest(Request.newBuilder().setRenew(request)).getRenew());
   }
 

@@ -75,6 +75,11 @@ final class MessageFile {
               Integer.toUnsignedLong(message.getUniqueForMs()),
               Limits.MAX_UNIQUE_MILLIS);
           checkArgument(
+              !message.hasUniqueForMs()
+                  || message.getUniqueForMs() != 0
+                  || message.getUniqueId().isEmpty(),
+              "unique_for_ms must be positive; omit it for the default");
+          checkArgument(
               message.getUniqueForMs() == 0 || !message.getUniqueId().isEmpty(),
               "unique_for_ms needs a unique_id");
           sink.accept(message.build());
@@ -170,6 +175,8 @@ final class MessageFile {
   }
 
   private static JsonObject parseObject(String line) {
+    // UTF-16 without a byte order mark is valid UTF-8, with a NUL in each ASCII character.
+    checkArgument(line.indexOf('\0') < 0, "it has a NUL; save the file as UTF-8, not UTF-16");
     try {
       return GSON.fromJson(line, JsonObject.class);
     } catch (JsonParseException e) {

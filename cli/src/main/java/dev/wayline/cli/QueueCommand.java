@@ -57,6 +57,7 @@ final class QueueCommand extends QueueAdministrationCommand {
   static final class Visibility {
     @Option(
         names = "--visibility",
+        converter = DurationConverter.PositiveConverter.class,
         paramLabel = "DURATION",
         description = "How long the messages stay hidden from other consumers. Default: 30s.")
     Duration value = DurationConverter.DEFAULT_TTL;
@@ -97,10 +98,13 @@ final class QueueCommand extends QueueAdministrationCommand {
       checkArgument(uniqueId == null || !uniqueId.isEmpty(), "--unique-id is empty");
       checkArgument(
           uniqueDuration == null || uniqueDuration.isPositive(), "--unique-for must be positive");
-      return NewMessage.newBuilder()
+      NewMessage.Builder message = NewMessage.newBuilder();
+      if (uniqueDuration != null) {
+        message.setUniqueForMs(toMillis(uniqueDuration));
+      }
+      return message
           .setGroup(requireNonNullElse(group, ""))
-          .setUniqueId(requireNonNullElse(uniqueId, ""))
-          .setUniqueForMs(toMillis(requireNonNullElse(uniqueDuration, Duration.ZERO)));
+          .setUniqueId(requireNonNullElse(uniqueId, ""));
     }
   }
 

@@ -177,7 +177,14 @@ class CodecTest {
   private Object drawValue(Message.Builder message, FieldDescriptor field) {
     return switch (field.getJavaType()) {
       case BOOLEAN -> random.nextBoolean();
-      case INT -> random.nextInt() >>> random.nextInt(32);
+      case INT -> {
+        int value = random.nextInt() >>> random.nextInt(32);
+        // ZeroFieldsTest covers the zeros that are refused.
+        yield value == 0
+                && field.getName().matches("(ttl|visibility|unique_for)_ms|max_messages|page_size")
+            ? 1
+            : value;
+      }
       case LONG -> random.nextLong() >>> random.nextInt(64);
       case FLOAT -> random.nextFloat();
       case DOUBLE -> random.nextDouble();

@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,7 +39,9 @@ class ServerCommandTest {
     "--log-format=json --log-level=debug --layout=packed --threads=0, --threads must be positive",
     "--tls-require-client-cert, requires --peer-secret-file",
     "--tls-ca=ca.pem, both --tls-cert and --tls-key",
-    "--tls-cert=missing.pem --tls-key=missing.pem, Cannot load the TLS files",
+    "--tls-cert=missing.pem --tls-key=missing.pem, Cannot read --tls-cert missing.pem: no such file",
+    "--token-file=/dev/missing/tokens, Cannot read --token-file /dev/missing/tokens: no such file",
+    "--peer-secret-file=/dev, Cannot read --peer-secret-file /dev: Is a directory",
     "--peer-secret-file=" + SECRET + ", Cannot read --peer-secret-file"
   })
   @Timeout(TestServer.TIMEOUT_SECONDS)
@@ -79,6 +82,22 @@ class ServerCommandTest {
     Throwable error = catchThrowable(() -> new TokenFile(text));
     assertThat(error).hasMessageContaining(expectedMessage);
     assertThat(Throwables.getStackTraceAsString(error)).doesNotContain(SECRET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UTF-16,--token-file",
+    "UTF-16LE,--token-file",
+    "UTF-16,--tls-cert",
+    "UTF-16LE,--tls-cert"
+  })
+  void errorNamesAFileInAnotherEncoding(Charset charset, String flag) throws IOException {
+    Path file = Files.writeString(directory.resolve("file"), "text\r\n", charset);
+    SecurityOptions options =
+        CommandLine.populateCommand(new SecurityOptions(), flag + "=" + file, "--tls-key=" + file);
+
+    assertThat(catchThrowable(options::toConfig))
+        .hasMessage(flag + " " + file + " is not UTF-8 text.");
   }
 
   @Test

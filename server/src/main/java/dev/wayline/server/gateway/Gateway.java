@@ -267,6 +267,7 @@ public final class Gateway {
           "The server has its maximum number of connections. Use another server.");
     }
     Authorization.checkRequest(caller.principal(), operation.rights(), request);
+    ZeroFields.checkRequest(request);
   }
 
   /** A request that has waited in this server gets only the rest of its timeout. */

@@ -10,6 +10,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.server.gateway.ZeroFields;
 import dev.wayline.server.security.RefusedException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -77,7 +78,7 @@ final class FieldValues {
     return switch (field.getType()) {
       case STRING -> checkText(field, text);
       case BYTES -> parseBase64(field, text);
-      case UINT32 -> (Object) (int) parseUnsigned(field, text, Integer.SIZE);
+      case UINT32 -> (Object) checkZero(field, (int) parseUnsigned(field, text, Integer.SIZE));
       case UINT64 -> (Object) parseUnsigned(field, text, Long.SIZE);
       case ENUM -> parseEnum(field, text);
       case BOOL -> {
@@ -89,6 +90,14 @@ final class FieldValues {
       case MESSAGE -> throw new InvalidFieldException(field, "a JSON object", text);
       default -> throw new IllegalStateException(field + " has the type " + field.getType());
     };
+  }
+
+  private static int checkZero(FieldDescriptor field, int value) throws InvalidFieldException {
+    // It has no presence, so after parsing its zero is indistinguishable from the default.
+    if (value == 0 && field.getName().equals(RequestParser.TIMEOUT_PARAMETER)) {
+      throw new InvalidFieldException(ZeroFields.describeRefusal(field.getName()));
+    }
+    return value;
   }
 
   /** An unpaired surrogate would be stored as '?', which would map two keys to one. */

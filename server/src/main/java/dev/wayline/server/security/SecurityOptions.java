@@ -1,6 +1,7 @@
 package dev.wayline.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import dev.wayline.api.ReloadingValue;
@@ -8,7 +9,11 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -133,23 +138,54 @@ public final class SecurityOptions {
     try {
       return new Tls(certificateFile, keyFile, authorityFile, requiresClientCertificate, peerName);
     } catch (IOException | IllegalArgumentException exception) {
+      // The TLS library reports a missing file or another encoding as an invalid certificate.
+      var _ = readFile("--tls-cert", certificateFile);
+      var _ = readFile("--tls-key", keyFile);
+      if (authorityFile != null) {
+        var _ = readFile("--tls-ca", authorityFile);
+      }
       throw new IllegalArgumentException(
           "Cannot load the TLS files: "
               + exception.getMessage()
-              + ". They must exist and be PEM, and the key must be the certificate's, as unencrypted PKCS #8 (openssl pkcs8 -topk8 -nocrypt).",
+              + ". They must be PEM, and the key must be the certificate's, as unencrypted PKCS #8 (openssl pkcs8 -topk8 -nocrypt).",
           exception);
     }
   }
 
   private static String readFile(String flag, File file) {
     try {
-      return PADDING.trimFrom(Files.readString(file.toPath()));
+      String text = Files.readString(file.toPath());
+      // UTF-16 without a byte order mark is valid UTF-8, with a NUL in each ASCII character.
+      // A peer secret of random bytes may have one.
+      checkArgument(
+          flag.equals("--peer-secret-file") || text.indexOf('\0') < 0,
+          "%s %s is not UTF-8 text.",
+          flag,
+          file);
+      return PADDING.trimFrom(text);
     } catch (CharacterCodingException exception) {
       throw new IllegalArgumentException(flag + " " + file + " is not UTF-8 text.", exception);
     } catch (IOException exception) {
-      // The path is withheld, in case the secret itself was passed in its place.
+      String cause =
+          switch (exception) {
+            case NoSuchFileException _ -> "no such file";
+            case AccessDeniedException _ -> "permission denied";
+            case FileSystemException failure -> failure.getReason();
+            default -> exception.getMessage();
+          };
       throw new IllegalArgumentException(
-          "Cannot read " + flag + ": " + exception.getClass().getSimpleName(), exception);
+          "Cannot read %s %s: %s.".formatted(flag, describeFile(file), cause), exception);
     }
+  }
+
+  /** Withholds a value that may be the secret itself, passed instead of its file. */
+  private static String describeFile(File file) {
+    Path path = file.toPath();
+    while (path.getNameCount() > 1) {
+      path = requireNonNull(path.getParent());
+    }
+    return Files.exists(path) || file.getName().matches("[^\\s\"]+\\.[a-z]{3,4}")
+        ? file.toString()
+        : "(not shown, because it may be a secret)";
   }
 }

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -196,7 +197,8 @@ class LargeSegmentTest extends ClusterFixture {
     waitForRewrite(
         "every task to be blocked",
         () -> {
-          assertThat(dequeueDuringRewrite(createDequeue(QUEUE, 1, 0, 500))).isEmpty();
+          assertThat(dequeueDuringRewrite(createDequeue(QUEUE, 1, Limits.DEFAULT_TTL_MILLIS, 500)))
+              .isEmpty();
           return getQueue().getBlockedCount() == taskCount;
         });
     Waits.pollUntil(this::getMaxObjectBytes, byteCount -> byteCount <= MAX_OBJECT_BYTES);
