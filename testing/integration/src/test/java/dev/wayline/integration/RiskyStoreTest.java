@@ -1,19 +1,11 @@
 package dev.wayline.integration;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.wayline.cluster.Ports;
-import dev.wayline.server.InitCommand;
-import dev.wayline.store.StoreProcess;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import picocli.CommandLine;
 
 /** Stores that do not sync, or keep every version. */
 @Timeout(600)
@@ -51,21 +43,6 @@ final class RiskyStoreTest {
                   .formatted(Ports.reservePort()));
       server.awaitOutput("Ready");
       server.awaitOutput(warning);
-    }
-  }
-
-  @Test
-  void initRecognizesSeaweedFs() throws Exception {
-    try (StoreProcess store = StoreProcess.start(StoreProcess.Kind.SEAWEEDFS_4_18, directory)) {
-      StringWriter errors = new StringWriter();
-
-      int status =
-          new CommandLine(new InitCommand())
-              .setErr(new PrintWriter(errors))
-              .execute("--store=s3://wayline", "--store-endpoint=" + store.getEndpointUrl());
-
-      assertThat(errors.toString()).contains("the store is SeaweedFS");
-      assertThat(status).isOne();
     }
   }
 }

@@ -33,6 +33,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -99,6 +100,12 @@ final class RealStoreTest {
 
     String thirdTag = writeObject("a/key", copyFromUtf8("5"), new Unconditional());
     assertThat(store.get("a/key", null).join()).isEqualTo(new Found(copyFromUtf8("5"), thirdTag));
+  }
+
+  @Test
+  void onlySeaweedFsIsKnownNotToSync() {
+    assertThat(StoreRisk.findRisks(store.fetchWriteHeaders("a/key").join().orElseThrow()))
+        .isEqualTo(kind == StoreProcess.Kind.MINIO ? Set.of() : Set.of(StoreRisk.UNSYNCED));
   }
 
   @Test
