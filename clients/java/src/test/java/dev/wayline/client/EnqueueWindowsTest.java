@@ -28,6 +28,9 @@ final class EnqueueWindowsTest extends ClientTestBase {
     client = createClient().getExchangeClient();
     for (int count = 0; count < INITIAL_LIMIT; count++) {
       client.send(REQUEST, reply -> {});
+    }
+    // A round trip for each call could outlast the first call's attempt, which would be retried.
+    for (int count = 0; count < INITIAL_LIMIT; count++) {
       openCall = server.takeCall();
     }
   }
