@@ -13,6 +13,7 @@ import dev.wayline.client.AttemptObserver;
 import dev.wayline.client.Call;
 import dev.wayline.client.ClientOptions;
 import dev.wayline.client.ExchangeClient;
+import dev.wayline.client.Outcome;
 import dev.wayline.client.Reply;
 import dev.wayline.cluster.LocalCluster;
 import java.util.List;
@@ -94,10 +95,11 @@ final class BlockingClient implements AutoCloseable {
     return selectClient().send(request.build()).join().toOutcome().getOrThrow();
   }
 
-  /** As {@link #runRequest}, but returns nothing if the request is refused with OVERLOADED. */
+  /** Runs an acquire or a dequeue, and returns nothing if it is refused with OVERLOADED. */
   Optional<Response> runUnlessOverloaded(Request.Builder request) {
     CompletableFuture<Reply> future = new CompletableFuture<>();
     long previousCount = getOverloadedCount();
+    boolean isCancelled = false;
     Call call = selectClient().send(request.build(), future::complete);
     while (future
             .copy()
@@ -106,9 +108,19 @@ final class BlockingClient implements AutoCloseable {
         == null) {
       if (getOverloadedCount() > previousCount) {
         call.cancel();
+        isCancelled = true;
       }
     }
     Reply reply = future.join();
+    if (isCancelled && reply.toOutcome() instanceof Outcome.Unknown) {
+      // The refusal may have been another call's, and has stopped the retry of a slow attempt.
+      if (request.hasAcquire()) {
+        request.getAcquireBuilder().setRequestId(reply.requestId());
+      } else {
+        request.getDequeueBuilder().setRequestId(reply.requestId());
+      }
+      return runUnlessOverloaded(request);
+    }
     return isOverloaded(reply.response())
         ? Optional.empty()
         : Optional.of(reply.toOutcome().getOrThrow());
