@@ -16,6 +16,13 @@ MEMORY_GIBIBYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 3
 WORKER_COUNT = max(1, CORE_COUNT // 8)
 # For what runs in virtual time, and so can take whatever CPU time the other suites leave.
 LOW_PRIORITY = ["nice", "-n", "10"]
+SIMULATION_FLAGS = [
+    "-XX:+UseParallelGC",
+    "-XX:ErgoHeapSizeLimit=10g",
+    # Limits the threads of the tests, of their parallel streams and of the collector.
+    f"-XX:ActiveProcessorCount={max(1, CORE_COUNT // 2)}",
+    "-Djunit.jupiter.execution.parallel.config.dynamic.factor=1",
+]
 # Each generates load from the test's own JVM, where it would starve other tests' clients.
 LOAD_TEST_CLASSES = ("BenchSmokeTest", "CapacityTest", "OutageScenarioTest")
 
@@ -64,8 +71,7 @@ def create_java_suites(class_patterns: list[str], properties: list[str]) -> list
         if name == "integration":
             stages += _create_integration_stages(module, classes, jvm_flags)
         elif name == "simulation":
-            heap_flags = ["-XX:+UseParallelGC", "-XX:ErgoHeapSizeLimit=10g"]
-            stages.append(_create_junit_stage(name, module, classes, heap_flags + jvm_flags))
+            stages.append(_create_junit_stage(name, module, classes, SIMULATION_FLAGS + jvm_flags))
             stages[-1].command[:0] = LOW_PRIORITY
         else:
             stages.append(_create_junit_stage(name, module, classes, jvm_flags))
@@ -99,6 +105,11 @@ def _create_integration_stages(
         stages.append(_create_junit_stage(name, module, stage_classes, jvm_flags))
         stages[-1].dependencies += dependencies
         stages[-1].command += arguments
+        if name != "integration":
+            # Each run keeps 4 cores busy, and runs that start together reach that peak together.
+            stages[-1].command.append(
+                "--config=junit.jupiter.execution.parallel.config.dynamic.factor=0.1"
+            )
     return stages
 
 

@@ -1,5 +1,6 @@
 package dev.wayline.integration.support;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,6 +11,7 @@ import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Scanner;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
@@ -24,7 +26,7 @@ import org.junit.platform.commons.support.AnnotationSupport;
  * is a lock on one byte of the file that .ci/runner/slots.py also uses.
  *
  * <p>A cluster needs less than a core while its test waits, but several while it starts. So most
- * slots are given out only while CPU time is available. See journal/decisions/concurrent-ci.md.
+ * slots are given out only while the load is low. See journal/decisions/concurrent-ci.md.
  */
 public final class ClusterSlots implements BeforeAllCallback, BeforeEachCallback {
   private static final int SLOT_COUNT = Runtime.getRuntime().availableProcessors();
@@ -32,8 +34,9 @@ public final class ClusterSlots implements BeforeAllCallback, BeforeEachCallback
   /** These slots ensure progress on a machine that other programs keep busy. */
   private static final int UNCONDITIONAL_SLOT_COUNT = Math.min(SLOT_COUNT, 2 + SLOT_COUNT / 4);
 
-  private static final double MIN_AVAILABLE_CPU_FRACTION = 0.15;
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_RUNNABLE_THREAD_COUNT = 2 * SLOT_COUNT;
+  private static final int MIN_LOW_LOAD_SAMPLE_COUNT = 8;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Namespace NAMESPACE = Namespace.create(ClusterSlots.class);
 
   /** Never closed, because closing any descriptor of a file ends all of the process's locks. */
@@ -70,22 +73,31 @@ public final class ClusterSlots implements BeforeAllCallback, BeforeEachCallback
   private FileLock acquireSlot() throws IOException, InterruptedException {
     pollingLock.lock();
     try {
+      // Only a series of samples shows that the load is low, and that earlier tests have added
+      // theirs.
+      int lowLoadSampleCount = 0;
       while (true) {
-        CpuUsage earlierUsage = CpuUsage.read();
-        Thread.sleep(POLL_INTERVAL);
         int slotCount =
-            CpuUsage.read().getAvailableFractionSince(earlierUsage) >= MIN_AVAILABLE_CPU_FRACTION
-                ? SLOT_COUNT
-                : UNCONDITIONAL_SLOT_COUNT;
+            lowLoadSampleCount >= MIN_LOW_LOAD_SAMPLE_COUNT ? SLOT_COUNT : UNCONDITIONAL_SLOT_COUNT;
         for (int index = 0; index < slotCount; index++) {
           FileLock slot = tryLockSlot(index);
           if (slot != null) {
             return slot;
           }
         }
+        Thread.sleep(POLL_INTERVAL);
+        lowLoadSampleCount =
+            readRunnableThreadCount() <= MAX_RUNNABLE_THREAD_COUNT ? lowLoadSampleCount + 1 : 0;
       }
     } finally {
       pollingLock.unlock();
+    }
+  }
+
+  /** The present count. The load average would lag by a minute. */
+  private static int readRunnableThreadCount() throws IOException {
+    try (Scanner scanner = new Scanner(Path.of("/proc/loadavg"), US_ASCII)) {
+      return Integer.parseInt(scanner.findInLine("\\d+(?=/)"));
     }
   }
 
