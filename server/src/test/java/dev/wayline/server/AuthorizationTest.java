@@ -66,6 +66,7 @@ class AuthorizationTest {
           "put_key_policy",
           "delete_key_policy",
           "configure_queue",
+          "update_queue_settings",
           "purge_queue",
           "redrive_queue",
           "delete_queue",

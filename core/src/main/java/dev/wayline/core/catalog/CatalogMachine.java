@@ -121,7 +121,8 @@ public final class CatalogMachine implements StateMachine {
         queue.getVersion() > 0
             || command.getQueue().getVersion() > 0
             || command.hasCreateQueue()
-            || command.hasConfigureQueue();
+            || command.hasConfigureQueue()
+            || command.hasUpdateQueueSettings();
     return needsEntry && queue.getVersion() < root.getNumberFloor();
   }
 
@@ -172,15 +173,17 @@ public final class CatalogMachine implements StateMachine {
   private void runRules(QueueEntry queue, Call call) {
     Command command = CatalogRules.keepOmittedSettings(queue, call.getCommand());
     boolean isNew = command.hasRequest() ? root.getDeduplicator().isNew(call) : call.isLive();
+    boolean isRefused = CatalogRules.ordersBacklog(queue, command);
     QueueEntry next =
-        isNew
+        isNew && !isRefused
             ? raiseAboveFloor(
                 CatalogRules.applyCommand(
                     queue, command, QueueRoutes.of(root.getFormat(), queue).getMaxCount()))
             : queue;
     Outcome result =
-        next.getVersion() == 0
-            ? Outcomes.createRefusal(FailureCode.NOT_FOUND)
+        isRefused || next.getVersion() == 0
+            ? Outcomes.createRefusal(
+                isRefused ? FailureCode.INVALID_ARGUMENT : FailureCode.NOT_FOUND)
             : describeResult(command, next);
     Supplier<Outcome> store =
         () -> {
@@ -199,7 +202,13 @@ public final class CatalogMachine implements StateMachine {
     if (!Outcomes.isRefusal(outcome)) {
       reply.setOutcome(outcome).addQueues(next);
     }
-    if (Outcomes.isRefusal(outcome) || (command.hasFindQueue() && next.getDeleted())) {
+    if (outcome.getRefusal() == FailureCode.INVALID_ARGUMENT) {
+      reply.setFailure(
+          Failures.create(
+              FailureCode.INVALID_ARGUMENT,
+              "ordered_by_key cannot be turned on while %s has messages; drain or purge it first"
+                  .formatted(call.describeSubject())));
+    } else if (Outcomes.isRefusal(outcome) || (command.hasFindQueue() && next.getDeleted())) {
       reply.setFailure(
           Failures.create(
               FailureCode.NOT_FOUND, "The " + call.describeSubject() + " does not exist"));

@@ -46,14 +46,27 @@ final class CatalogRules {
     };
   }
 
-  /** Adds to a {@code configure_queue} the optional settings of {@code queue} that it omits. */
+  /** Turns either change of settings into a {@code configure_queue} that omits none to keep. */
   static Command keepOmittedSettings(QueueEntry queue, Command command) {
-    return command.hasConfigureQueue()
-        ? command.toBuilder()
-            .setConfigureQueue(
-                QueueSettingsRules.addOmitted(command.getConfigureQueue(), queue.getSettings()))
-            .build()
-        : command;
+    QueueSettings present = queue.getSettings();
+    return switch (command.getOperationCase()) {
+      case CONFIGURE_QUEUE ->
+          command.toBuilder()
+              .setConfigureQueue(
+                  QueueSettingsRules.addOmitted(command.getConfigureQueue(), present))
+              .build();
+      case UPDATE_QUEUE_SETTINGS ->
+          command.toBuilder()
+              .setConfigureQueue(
+                  QueueSettingsRules.applyUpdate(command.getUpdateQueueSettings(), present))
+              .build();
+      default -> command;
+    };
+  }
+
+  /** Returns whether {@code command} would turn {@code ordered_by_key} on for stored messages. */
+  static boolean ordersBacklog(QueueEntry queue, Command command) {
+    return command.getHasQueuedMessages() && !queue.getSettings().getOrderedByKey();
   }
 
   private static QueueEntry configureQueue(

@@ -1,13 +1,14 @@
 package dev.wayline.core.catalog;
 
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.QueueSettingsUpdate;
 
-/** The settings {@code ordered_by_key} and {@code max_in_flight}, which a request can omit. */
+/** Combines the settings in a request with those that the queue has. */
 public final class QueueSettingsRules {
   private QueueSettingsRules() {}
 
-  /** Returns {@code requested} with each of these settings that only {@code present} has. */
-  public static QueueSettings addOmitted(QueueSettings requested, QueueSettings present) {
+  /** Returns {@code requested} with each optional setting that only {@code present} has. */
+  static QueueSettings addOmitted(QueueSettings requested, QueueSettings present) {
     return present.toBuilder()
         .clearPartitions()
         .clearMaxAttempts()
@@ -16,8 +17,20 @@ public final class QueueSettingsRules {
         .build();
   }
 
+  /** Returns {@code present} with the settings that {@code update} has. */
+  public static QueueSettings applyUpdate(QueueSettingsUpdate update, QueueSettings present) {
+    QueueSettings.Builder settings = present.toBuilder();
+    update
+        .getAllFields()
+        .forEach(
+            (field, value) ->
+                settings.setField(
+                    QueueSettings.getDescriptor().findFieldByName(field.getName()), value));
+    return settings.build();
+  }
+
   /** A disabled setting is stored and reported as an absent one. */
-  public static QueueSettings omitDisabled(QueueSettings settings) {
+  static QueueSettings omitDisabled(QueueSettings settings) {
     QueueSettings.Builder enabled = settings.toBuilder();
     if (!settings.getOrderedByKey()) {
       enabled.clearOrderedByKey();

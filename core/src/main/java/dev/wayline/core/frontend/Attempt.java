@@ -49,7 +49,7 @@ final class Attempt implements Cancellable {
   private final int requestedTimeoutMillis;
   private long arrivalMillis;
   private int waitMillis;
-  private int requestHash;
+
   private @Nullable RequestKey requestKey;
   private MemoryPool.@Nullable Reservation responseMemory;
   private Cancellable openWait = Cancellable.NONE;
@@ -93,13 +93,13 @@ final class Attempt implements Cancellable {
                     ? clusterClock.getTimeMillis(loop)
                     : RequestIds.parseTimeMillis(requestId))
             .setFirstAttempt(isFirstAttempt || requestId.isEmpty())
+            // A server of 0.4.0 expects one record for each ID.
+            .setOperation(
+                storage.featureLevel().isActive(FeatureLevel.RELEASE_0_5)
+                    ? request.getOperationCase().getNumber()
+                    : 0)
             .build();
-    requestHash = (int) (digest.low() >>> Integer.SIZE);
-    return requestHash;
-  }
-
-  int getRequestHash() {
-    return requestHash;
+    return (int) (digest.low() >>> Integer.SIZE);
   }
 
   /** Validates {@code queue}, scopes the request ID to it, and returns the ID's hash. */
@@ -107,9 +107,18 @@ final class Attempt implements Cancellable {
     return identifyRequest("queue/" + Validation.checkQueue(queue), requestId, isFirstAttempt);
   }
 
-  /** Returns whether the request has an ID that no client library or server generated. */
-  boolean hasChosenId() {
-    return requestKey != null && requestKey.getTimeMs() == 0;
+  /**
+   * Refuses a request that uses {@code field} during a rolling upgrade. The failure is transient,
+   * because another server may know the new level already, and may have applied an earlier attempt.
+   */
+  void requireLevel4(String field) {
+    FeatureLevel level = storage.featureLevel();
+    if (!level.isActive(FeatureLevel.RELEASE_0_5)) {
+      throw new InvalidRequestException(
+          FailureCode.UNAVAILABLE,
+          "The use of %s needs feature level %d, and the bucket has level %d; upgrade every server, and retry"
+              .formatted(field, FeatureLevel.RELEASE_0_5, level.getActiveLevel()));
+    }
   }
 
   /**
@@ -254,17 +263,8 @@ final class Attempt implements Cancellable {
           command.hasNewState()
               ? Digests.computeCrc32c(command.getNewState().getValue().getSha256())
               : 0;
-      // Without this, a reservation would pass for the record of an applied request.
-      int reservationFingerprint =
-          command.hasReserveIdForPartition() ? ~command.getReserveIdForPartition() : 0;
-      // The catalog compares two configurations, because its conflict has the recorded settings.
-      int requestFingerprint =
-          command.hasReserveIdForPartition() && request.hasConfigureQueue()
-              ? 0
-              : requestKey.getFingerprint();
       command.setRequest(
-          createRecordKey(salt)
-              .setFingerprint(requestFingerprint ^ valueFingerprint ^ reservationFingerprint));
+          createRecordKey(salt).setFingerprint(requestKey.getFingerprint() ^ valueFingerprint));
     }
     if (!isFinished) {
       timer.cancel();

@@ -58,16 +58,8 @@ final class DequeueOperation {
       @Override
       public void sendCommand(Runnable onEnd) {
         Consumer<Reply> finish = respond.andThen(_ -> onEnd.run());
-        Runnable send =
-            () ->
-                caller.followRedirects(
-                    attempt, queue, index, command, (_, _, reply) -> finish.accept(reply));
-        // A generated ID is exempt, or one partition would limit the whole queue's rate.
-        if (attempt.hasChosenId()) {
-          RequestIdCheck.reserveId(attempt, queue, index, send, finish);
-        } else {
-          send.run();
-        }
+        caller.followRedirects(
+            attempt, queue, index, command, (_, _, reply) -> finish.accept(reply));
       }
 
       @Override

@@ -72,17 +72,17 @@ final class EnqueueOperation {
 
     void routeRequest(QueueRoutes queue) {
       if (enqueue.getUniqueIdsCount() > 0) {
-        reserveId(queue, 0, this::sendResponse);
+        sendEnqueue(queue, 0, this::sendResponse);
         return;
       }
       if (request.hasPartition()) {
         int index = queue.selectIndex(queue.getMaxCount(), request.getPartition(), "");
-        reserveId(queue, index, this::sendResponse);
+        sendEnqueue(queue, index, this::sendResponse);
         return;
       }
       int statedCount = request.getPartitionCount();
       if (statedCount <= 0 || statedCount >= Math.max(2, queue.entry().getPartitionCount())) {
-        reserveId(queue, selectFirstPartition(queue), this::sendResponse);
+        sendEnqueue(queue, selectFirstPartition(queue), this::sendResponse);
       } else {
         windows.submitEnqueue(attempt, queue, createPendingCall(queue), this::sendPartitionCount);
       }
@@ -92,7 +92,7 @@ final class EnqueueOperation {
       return new PartitionWindows.PendingCall() {
         @Override
         public void sendCommand(Runnable onEnd) {
-          reserveId(
+          sendEnqueue(
               queue,
               selectFirstPartition(queue),
               (newest, index, reply) -> {
@@ -145,23 +145,9 @@ final class EnqueueOperation {
       return queue.selectIndex(count, requestHash, enqueue.getCommonKey());
     }
 
-    /**
-     * Two different requests with one ID can select different partitions. So the ID's home
-     * partition records it first, and reports the conflict. A generated ID that is routed by its
-     * {@code partition_count} is exempt, or one partition would limit the whole queue's rate.
-     */
-    private void reserveId(QueueRoutes queue, int index, PartitionCaller.Callback callback) {
-      Runnable send =
-          () ->
-              caller.followRedirects(
-                  attempt, queue, index, Command.newBuilder().setEnqueue(enqueue), callback);
-      if (attempt.hasChosenId()
-          || (!request.getRequestId().isEmpty() && !enqueue.getIsUnpinned())) {
-        RequestIdCheck.reserveId(
-            attempt, queue, index, send, reply -> callback.onReply(queue, index, reply));
-      } else {
-        send.run();
-      }
+    private void sendEnqueue(QueueRoutes queue, int index, PartitionCaller.Callback callback) {
+      caller.followRedirects(
+          attempt, queue, index, Command.newBuilder().setEnqueue(enqueue), callback);
     }
 
     private Failure describeRefusal(Outcome refusal) {

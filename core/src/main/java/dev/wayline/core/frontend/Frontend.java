@@ -92,6 +92,8 @@ public final class Frontend {
         case NACK -> receipts.nackMessages(attempt, request.getNack());
         case EXTEND -> receipts.extendVisibility(attempt, request.getExtend());
         case CONFIGURE_QUEUE -> queues.configureQueue(attempt, request.getConfigureQueue());
+        case UPDATE_QUEUE_SETTINGS ->
+            queues.updateQueueSettings(attempt, request.getUpdateQueueSettings());
         case GET_QUEUE -> queues.getQueue(attempt, request.getGetQueue());
         case LIST_QUEUES -> queues.listQueues(attempt, request.getListQueues());
         case LIST_MESSAGES -> queues.listMessages(attempt, request.getListMessages());

@@ -71,10 +71,6 @@ final class MessageEdit {
   }
 
   void start() {
-    RequestIdCheck.checkPartitions(attempt, directory, queue.entry().getName(), this::recordSpan);
-  }
-
-  private void recordSpan() {
     attempt.sendCommand(
         RootId.CATALOG,
         QueueDirectory.newCommand(queue.entry().getName())

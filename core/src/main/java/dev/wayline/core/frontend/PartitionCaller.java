@@ -110,8 +110,11 @@ final class PartitionCaller {
 
   static DequeueResponse toDequeueResponse(Reply reply) {
     Outcome outcome = reply.getOutcome();
-    return outcome.hasRedirectPartition()
-        ? DequeueResponse.newBuilder().setHintPartition(outcome.getRedirectPartition()).build()
+    if (outcome.hasRedirectPartition()) {
+      return DequeueResponse.newBuilder().setHintPartition(outcome.getRedirectPartition()).build();
+    }
+    return outcome.getHasWithheldMessages()
+        ? DequeueResponse.newBuilder().setHasWithheldMessages(true).build()
         : reply.getDeliveries();
   }
 

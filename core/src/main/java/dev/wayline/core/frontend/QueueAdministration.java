@@ -14,12 +14,15 @@ import dev.wayline.api.v1.MessageCountResponse;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.QueueSettingsUpdate;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.UpdateQueueSettingsRequest;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.catalog.QueueSettingsRules;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
@@ -48,54 +51,87 @@ final class QueueAdministration {
   void configureQueue(Attempt attempt, ConfigureQueueRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    QueueSettings settings = request.getSettings();
+    checkSettings(request.getSettings());
+    changeSettings(
+        attempt,
+        QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(request.getSettings()),
+        Response.Builder::setConfigureQueue);
+  }
+
+  void updateQueueSettings(Attempt attempt, UpdateQueueSettingsRequest request) {
+    attempt.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    QueueSettingsUpdate update = request.getSettings();
+    if (update.hasPartitions()) {
+      Validation.checkRange("partitions", update.getPartitions(), 1, Limits.MAX_PARTITION_COUNT);
+    }
+    checkSettings(QueueSettingsRules.applyUpdate(update, QueueSettings.getDefaultInstance()));
+    attempt.requireLevel4("UpdateQueueSettings");
+    changeSettings(
+        attempt,
+        QueueDirectory.newCommand(request.getQueue()).setUpdateQueueSettings(update),
+        Response.Builder::setUpdateQueueSettings);
+  }
+
+  private static void checkSettings(QueueSettings settings) {
     Validation.checkRange("partitions", settings.getPartitions(), 0, Limits.MAX_PARTITION_COUNT);
     Validation.checkRange("max_in_flight", settings.getMaxInFlight(), 0, Integer.MAX_VALUE);
-
     Validation.checkRange("max_attempts", settings.getMaxAttempts(), 0, Integer.MAX_VALUE);
     Validation.checkRange(
         "max_messages_per_item", settings.getMaxMessagesPerItem(), 0, Integer.MAX_VALUE);
-    RequestIdCheck.reserveChosenId(
-        attempt,
-        directory,
-        request.getQueue(),
+  }
+
+  /** The catalog decides on the count, because a retry must get its record whatever that is now. */
+  private void changeSettings(
+      Attempt attempt,
+      Command.Builder command,
+      BiFunction<Response.Builder, QueueDescription, Response.Builder> setter) {
+    Runnable send =
         () ->
             attempt.sendCommand(
                 RootId.CATALOG,
-                QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(settings),
-                attempt.onSuccess(reply -> announceSettings(attempt, settings, reply))),
-        attempt::sendFailure);
-  }
-
-  private void announceSettings(Attempt attempt, QueueSettings settings, Reply catalogReply) {
-    // A queue that this request has created had no partition for the first reservation.
-    RequestIdCheck.reserveChosenId(
+                command,
+                attempt.onSuccess(reply -> announceSettings(attempt, reply, setter)));
+    boolean setsOrder =
+        command.getConfigureQueue().getOrderedByKey()
+            || command.getUpdateQueueSettings().getOrderedByKey();
+    if (!setsOrder || !attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      send.run();
+      return;
+    }
+    // Messages that arrive after their partition's count are converted in the background.
+    PartitionCaller.findQueue(
         attempt,
         directory,
-        directory.updateQueue(catalogReply.getQueues(0)).entry().getName(),
-        () ->
+        command.getQueue().getName(),
+        queue ->
             runPartitionSteps(
                 attempt,
-                catalogReply,
-                Command.newBuilder().setUpdateQueue(EMPTY),
-                (_, _) -> attempt.sendResponse(describeConfiguration(settings, catalogReply))),
-        failure -> attempt.sendFailure(Outcomes.toUnknown(failure)));
+                queue.entry(),
+                queue.entry().getSettings().getOrderedByKey() ? 0 : queue.entry().getSpan(),
+                Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
+                (_, replies) -> {
+                  GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
+                  command.setHasQueuedMessages(
+                      QueueCounts.countStored(counts) + counts.getInFlightCount() > 0);
+                  send.run();
+                }));
   }
 
-  /**
-   * After a retry, the entry can have a later request's settings, so the record has the kept ones.
-   */
-  private static Response.Builder describeConfiguration(QueueSettings requested, Reply reply) {
-    QueueEntry entry = reply.getQueues(0);
-    QueueSettings.Builder applied =
-        QueueSettingsRules.omitDisabled(
-            QueueSettingsRules.addOmitted(requested, reply.getOutcome().getSettings()))
-            .toBuilder();
-    if (requested.getPartitions() == 0) {
-      applied.setPartitions(entry.getSettings().getPartitions());
+  private void announceSettings(
+      Attempt attempt,
+      Reply catalogReply,
+      BiFunction<Response.Builder, QueueDescription, Response.Builder> setter) {
+    QueueDescription.Builder result = describeQueue(catalogReply.getQueues(0)).toBuilder();
+    // After a retry, the entry can have a later request's settings.
+    if (catalogReply.getOutcome().hasSettings()) {
+      result.setSettings(catalogReply.getOutcome().getSettings());
     }
-    return Response.newBuilder()
-        .setConfigureQueue(describeQueue(entry).toBuilder().setSettings(applied));
+    runPartitionSteps(
+        attempt,
+        catalogReply,
+        Command.newBuilder().setUpdateQueue(EMPTY),
+        (_, _) -> attempt.sendResponse(setter.apply(Response.newBuilder(), result.build())));
   }
 
   void getQueue(Attempt attempt, GetQueueRequest request) {
@@ -132,8 +168,7 @@ final class QueueAdministration {
         Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
         (queue, replies) -> {
           GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
-          if (catalogReply.hasFailure()
-              && counts.getReadyCount() + counts.getDelayedCount() + counts.getDeadCount() == 0) {
+          if (catalogReply.hasFailure() && QueueCounts.countStored(counts) == 0) {
             attempt.sendFailure(catalogReply.getFailure());
           } else {
             onCounts.accept(counts);
@@ -189,7 +224,7 @@ final class QueueAdministration {
   void purgeQueue(Attempt attempt, PurgeQueueRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    runCheckedSteps(
+    runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
         Command.newBuilder().setPurge(EMPTY),
@@ -213,7 +248,7 @@ final class QueueAdministration {
           .start();
       return;
     }
-    runCheckedSteps(
+    runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
         Command.newBuilder().setRedrive(EMPTY),
@@ -223,23 +258,11 @@ final class QueueAdministration {
   void deleteQueue(Attempt attempt, DeleteQueueRequest request) {
     attempt.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    runCheckedSteps(
+    runSteps(
         attempt,
         QueueDirectory.newCommand(request.getQueue()).setDeleteQueue(EMPTY),
         Command.newBuilder().setPurge(EMPTY),
         (_, replies) -> Response.newBuilder().setDeleteQueue(sumCounts(replies)));
-  }
-
-  private void runCheckedSteps(
-      Attempt attempt,
-      Command.Builder catalogCommand,
-      Command.Builder partitionCommand,
-      BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
-    RequestIdCheck.checkPartitions(
-        attempt,
-        directory,
-        catalogCommand.getQueue().getName(),
-        () -> runSteps(attempt, catalogCommand, partitionCommand, createResponse));
   }
 
   private void runSteps(
@@ -271,6 +294,15 @@ final class QueueAdministration {
         catalogReply.getOutcome().hasSpan()
             ? catalogReply.getOutcome().getSpan()
             : entry.getInitialPartitionCount();
+    runPartitionSteps(attempt, entry, span, command, onReplies);
+  }
+
+  private void runPartitionSteps(
+      Attempt attempt,
+      QueueEntry entry,
+      int span,
+      Command.Builder command,
+      BiConsumer<QueueRoutes, List<Reply>> onReplies) {
     QueueRoutes queue = directory.updateQueue(entry);
     Consumer<List<Reply>> respond = all -> onReplies.accept(queue.withEntry(entry), all);
     sendToPartitions(

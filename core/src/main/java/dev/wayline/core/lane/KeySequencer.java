@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyHead;
 import dev.wayline.core.proto.QueuedMessage;
@@ -47,6 +48,7 @@ public final class KeySequencer implements Lane.Listener {
   private final Lane endedHeads;
   private final OldestRowFinder oldestFinder;
   private long successorCount;
+  private long delayedArrivalCount;
   private long admittedCount;
   private long replacedCount;
 
@@ -84,6 +86,7 @@ public final class KeySequencer implements Lane.Listener {
             getPrefix(LaneKind.ENDED_HEAD).getPrefixEnd(),
             ROWS_PER_STEP);
     successorCount = stored.getSuccessorCount();
+    delayedArrivalCount = stored.getDelayedArrivalCount();
     releasePosition = prefix;
     oldestFinder = new OldestRowFinder(partition, this::getSuccessorRange);
   }
@@ -92,9 +95,9 @@ public final class KeySequencer implements Lane.Listener {
     return arrivals.getMessageCount();
   }
 
-  /** Returns whether tasks have yet to be sequenced, and no damage prevents that. */
-  public boolean hasPendingArrivals() {
-    return getArrivalCount() > 0 && !isStalled;
+  /** Returns how many arrivals have a delay, which may have ended or turn out not to matter. */
+  public long getDelayedArrivalCount() {
+    return delayedArrivalCount;
   }
 
   public long getSuccessorCount() {
@@ -131,6 +134,7 @@ public final class KeySequencer implements Lane.Listener {
   /** Stores a new task. Its sequence number must be above those of all earlier ones. */
   public void addTask(Entry task) {
     arrivals.addRow(getPrefix(LaneKind.ARRIVED).withLong(task.getMessage().getSequence()), task);
+    countDelayedArrival(task, 1);
   }
 
   /** Has the next commit replace {@code message}, if it is a head. It changes no message's row. */
@@ -204,6 +208,7 @@ public final class KeySequencer implements Lane.Listener {
   boolean tryRemoveRow(RowKey key, Entry entry) {
     if (key.startsWith(getPrefix(LaneKind.ARRIVED))) {
       arrivals.replaceRow(key, entry, null);
+      countDelayedArrival(entry, -1);
     } else if (key.startsWith(getPrefix(LaneKind.SUCCESSOR))) {
       partition.table.replacePaged(key, entry, null);
       successorCount--;
@@ -224,11 +229,14 @@ public final class KeySequencer implements Lane.Listener {
 
   void saveState() {
     if (hasWork() || successorCount > 0) {
+      boolean isLevel4 =
+          partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5);
       partition.state.setSequencer(
           SequencerState.newBuilder()
               .setArrivals(arrivals.toStored())
               .setEndedHeads(endedHeads.toStored())
-              .setSuccessorCount(successorCount));
+              .setSuccessorCount(successorCount)
+              .setDelayedArrivalCount(isLevel4 ? delayedArrivalCount : 0));
     } else {
       partition.state.clearSequencer();
     }
@@ -286,6 +294,7 @@ public final class KeySequencer implements Lane.Listener {
   private void admitTasks(Admission admission) {
     for (Entry task : admission.tasks) {
       arrivals.replaceFirst(task, null);
+      countDelayedArrival(task, -1);
       admittedCount++;
       String key = task.getMessage().getKey();
       long sequence = task.getMessage().getSequence();
@@ -301,6 +310,12 @@ public final class KeySequencer implements Lane.Listener {
         addSuccessor(getSuccessorPrefix(key).withLong(sequence), task);
       }
     }
+  }
+
+  /** The count can lack the arrivals that were stored below feature level 4. */
+  private void countDelayedArrival(Entry task, int increment) {
+    long count = delayedArrivalCount + (MessageRules.getDueWallMillis(task) == 0 ? 0 : increment);
+    delayedArrivalCount = Math.clamp(count, 0, getArrivalCount());
   }
 
   private void addSuccessor(RowKey key, Entry task) {

@@ -224,7 +224,7 @@ public final class Lanes {
   }
 
   /** Returns whether a failed read holds back messages that are not known to be corrupted. */
-  public boolean hasWithheldMessages() {
+  public boolean hasStalledMessages() {
     return Iterables.any(cursors, cursor -> cursor.lane.isBackingOff())
         || Iterables.any(laneSets, lanes -> isPaused(lanes.retried) && mayHaveIntactRetries(lanes));
   }

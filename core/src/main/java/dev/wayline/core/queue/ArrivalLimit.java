@@ -3,15 +3,12 @@ package dev.wayline.core.queue;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.lane.SharedScan;
 import dev.wayline.core.proto.NewRun;
 import dev.wayline.core.runtime.Call;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
  * Slows the producers of an ordered queue to the rate of its sequencer. Each task there becomes a
@@ -27,14 +24,11 @@ final class ArrivalLimit {
   private static final int MAX_WAIT_MILLIS = 2000;
   private static final long POLL_MILLIS = 20;
 
-  /** A pause outlasts its call, or each retry could find the sequencer as far behind again. */
-  private static final int MAX_PAUSE_MILLIS = 10_000;
-
   private final Partition partition;
   private final Backlog backlog;
   private final Map<Call, Integer> admittedTaskCounts = new LinkedHashMap<>(0);
   private final SequencedMap<Call, Waiter> waiters = new LinkedHashMap<>(0);
-  private final Set<Call> pausingCalls = new HashSet<>(0);
+
   private int admittedTaskCount;
   private int waitingTaskCount;
   private boolean isPolling;
@@ -47,7 +41,7 @@ final class ArrivalLimit {
   }
 
   boolean isIdle() {
-    return waiters.isEmpty() && pausingCalls.isEmpty();
+    return waiters.isEmpty();
   }
 
   /**
@@ -72,54 +66,6 @@ final class ArrivalLimit {
     return false;
   }
 
-  /**
-   * Runs {@code action} while every task is sequenced, or fails {@code call}. No producer is
-   * admitted until then, since busy ones would never let the sequencer catch up.
-   */
-  void awaitSequencer(Call call, Runnable closeRun, Runnable action) {
-    closeRun.run();
-    backlog.getLanes().sequencer.advance();
-    pausingCalls.remove(call);
-    int waitMillis = call.getMillisUntil(partition.root.getLoop().getMonotonicMillis());
-    // A conversion can take minutes, for which the queue's settings must stay readable.
-    if (backlog.converter.isActive() ? waitMillis > MAX_WAIT_MILLIS : !needsPause()) {
-      if (call.isLive()) {
-        action.run();
-      }
-      return;
-    }
-    if (call.isLive() && waitMillis > call.getCommand().getTimeoutMs() / 2) {
-      failAsUnsequenced(call);
-    }
-    if (waitMillis < MAX_PAUSE_MILLIS) {
-      if (needsPause()) {
-        pausingCalls.add(call);
-      }
-      partition.scope.scheduleTask(
-          POLL_MILLIS,
-          () ->
-              // The delay of a newly sequenced task may have ended already.
-              SharedScan.runAll(
-                  backlog.listScans(/* includesAge= */ false),
-                  () -> awaitSequencer(call, closeRun, action)));
-    }
-  }
-
-  /** Extends a present pause until {@code call}, often a retry, reaches {@link #awaitSequencer}. */
-  void joinPause(Call call) {
-    if (!pausingCalls.isEmpty() && needsPause()) {
-      pausingCalls.add(call);
-    }
-  }
-
-  private boolean needsPause() {
-    return backlog.getLanes().sequencer.hasPendingArrivals() && !backlog.converter.isActive();
-  }
-
-  static void failAsUnsequenced(Call call) {
-    call.sendFailure(FailureCode.UNAVAILABLE, "must wait until its tasks are ordered by key");
-  }
-
   private int countSequencedTasks(List<NewRun> runs) {
     return partition.isOrdered()
         ? runs.stream().filter(NewRun::getHasTasks).mapToInt(NewRun::getMessageCount).sum()
@@ -129,7 +75,6 @@ final class ArrivalLimit {
   private boolean hasSpace() {
     return admittedTaskCount + backlog.getLanes().sequencer.getArrivalCount()
             < MAX_ADMITTED_TASK_COUNT
-        && pausingCalls.isEmpty()
         && !needsFlush();
   }
 

@@ -215,11 +215,20 @@ final class Backlog {
 
   /** Returns whether messages are being read or moved, which may turn out to be deliverable. */
   boolean isLoading() {
+    return isReading() || lanes.sequencer.hasWork();
+  }
+
+  /** As {@link #isLoading}, without the tasks that may have to wait for their keys. */
+  boolean isReading() {
     return isAwaitingFlush
         || converter.isActive()
-        || lanes.sequencer.hasWork()
         || blocked.isLoading()
         || Iterables.any(lanes.listCursors(), LaneCursor::isLoading);
+  }
+
+  /** Returns whether a withheld task may soon turn out to have a free key. */
+  boolean isCheckingKeys() {
+    return blocked.hasUncheckedKeys() || lanes.sequencer.hasWork();
   }
 
   /** Returns whether {@link #takeMessages} has something to try, and starts the reads it needs. */
@@ -240,9 +249,9 @@ final class Backlog {
     return limit.isEnabled() ? Math.min(countFreeQuota(), countReady()) : countReady();
   }
 
-  /** Returns whether any message is held back, other than a corrupted one. */
-  boolean hasWithheldMessages() {
-    return countFreeQuota() > 0 && (lanes.hasWithheldMessages() || mayHaveCancelledPredecessors());
+  /** Returns whether a read or a cleanup delays a message, other than a corrupted one. */
+  boolean hasStalledMessages() {
+    return countFreeQuota() > 0 && (lanes.hasStalledMessages() || mayHaveCancelledPredecessors());
   }
 
   /**
@@ -261,22 +270,12 @@ final class Backlog {
     return countReady() - countDeliverable();
   }
 
-  /** Returns the tasks in flight with keys in other roots, whose ends could free a message. */
-  List<Entry> listBlockingTasks() {
-    boolean isAtLimit = limit.isEnabled() && countOverQuota() > 0;
-    boolean hasSuccessors = lanes.sequencer.getSuccessorCount() > 0;
-    if (!isAtLimit && !hasSuccessors && blocked.getMessageCount() == 0) {
-      return List.of();
-    }
-    return partition.listDeliveries().stream()
-        .filter(MessageRules::isTask)
-        .filter(task -> MessageRules.isInFlight(task) && task.getDeadlineMs() != 0)
-        .filter(
-            task ->
-                isAtLimit
-                    || (hasSuccessors && task.getMessage().getIsKeyHead())
-                    || blocked.findTopPriority(task.getMessage().getKey()) != null)
-        .toList();
+  /**
+   * Returns whether messages wait behind a key or {@code max_in_flight}. Another root can have
+   * freed one, since a key answers a completion or a release before this partition learns of it.
+   */
+  boolean hasWithheldMessages() {
+    return countWaitingForKeys() > 0 || countOverQuota() > 0;
   }
 
   /** A delivery uses the quota while its key is being acquired too, but not once it is returned. */
@@ -487,7 +486,7 @@ final class Backlog {
     return lanes.countReady() + lanes.countDelayed() + lanes.countDead() + countWaitingForKeys();
   }
 
-  /** Counts the tasks outside the ordinary lanes. They are all part of {@code ready_count}. */
+  /** Counts the tasks outside the ordinary lanes. */
   long countWaitingForKeys() {
     return blocked.getMessageCount()
         + lanes.sequencer.getArrivalCount()

@@ -9,7 +9,7 @@ import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.lane.TakenMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.runtime.Call;
@@ -20,9 +20,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,17 +38,23 @@ final class ConsumerQueue implements Claimer.Listener {
   /** Bounds the time for which one slow key delays a search of all partitions. */
   private static final long MAX_QUERY_WAIT_MILLIS = 1500;
 
+  /** From this age, a dequeue no longer waits to learn whether withheld tasks have free keys. */
+  private static final long MAX_KEY_CHECK_MILLIS = 3000;
+
+  /** The same for a query, of which one search can need two rounds. */
+  private static final long MAX_QUERY_KEY_CHECK_MILLIS = 1000;
+
   final Backlog backlog;
   final Claimer claimer;
   final PriorityCounts priorities;
   private final Prefetcher prefetcher;
   private final DequeueResponder responder;
   private final MessageSearch search;
-  private final CompletionProber prober;
+
   private final SpeculativeDequeues speculations;
   private final Partition partition;
   private final Root root;
-  private final BooleanSupplier isMovingMessages;
+  private final Outbox outbox;
   private final Runnable onLoadChange;
 
   /** By request hash, so that a retry takes the position of its earlier attempt. */
@@ -84,10 +87,9 @@ final class ConsumerQueue implements Claimer.Listener {
       Partition partition,
       KeyClient keys,
       SpeculativeDequeues speculations,
-      BiConsumer<Entry, Consumer<Reply>> probeTask,
-      BooleanSupplier isMovingMessages,
+      Outbox outbox,
       Runnable onLoadChange) {
-    this.isMovingMessages = isMovingMessages;
+    this.outbox = outbox;
     this.partition = partition;
     this.root = partition.root;
     this.onLoadChange = onLoadChange;
@@ -98,7 +100,6 @@ final class ConsumerQueue implements Claimer.Listener {
     prefetcher = claimer.prefetcher;
     responder = new DequeueResponder(partition, keys);
     search = new MessageSearch(partition);
-    prober = new CompletionProber(partition, backlog, probeTask, this::onMessagesReady);
   }
 
   private void releaseRetainedLease(long sequence) {
@@ -106,7 +107,7 @@ final class ConsumerQueue implements Claimer.Listener {
   }
 
   boolean isIdle() {
-    return claimer.isIdle() && search.isIdle() && prober.isIdle() && queries.isEmpty();
+    return claimer.isIdle() && search.isIdle() && queries.isEmpty();
   }
 
   /**
@@ -130,7 +131,7 @@ final class ConsumerQueue implements Claimer.Listener {
   private boolean tryAnswerQuery(UndecidedCall query) {
     Call call = query.call;
     long count = backlog.countDeliverable() + claimer.countPending();
-    if (backlog.blocked.hasUncheckedKeys() || hasMessagesInTransit()) {
+    if (claimer.hasAbandonedMessages()) {
       count++;
     }
     long availableCount = Math.max(0, count - waiters.size());
@@ -143,16 +144,22 @@ final class ConsumerQueue implements Claimer.Listener {
     Reply reply =
         Reply.newBuilder()
             .setCounts(counts)
+            .setOutcome(createEmptyOutcome(backlog.hasWithheldMessages()))
             .setReadyMoves(partition.state.getReadyMoves())
             .setDelayedMoves(partition.state.getDelayedMoves())
             .build();
+    long ageMillis = getAgeMillis(call);
+    boolean awaitsKeys = backlog.isCheckingKeys() && ageMillis < MAX_QUERY_KEY_CHECK_MILLIS;
     if (availableCount > 0) {
       call.sendReply(reply);
-    } else if (hasWithheldMessages() || hasMessagesInTransit()) {
+    } else if (hasStalledMessages()) {
       responder.failAsUndecided(call);
-    } else if (query.barrier.tryPass(count == 0 && prober.tryConfirmDeliveries(call))) {
-      root.confirmReply(call, reply);
-    } else if (call.getMillisUntil(root.getLoop().getMonotonicMillis()) > MAX_QUERY_WAIT_MILLIS) {
+    } else if (query.barrier.tryPass(count == 0 && !awaitsKeys)) {
+      // The search's second round must find the messages that have left. Later moves do not count:
+      // with steady traffic some partition always has one, and no dequeue could be empty.
+      outbox.awaitMoves(
+          partition.getReference().getHigh(), call::isLive, () -> root.confirmReply(call, reply));
+    } else if (ageMillis > MAX_QUERY_WAIT_MILLIS) {
       responder.failAsUndecided(call);
     } else {
       return false;
@@ -241,7 +248,7 @@ final class ConsumerQueue implements Claimer.Listener {
       if (isSaturated()) {
         prefetcher.startReserving(call.getCommand().getDequeue());
       }
-      endNext(call, mayDeliver());
+      endNext(call);
     } else if (replaceEarlierAttempt(call)) {
       addWaiter(call);
     }
@@ -420,10 +427,7 @@ final class ConsumerQueue implements Claimer.Listener {
       prefetcher.prefetchTasks();
     }
     boolean isLoading = isLoading();
-    if (!endedWaits.isEmpty()) {
-      boolean mayDeliver = mayDeliver();
-      endedWaits.removeIf(ended -> tryEndWait(ended.call, ended.barrier, mayDeliver));
-    }
+    endedWaits.removeIf(ended -> tryEndWait(ended.call, ended.barrier));
     queries.removeIf(this::tryAnswerQuery);
     if (!queries.isEmpty()) {
       pauseDispatch();
@@ -439,17 +443,24 @@ final class ConsumerQueue implements Claimer.Listener {
 
   /** Returns whether a message is ready here, or may soon turn out to be. */
   private boolean mayDeliver() {
-    return isLoading() || backlog.blocked.hasUncheckedKeys() || backlog.hasReady();
+    return mayHaveReadyMessages() || backlog.isCheckingKeys();
   }
 
-  /** Returns whether ready messages are on their way to a backlog, so that none has them now. */
-  private boolean hasMessagesInTransit() {
-    return isMovingMessages.getAsBoolean() || claimer.hasAbandonedMessages();
+  /** As {@link #mayDeliver}, but it ignores the withheld tasks once they have delayed the call. */
+  private boolean mayDeliverTo(Call call) {
+    return mayHaveReadyMessages()
+        || (backlog.isCheckingKeys()
+            && getAgeMillis(call) < MAX_KEY_CHECK_MILLIS
+            && !isNearDeadline(call));
+  }
+
+  private boolean mayHaveReadyMessages() {
+    return backlog.isReading() || claimer.countPending() > 0 || backlog.hasReady();
   }
 
   /** Returns whether ready messages cannot be delivered now. Other partitions may have some. */
-  private boolean hasWithheldMessages() {
-    return backlog.hasWithheldMessages() || claimer.hasUnavailableMessages();
+  private boolean hasStalledMessages() {
+    return backlog.hasStalledMessages() || claimer.hasUnavailableMessages();
   }
 
   /** The consumer of a cancelled wait may be gone, so the call must take no further message. */
@@ -461,27 +472,33 @@ final class ConsumerQueue implements Claimer.Listener {
     return call.isWaitCancelled();
   }
 
-  private boolean tryEndWait(Call call, ClaimBarrier barrier, boolean mayDeliver) {
+  private boolean tryEndWait(Call call, ClaimBarrier barrier) {
     if (!call.equals(waiters.get(getRequestHash(call))) || tryEndCancelledWait(call)) {
       return true;
     }
     if (call.getCommand().getDequeue().getIsNext()) {
       waiters.remove(getRequestHash(call));
-      endNext(call, mayDeliver);
+      endNext(call);
       return true;
     }
-    boolean mayHaveMessages = mayDeliver || hasMessagesInTransit() || claimer.isAcquiringFor(call);
     boolean isOnlyPartition = partition.getSearchSpan() <= 1;
+    boolean mayHaveMessages =
+        mayDeliverTo(call)
+            || claimer.hasAbandonedMessages()
+            || claimer.isAcquiringFor(call)
+            // Otherwise the search covers the messages that have left.
+            || (isOnlyPartition && outbox.countMoving(partition.getReference().getHigh()) > 0);
     if (!mayHaveMessages && partition.isRetired()) {
       // It may be outside the span, whose size then says nothing about the other partitions.
       waiters.remove(getRequestHash(call));
       redirectBySelector(call);
     } else if (isOnlyPartition
-        ? barrier.tryPass(
-            !mayHaveMessages && !hasWithheldMessages() && prober.tryConfirmDeliveries(call))
+        ? barrier.tryPass(!mayHaveMessages && !hasStalledMessages())
         : !mayHaveMessages && search.hasFoundNothingFor(call)) {
       waiters.remove(getRequestHash(call));
-      replyEmpty(call);
+      replyEmpty(
+          call,
+          isOnlyPartition ? backlog.hasWithheldMessages() : search.hasFoundWithheldMessages());
     } else if (isNearDeadline(call)) {
       waiters.remove(getRequestHash(call));
       responder.failAsUndecided(call);
@@ -494,8 +511,12 @@ final class ConsumerQueue implements Claimer.Listener {
     return true;
   }
 
-  private void replyEmpty(Call call) {
-    responder.replyOnce(call, Outcomes.ACCEPTED);
+  private static Outcome createEmptyOutcome(boolean hasWithheldMessages) {
+    return Outcome.newBuilder().setHasWithheldMessages(hasWithheldMessages).build();
+  }
+
+  private void replyEmpty(Call call, boolean hasWithheldMessages) {
+    responder.replyOnce(call, createEmptyOutcome(hasWithheldMessages));
     if (isNamedLongPoll(call)) {
       returningCount = countReturning() + 1;
       returnEndMillis = Long.MAX_VALUE;
@@ -508,8 +529,8 @@ final class ConsumerQueue implements Claimer.Listener {
         && !call.getCommand().getDequeue().getFollowsRedirects();
   }
 
-  private void endNext(Call call, boolean mayDeliver) {
-    if (mayDeliver || partition.getQueue().getPartitionCount() <= 1) {
+  private void endNext(Call call) {
+    if (mayDeliver() || partition.getQueue().getPartitionCount() <= 1) {
       responder.replyOnce(call, Outcomes.ACCEPTED);
     } else {
       redirectBySelector(call);
@@ -534,7 +555,7 @@ final class ConsumerQueue implements Claimer.Listener {
     // Messages can have moved here from a partition that then reported none. A result with only
     // this partition's messages proves nothing: it omits the failures of the others.
     if (result.getFailure().getCode() == FailureCode.UNAVAILABLE
-        || mayDeliver()
+        || mayDeliverTo(call)
         || (indexes.length == 0 && MessageSearch.hasMessages(result))) {
       addEndedWait(call);
       pauseDispatch();
@@ -544,7 +565,7 @@ final class ConsumerQueue implements Claimer.Listener {
     if (result.hasFailure()) {
       call.sendFailure(result.getFailure());
     } else if (indexes.length == 0) {
-      replyEmpty(call);
+      replyEmpty(call, result.getOutcome().getHasWithheldMessages());
     } else {
       responder.redirectCall(call, indexes[root.getLoop().getRandom().nextInt(indexes.length)]);
     }
@@ -553,8 +574,11 @@ final class ConsumerQueue implements Claimer.Listener {
   /** More tasks may be blocked than one call can pass before its deadline. */
   private boolean isNearDeadline(Call call) {
     Command command = call.getCommand();
-    return call.getMillisUntil(root.getLoop().getMonotonicMillis())
-        > (command.getWaitMs() + command.getTimeoutMs()) / 2;
+    return getAgeMillis(call) > (command.getWaitMs() + command.getTimeoutMs()) / 2;
+  }
+
+  private int getAgeMillis(Call call) {
+    return call.getMillisUntil(root.getLoop().getMonotonicMillis());
   }
 
   private void serveWaiters() {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Outcomes;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the partitions that have messages now, before a dequeue is answered as empty. Partition 0
@@ -26,8 +28,11 @@ final class MessageSearch {
   private final Partition partition;
   private List<Consumer<Reply>> nextCallbacks = new ArrayList<>(0);
   private boolean isRunning;
-  private boolean isLastRoundEmpty;
-  private long lastRoundStartMillis;
+
+  /** The result of the last round that has not failed, or null if that round found messages. */
+  private @Nullable Reply emptyResult;
+
+  private long emptyRoundStartMillis;
 
   MessageSearch(Partition partition) {
     this.partition = partition;
@@ -39,7 +44,12 @@ final class MessageSearch {
 
   /** Returns whether a round has started since {@code call} arrived, and found no message. */
   boolean hasFoundNothingFor(Call call) {
-    return isLastRoundEmpty && call.getMillisUntil(lastRoundStartMillis) > 0;
+    return emptyResult != null && call.getMillisUntil(emptyRoundStartMillis) > 0;
+  }
+
+  /** Returns whether a partition withheld messages in the round of {@link #hasFoundNothingFor}. */
+  boolean hasFoundWithheldMessages() {
+    return emptyResult != null && hasWithheldMessages(emptyResult);
   }
 
   /**
@@ -64,8 +74,10 @@ final class MessageSearch {
     long startMillis = partition.root.getLoop().getMonotonicMillis();
     Consumer<Reply> finish =
         reply -> {
-          isLastRoundEmpty = isEmptyResult(reply);
-          lastRoundStartMillis = startMillis;
+          if (!reply.hasFailure()) {
+            emptyResult = hasMessages(reply) ? null : reply;
+            emptyRoundStartMillis = startMillis;
+          }
           partition.scope.scheduleTask(
               (long) ROUND_MILLIS_PER_PARTITION * partition.getQueue().getSpan(), this::startRound);
           callbacks.forEach(callback -> callback.accept(reply));
@@ -83,9 +95,11 @@ final class MessageSearch {
         (index, onReply, _) -> sendQuery(index, Command.GetCounts.newBuilder(), onReply),
         replies -> {
           Reply result = combineReplies(replies);
-          // A move can end between the replies of its target and its source. No message moves
-          // twice.
-          if (mayRepeat && isEmptyResult(result) && hasUnreceivedMoves(replies)) {
+          // A move can end after its target has replied, or in a new partition. Its source replies
+          // only once it has ended, and no message moves twice.
+          if (mayRepeat
+              && isEmptyResult(result)
+              && (hasUnreceivedMoves(replies) || partition.getSearchSpan() > replies.size())) {
             queryAllPartitions(/* mayRepeat= */ false, callback);
           } else {
             callback.accept(result);
@@ -118,7 +132,10 @@ final class MessageSearch {
         replies.stream()
             .map(reply -> reply.getCounts().getReadyCount() - reply.getCounts().getBlockedCount())
             .toList();
-    Reply combined = Reply.newBuilder().addAllAvailableCounts(counts).build();
+    Outcome.Builder outcome =
+        Outcome.newBuilder()
+            .setHasWithheldMessages(replies.stream().anyMatch(MessageSearch::hasWithheldMessages));
+    Reply combined = Reply.newBuilder().addAllAvailableCounts(counts).setOutcome(outcome).build();
     if (hasMessages(combined)) {
       return combined;
     }
@@ -129,6 +146,10 @@ final class MessageSearch {
               .formatted(partition.getQueue().getName()));
     }
     return replies.stream().filter(Reply::hasFailure).findFirst().orElse(combined);
+  }
+
+  private static boolean hasWithheldMessages(Reply reply) {
+    return reply.getOutcome().getHasWithheldMessages();
   }
 
   static boolean hasMessages(Reply result) {

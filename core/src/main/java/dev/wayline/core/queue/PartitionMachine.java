@@ -79,14 +79,7 @@ final class PartitionMachine {
     partition =
         new Partition(root, sender, tallies, retained, digest, stored, () -> onChange.accept(this));
     speculations = new SpeculativeDequeues(partition, keys, this::requeueDelivery);
-    consumers =
-        new ConsumerQueue(
-            partition,
-            keys,
-            speculations,
-            this::probeTask,
-            this::isMovingMessages,
-            this::onLoadChange);
+    consumers = new ConsumerQueue(partition, keys, speculations, outbox, this::onLoadChange);
     backlog = consumers.backlog;
     sizer = new QueueSizer(partition, () -> backlog.countStored() > 0, this::updateQueue);
     coordinator = new Coordinator(partition, sizer, this::updateQueue);
@@ -186,7 +179,7 @@ final class PartitionMachine {
       case CLOSE_PARTITION -> closeIfEmpty(call);
       case UPDATE_QUEUE -> {
         partition.updatePendingSpan(command.getPendingSpan());
-        root.getDeduplicator().checkRequestId(call, partition.newReply(call));
+        root.confirmReply(call, partition.newReply(call).build());
       }
       default ->
           call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
@@ -298,6 +291,7 @@ final class PartitionMachine {
             lanes.getFirstReadyWallMillis(),
             backlog.blocked.getFirstReadyWallMillis(),
             partition.getFirstReadyWallMillis());
+    long delayedArrivalCount = lanes.sequencer.getDelayedArrivalCount();
     return GetQueueResponse.newBuilder()
         .setQueue(getQueue().getName())
         .setSettings(getQueue().getSettings())
@@ -306,10 +300,11 @@ final class PartitionMachine {
             lanes.countReady()
                 + backlog.countWaitingForKeys()
                 + partition.getDeliveryCount()
-                - partition.getInFlightCount())
+                - partition.getInFlightCount()
+                - delayedArrivalCount)
         .setBlockedCount(backlog.countBlocked())
         .setInFlightCount(partition.getInFlightCount())
-        .setDelayedCount(lanes.countDelayed())
+        .setDelayedCount(lanes.countDelayed() + delayedArrivalCount)
         .setDeadCount(lanes.countDead())
         .setOutgoingCount(outbox.countOutgoing(getDigest().high()))
         .setConsumerCount(consumers.getWaiterCount() + heldPolls.countPolls(root.getClockMillis()))
@@ -319,10 +314,6 @@ final class PartitionMachine {
 
   private void requeueDelivery(Entry delivery, int delayMillis) {
     settlement.requeueDelivery(delivery, delayMillis);
-  }
-
-  private void probeTask(Entry task, Consumer<Reply> onReply) {
-    settlement.probeTask(task, onReply);
   }
 
   private void onLoadChange() {
@@ -361,14 +352,13 @@ final class PartitionMachine {
           backlog.listScans(/* includesAge= */ false), () -> consumers.reportAvailableCount(call));
     } else {
       enqueuer.appender.closeRun();
-      enqueuer.arrivalLimit.joinPause(call);
       backlog.awaitChecks(
-          () ->
-              SharedScan.runAll(
-                  backlog.listScans(/* includesAge= */ true),
-                  () ->
-                      enqueuer.arrivalLimit.awaitSequencer(
-                          call, enqueuer.appender::closeRun, () -> confirmCounts(call))));
+          () -> {
+            // The scans must count a newly sequenced task whose delay has ended already.
+            backlog.getLanes().sequencer.advance();
+            SharedScan.runAll(
+                backlog.listScans(/* includesAge= */ true), () -> confirmCounts(call));
+          });
     }
   }
 
@@ -400,7 +390,8 @@ final class PartitionMachine {
             new PartitionListing(partition, backlog, call, page -> sendPage(call, page)).start();
           } else {
             // The sequencer would move tasks to rows that the scan has passed.
-            ArrivalLimit.failAsUnsequenced(call);
+            call.sendFailure(
+                FailureCode.UNAVAILABLE, "must wait until its tasks are ordered by key");
           }
         });
   }

@@ -36,6 +36,11 @@ public final class QueueCounts {
         .build();
   }
 
+  /** Returns the number of messages in {@code counts} that are not in flight. */
+  public static long countStored(GetQueueResponse counts) {
+    return counts.getReadyCount() + counts.getDelayedCount() + counts.getDeadCount();
+  }
+
   /** Combines the counts of two partitions of one queue. */
   public static GetQueueResponse mergeCounts(GetQueueResponse first, GetQueueResponse second) {
     return first.toBuilder()

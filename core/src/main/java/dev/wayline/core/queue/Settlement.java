@@ -128,7 +128,7 @@ final class Settlement {
   }
 
   /** Asks the key of {@code task} about its lease, and applies the reply before {@code onReply}. */
-  void probeTask(Entry task, Consumer<Reply> onReply) {
+  private void probeTask(Entry task, Consumer<Reply> onReply) {
     keys.queryKey(
         task.getMessage().getKey(),
         Command.newBuilder().setProbeTask(partition.getHolder(task)),

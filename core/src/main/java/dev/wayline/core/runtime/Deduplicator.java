@@ -39,7 +39,7 @@ public final class Deduplicator {
   }
 
   public boolean hasRecord(Call call) {
-    return records.findOutcome(call.getCommand().getRequest()) != null;
+    return findOutcome(call.getCommand()) != null;
   }
 
   public boolean hasAccepted(RequestKey request) {
@@ -68,7 +68,7 @@ public final class Deduplicator {
       return null;
     }
     RequestKey request = call.getCommand().getRequest();
-    Outcome recorded = records.findOutcome(request);
+    Outcome recorded = findOutcome(call.getCommand());
     if (recorded != null) {
       return replayOutcome(call, recorded);
     }
@@ -118,18 +118,18 @@ public final class Deduplicator {
     return Digests.computeCrc32c(command.getWriteState().toByteString());
   }
 
-  /** Answers an {@code update_queue}, which may look for a request ID or reserve it. */
-  public void checkRequestId(Call call, Reply.Builder reply) {
-    Command command = call.getCommand();
-
-    Outcome recorded = command.getFindsRecord() ? records.findOutcome(command.getRequest()) : null;
-    if (recorded != null && replayOutcome(call, recorded) == null) {
-      return;
-    }
-    reply.setHasRecord(recorded != null);
-    if (!command.hasReserveIdForPartition() || applyOnce(call, () -> Outcomes.ACCEPTED) != null) {
-      confirmReply.accept(call, reply.build());
-    }
+  /**
+   * The catalog has accepted the ID of a request on a whole queue before its steps reach the
+   * partitions. A conflict in one of them would leave the request applied in part.
+   */
+  private @Nullable Outcome findOutcome(Command command) {
+    Outcome recorded = records.findOutcome(command.getRequest());
+    boolean isStep =
+        command.hasPurge()
+            || command.hasRedrive()
+            || command.hasRedriveMessages()
+            || command.hasDeleteMessages();
+    return isStep && RequestRecords.CONFLICT.equals(recorded) ? null : recorded;
   }
 
   private @Nullable Outcome replayOutcome(Call call, Outcome stored) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RecordLog;
@@ -96,21 +95,30 @@ final class RecordPeriod {
     if (hasPublicFingerprints && request.getTimeMs() > maxRequestTimeMillis) {
       return null;
     }
-    int offset = findOffset(request);
-    if (offset < 0) {
-      return null;
+    boolean hasConflict = false;
+    for (int cell = findCell(request, getFirstCell(request.getHigh()));
+        cell >= 0;
+        cell = findCell(request, getNextCell(cell))) {
+      Outcome outcome = readOutcome(getOffset(cell) + OUTCOME_OFFSET);
+      if (!hasPublicFingerprints || readFingerprint(getOffset(cell)) == request.getFingerprint()) {
+        return outcome.toBuilder().clearOperation().build();
+      }
+      // Below feature level 4, neither has an operation, and an ID has one scope for all.
+      hasConflict |=
+          outcome.getOperation() == request.getOperation()
+              || outcome.getOperation() == 0
+              || request.getOperation() == 0;
     }
-    return !hasPublicFingerprints || readFingerprint(offset) == request.getFingerprint()
-        ? readOutcome(offset + OUTCOME_OFFSET)
-        : Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build();
+    return hasConflict ? RequestRecords.CONFLICT : null;
   }
 
   OptionalInt findFingerprint(RequestKey request) {
-    int offset = findOffset(request);
-    return offset < 0 ? OptionalInt.empty() : OptionalInt.of(readFingerprint(offset));
+    int cell = findCell(request, getFirstCell(request.getHigh()));
+    return cell < 0 ? OptionalInt.empty() : OptionalInt.of(readFingerprint(getOffset(cell)));
   }
 
-  void addRecord(RequestKey request, Outcome outcome, long clockMillis) {
+  void addRecord(RequestKey request, Outcome result, long clockMillis) {
+    Outcome outcome = result.toBuilder().setOperation(request.getOperation()).build();
     int offset = logBytes;
     int outcomeBytes = CodedOutputStream.computeMessageSizeNoTag(outcome);
     logBytes += OUTCOME_OFFSET + outcomeBytes;
@@ -157,21 +165,24 @@ final class RecordPeriod {
         .build();
   }
 
-  /** Returns -1 if the log has no record with the ID of {@code request}. */
-  private int findOffset(RequestKey request) {
+  /** Returns the first cell from {@code startCell} with the ID of {@code request}, or -1. */
+  private int findCell(RequestKey request, int startCell) {
     long hash = request.getHigh();
-    for (int cell = getFirstCell(hash); index[cell] != 0; cell = getNextCell(cell)) {
+    for (int cell = startCell; index[cell] != 0; cell = getNextCell(cell)) {
       if ((index[cell] & ~POSITION_MASK) != getTag(hash)) {
         continue;
       }
-      int offset = (index[cell] & POSITION_MASK) - 1;
       ByteBuffer buffer = ByteBuffer.wrap(log);
-      if (buffer.getLong(offset) == hash
-          && buffer.getInt(offset + LOW_OFFSET) == request.getLow()) {
-        return offset;
+      if (buffer.getLong(getOffset(cell)) == hash
+          && buffer.getInt(getOffset(cell) + LOW_OFFSET) == request.getLow()) {
+        return cell;
       }
     }
     return -1;
+  }
+
+  private int getOffset(int cell) {
+    return (index[cell] & POSITION_MASK) - 1;
   }
 
   private int readFingerprint(int offset) {

@@ -2,6 +2,7 @@ package dev.wayline.core.table;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RecordLog;
@@ -20,6 +21,10 @@ public final class RequestRecords {
   /** The deduplication window plus the longest attempt. */
   public static final long RETENTION_MILLIS =
       Limits.DEDUPLICATION_WINDOW_MILLIS + Limits.MAX_WAIT_MILLIS + Limits.ATTEMPT_TIMEOUT_MILLIS;
+
+  /** Stands for the record of a different request with the same ID and operation. */
+  public static final Outcome CONFLICT =
+      Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build();
 
   private static final int MAX_FLUSHED_BYTES = 16 << 20;
 
@@ -57,14 +62,18 @@ public final class RequestRecords {
     return maxMillis;
   }
 
+  /** Returns the request's own outcome, or else {@link #CONFLICT}, or else null. */
   public @Nullable Outcome findOutcome(RequestKey request) {
+    boolean hasConflict = false;
     for (RecordPeriod period : periods) {
       Outcome outcome = period.findOutcome(request);
-      if (outcome != null) {
+      if (CONFLICT.equals(outcome)) {
+        hasConflict = true;
+      } else if (outcome != null) {
         return outcome;
       }
     }
-    return null;
+    return hasConflict ? CONFLICT : null;
   }
 
   /** Returns empty unless {@link #findOutcome} reads a record without a public fingerprint. */

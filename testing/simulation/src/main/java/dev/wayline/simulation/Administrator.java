@@ -3,6 +3,7 @@ package dev.wayline.simulation;
 import com.google.protobuf.Message;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetQueueRequest;
@@ -39,7 +40,17 @@ final class Administrator {
   }
 
   void configureQueue(String queue) {
-    workload.createCall(drawConfiguration(queue)).start(_ -> {});
+    ConfigureQueueRequest.Builder request = drawConfiguration(queue);
+    workload
+        .createCall(request.clone())
+        .start(
+            response -> {
+              // A queue with messages refuses the order, but must still get the other settings.
+              if (response.getFailure().getCode() == FailureCode.INVALID_ARGUMENT) {
+                request.getSettingsBuilder().clearOrderedByKey();
+                workload.createCall(request).start(_ -> {});
+              }
+            });
   }
 
   void sendNextCall() {

@@ -55,6 +55,10 @@ final class PipelineWorkload {
             .setOrderedByKey(random.drawBoolean(0.4))
             .setMaxInFlight(random.drawBoolean(0.4) ? random.nextInt(1, 5) : 0)
             .build();
+    // Later, most queues have messages and refuse it. Even now it races with the first enqueues.
+    if (targetSettings.getOrderedByKey() && random.nextBoolean()) {
+      settings = QueueSettings.newBuilder().setOrderedByKey(true).build();
+    }
   }
 
   void sendNextCall() {

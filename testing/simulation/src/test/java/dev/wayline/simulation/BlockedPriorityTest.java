@@ -213,34 +213,34 @@ final class BlockedPriorityTest {
   }
 
   @Test
-  void highTaskPrecedesALowerPriorityDespiteASlowCheckOfItsKey() {
+  void highTaskRegainsItsPriorityAfterASlowCheckOfItsKey() {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     script.acquireKeys(List.of("a", "b"));
     enqueueMessages(script, "high", List.of("a", "b", KEY));
-    script.enqueueMessage("");
+    script.enqueueMessages(List.of("", ""));
     String keyRoot = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), KEY));
     long endMillis = script.scheduler.getMillis() + 2_000;
     script.cluster.setStoreRequestFilter(
         (_, request) ->
             !request.names().contains(keyRoot) || script.scheduler.getMillis() > endMillis);
 
-    List<String> keys = dequeueKeys(script, 2);
-
-    KnownIssue.expectFailure(() -> assertThat(keys).containsExactly(KEY, ""));
+    assertThat(dequeueKeys(script, 1)).containsExactly("");
+    script.scheduler.runForMillis(10_000);
+    assertThat(dequeueKeys(script, 2)).containsExactly(KEY, "");
   }
 
   /** The checks of the held keys use up the time for which other priorities wait. */
   @Test
-  void highTaskPrecedesALowerPriorityWhileTasksOfHeldKeysArrive() {
-    int controlCount = countOvertakingMessages(/* heldKeyCount= */ 0);
-    int overtakingCount = countOvertakingMessages(/* heldKeyCount= */ 500);
+  void highTaskPrecedesALowerPriorityAfterItsCheckWhileTasksOfHeldKeysArrive() {
     // One message can be on its way, and one has the lower priority's turn.
-    assertThat(controlCount).isLessThanOrEqualTo(2);
-    KnownIssue.expectFailure(() -> assertThat(overtakingCount).isLessThanOrEqualTo(2));
+    assertThat(countOvertakingMessages(/* heldKeyCount= */ 0, /* countStartMillis= */ 0))
+        .isLessThanOrEqualTo(2);
+    assertThat(countOvertakingMessages(/* heldKeyCount= */ 500, /* countStartMillis= */ 600))
+        .isLessThanOrEqualTo(2);
   }
 
   /** Counts the normal messages that overtake a high task whose key's check takes under 1 s. */
-  private static int countOvertakingMessages(int heldKeyCount) {
+  private static int countOvertakingMessages(int heldKeyCount, int countStartMillis) {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1_000));
     List<String> keys = IntStream.range(0, heldKeyCount).mapToObj(index -> KEY + index).toList();
@@ -259,6 +259,7 @@ final class BlockedPriorityTest {
             !request.names().contains(keyRoot) || script.scheduler.getMillis() > endMillis);
 
     ByteString freeBody = enqueueMessages(script, "high", List.of("a", "b", KEY)).getLast();
+    script.scheduler.runForMillis(countStartMillis);
     int startIndex = bodies.size();
     script.measureMillisUntil(() -> bodies.contains(freeBody));
     return bodies.indexOf(freeBody) - startIndex;

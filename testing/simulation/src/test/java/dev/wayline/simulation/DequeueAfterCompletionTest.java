@@ -15,7 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A dequeue without a wait follows a completion whose hand-over has not reached the partition. */
+/**
+ * A dequeue without a wait follows a completion whose hand-over has not reached the partition. It
+ * delivers, or has {@code has_withheld_messages}.
+ */
 @ParameterizedClass
 @EnumSource(Layout.class)
 final class DequeueAfterCompletionTest {
@@ -62,9 +65,7 @@ final class DequeueAfterCompletionTest {
     script.enqueueMessages(IntStream.range(0, 200).mapToObj(_ -> "").toList());
     assertThat(script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(200))).hasSize(200);
 
-    List<Integer> deliveryCounts = countDeliveries(index -> List.of("key" + index, "key" + index));
-
-    KnownIssue.expectFailure(() -> assertThat(deliveryCounts).containsOnly(1));
+    assertThat(countDeliveries(index -> List.of("key" + index, "key" + index))).containsOnly(1);
   }
 
   /** Enqueues pairs of messages, and counts the deliveries right after the first's completion. */
@@ -76,7 +77,7 @@ final class DequeueAfterCompletionTest {
       assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).isEmpty();
       script.createAck(QUEUE, first).awaitSuccess();
 
-      List<Delivery> second = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0));
+      List<Delivery> second = script.dequeueReadyOrWithheld();
 
       deliveryCounts.add(second.size());
       script

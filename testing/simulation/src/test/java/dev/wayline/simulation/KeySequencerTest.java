@@ -279,6 +279,15 @@ final class KeySequencerTest {
   }
 
   @Test
+  void nextOwnerCountsUnsequencedDelayedTasksAsDelayed() {
+    ScriptedCluster smallScript = enqueueUnsequencedDelayedTasks();
+    smallScript.cluster.killAllServers();
+    smallScript.cluster.startAllServers();
+
+    assertThat(smallScript.getStatistics().getReadyCount()).isZero();
+  }
+
+  @Test
   void clusterStatusDoesNotCountUnsequencedDelayedTasksAsReady() {
     ScriptedCluster smallScript = enqueueUnsequencedDelayedTasks();
     var request =
@@ -292,7 +301,7 @@ final class KeySequencerTest {
 
     assertThat(counts.getReadyCount() + counts.getDelayedCount())
         .isEqualTo(smallScript.getStatistics().getDelayedCount());
-    KnownIssue.expectFailure(() -> assertThat(counts.getReadyCount()).isZero());
+    assertThat(counts.getReadyCount()).isZero();
   }
 
   private ScriptedCluster enqueueUnsequencedDelayedTasks() {

@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 final class KnownOrderIssuesTest {
   private static final String KEY = "key";
 
-  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  // Only this level lets a queue with messages get the order.
+  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease04);
 
   @Test
   void highPriorityTaskPrecedesABacklogThatIsBeingConverted() {

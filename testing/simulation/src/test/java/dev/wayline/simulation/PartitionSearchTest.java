@@ -8,6 +8,7 @@ import com.google.common.collect.Collections2;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
@@ -50,6 +51,33 @@ final class PartitionSearchTest {
         assertThat(tasks).hasSize(1);
       }
     }
+  }
+
+  @Test
+  void pollsEndAsEmptyWhileSomePartitionAlwaysHasAMoveInProgress() {
+    ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+    script.cluster.getBucket().disableChecks();
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(256));
+    for (int index = 0; index < 400; index++) {
+      // Each task moves to its key's shard, where its delay keeps it from the polls.
+      var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setPartition(index % 8);
+      enqueue.addMessagesBuilder().setKey("key" + index).setDelayMs(600_000);
+      script.scheduler.scheduleMillis(
+          20L * index,
+          () -> script.startUnrecorded(Request.newBuilder().setEnqueue(enqueue), _ -> {}));
+    }
+    script.scheduler.runForMillis(500);
+
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < 16; index++) {
+      var dequeue = newDequeue(QUEUE).setPartition(index).setWaitMs(1_000);
+      script.startUnrecorded(Request.newBuilder().setDequeue(dequeue), responses::add);
+    }
+    script.measureMillisUntil(() -> responses.size() == 16);
+
+    assertThat(responses)
+        .extracting(Response::getFailure)
+        .containsOnly(Failure.getDefaultInstance());
   }
 
   @Test

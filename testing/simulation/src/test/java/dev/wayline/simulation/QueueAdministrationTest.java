@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.wayline.api.v1.ConfigureQueueRequest;
-import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -48,7 +47,7 @@ final class QueueAdministrationTest {
   }
 
   @Test
-  void callWithTheIdOfAnEnqueueChangesNoPartition() {
+  void callsThatShareTheIdOfAnEnqueueAreEachAppliedWhole() {
     script.configureQueue(
         QueueSettings.newBuilder().setPartitions(PARTITION_COUNT).setMaxAttempts(1));
     List<String> ids = new ArrayList<>();
@@ -71,29 +70,33 @@ final class QueueAdministrationTest {
         .isTrue();
     var redrive = RedriveQueueRequest.newBuilder().setQueue(QUEUE).setRequestId(REQUEST_ID);
 
-    for (Request.Builder request :
-        List.of(
-            Request.newBuilder()
-                .setPurgeQueue(
-                    PurgeQueueRequest.newBuilder().setQueue(QUEUE).setRequestId(REQUEST_ID)),
-            Request.newBuilder()
-                .setDeleteQueue(
-                    DeleteQueueRequest.newBuilder().setQueue(QUEUE).setRequestId(REQUEST_ID)),
-            Request.newBuilder()
-                .setDeleteMessages(
-                    DeleteMessagesRequest.newBuilder()
-                        .setQueue(QUEUE)
-                        .setRequestId(REQUEST_ID)
-                        .addAllMessageIds(ids)),
-            Request.newBuilder().setRedriveQueue(redrive.clone().addAllMessageIds(ids)),
-            Request.newBuilder().setRedriveQueue(redrive))) {
-      assertThat(script.sendUnrecorded(request).getFailure().getCode())
-          .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
-      assertThat(script.getStatistics().getDeadCount())
-          .as("after %s", request)
-          .isEqualTo(PARTITION_COUNT);
-      assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+    Request.Builder redriveAll = Request.newBuilder().setRedriveQueue(redrive);
+    Request.Builder redriveSome =
+        Request.newBuilder().setRedriveQueue(redrive.addAllMessageIds(ids.subList(1, ids.size())));
+    Request.Builder deleteMessages = Request.newBuilder();
+    deleteMessages
+        .getDeleteMessagesBuilder()
+        .setQueue(QUEUE)
+        .setRequestId(REQUEST_ID)
+        .addAllMessageIds(ids.subList(1, ids.size()));
+    Request.Builder purge = Request.newBuilder();
+    purge.getPurgeQueueBuilder().setQueue(QUEUE).setRequestId(REQUEST_ID);
+    Request.Builder deleteQueue = Request.newBuilder();
+    deleteQueue.getDeleteQueueBuilder().setQueue(QUEUE).setRequestId(REQUEST_ID);
+
+    assertThat(script.sendUnrecorded(redriveSome).getRedriveQueue().getMessageCount())
+        .isEqualTo(PARTITION_COUNT - 1);
+    assertThat(script.sendUnrecorded(redriveAll).getFailure().getCode())
+        .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+    assertThat(script.getStatistics().getDeadCount()).isOne();
+    assertThat(script.sendUnrecorded(deleteMessages).getDeleteMessages().getMessageCount())
+        .isEqualTo(PARTITION_COUNT - 1);
+    assertThat(script.sendUnrecorded(purge).getPurgeQueue().getMessageCount()).isEqualTo(2);
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      script.sendUnrecorded(Request.newBuilder().setEnqueue(newEnqueue().setPartition(index)));
     }
+    assertThat(script.sendUnrecorded(deleteQueue).getDeleteQueue().getMessageCount())
+        .isEqualTo(PARTITION_COUNT);
   }
 
   /** Release 0.1.0 recorded no span in the catalog. */

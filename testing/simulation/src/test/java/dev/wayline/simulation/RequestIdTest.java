@@ -9,65 +9,67 @@ import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterTimeRequest;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.QueueSettings;
-import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import java.util.function.Function;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Request IDs that callers use again, on a key and on a queue of four partitions. */
 final class RequestIdTest {
   private static final int PARTITION_COUNT = 4;
 
   @ParameterizedTest
-  @EnumSource
-  void enqueueWithAReusedIdConflictsWhateverItsPartition(Layout layout) {
+  @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+  void enqueueWithAReusedIdConflictsOnlyInItsPartition(Layout layout, boolean isGenerated) {
     ScriptedCluster script = createCluster(layout);
-    EnqueueRequest.Builder first = newEnqueue("key").setPartitionCount(PARTITION_COUNT);
-    Response firstResponse = sendEnqueue(script, first);
-    assertThat(firstResponse.getEnqueue().getMessageIdsList()).hasSize(1);
-
-    List<EnqueueRequest.Builder> others = new ArrayList<>(List.of(newEnqueue("other")));
-    for (int index = 0; index < 2 * PARTITION_COUNT; index++) {
-      others.add(newEnqueue("other" + index).setPartitionCount(PARTITION_COUNT));
-      others.add(newEnqueue("other").setPartition(index));
+    String requestId = createId(script, isGenerated);
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      responses.add(
+          sendEnqueue(
+              script, newEnqueue("key" + index).setRequestId(requestId).setPartition(index)));
     }
-    assertThat(others)
-        .map(other -> sendEnqueue(script, other).getFailure().getCode())
-        .containsOnly(FailureCode.REQUEST_ID_CONFLICT);
-    assertThat(sendEnqueue(script, first)).isEqualTo(firstResponse);
-    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      var other = newEnqueue("other").setRequestId(requestId).setPartition(index);
+      var retry = newEnqueue("key" + index).setRequestId(requestId).setPartition(index);
+      assertThat(sendEnqueue(script, other).getFailure().getCode())
+          .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+      assertThat(sendEnqueue(script, retry)).isEqualTo(responses.get(index));
+    }
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(PARTITION_COUNT);
   }
 
   @ParameterizedTest
   @EnumSource
-  void enqueueWithAReusedGeneratedIdConflictsWhateverPartitionItNames(Layout layout) {
+  void enqueueThatNamesNoPartitionConflictsWithAnother(Layout layout) {
     ScriptedCluster script = createCluster(layout);
-    String requestId =
-        RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
-    EnqueueRequest.Builder first = newEnqueue("key").setRequestId(requestId).setPartition(0);
-    Response firstResponse = sendEnqueue(script, first);
+    Response first = sendEnqueue(script, newEnqueue("key"));
 
-    for (int index = 0; index < PARTITION_COUNT; index++) {
-      var other = newEnqueue("other").setRequestId(requestId).setPartition(index);
-      assertThat(sendEnqueue(script, other).getFailure().getCode())
+    for (int index = 0; index < 2 * PARTITION_COUNT; index++) {
+      assertThat(sendEnqueue(script, newEnqueue("other" + index)).getFailure().getCode())
           .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
     }
-    assertThat(sendEnqueue(script, first)).isEqualTo(firstResponse);
-    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+
+    assertThat(sendEnqueue(script, newEnqueue("key"))).isEqualTo(first);
+    assertThat(script.getStatistics().getReadyCount()).isOne();
   }
 
   @ParameterizedTest
@@ -86,130 +88,164 @@ final class RequestIdTest {
             FailureCode.VERSION_MISMATCH);
   }
 
-  @Test
-  void enqueueWithAReusedGeneratedIdConflictsWhateverItsPartitionCount() {
-    ScriptedCluster script = createCluster(Layout.OBJECTS);
-    String requestId =
-        RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
-    for (int index = 0; index < 4 * PARTITION_COUNT; index++) {
+  @ParameterizedTest
+  @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+  void enqueuesThatAreRoutedByTheirKeysAreStoredOrConflict(Layout layout, boolean isGenerated) {
+    ScriptedCluster script = createCluster(layout);
+    String requestId = createId(script, isGenerated);
+    List<FailureCode> codes = new ArrayList<>();
+    for (int index = 0; index < 8 * PARTITION_COUNT; index++) {
       var enqueue = newEnqueue("key" + index).setRequestId(requestId);
-      sendEnqueue(script, enqueue.setPartitionCount(PARTITION_COUNT));
+      codes.add(
+          sendEnqueue(script, enqueue.setPartitionCount(PARTITION_COUNT)).getFailure().getCode());
     }
-    long readyCount = script.getStatistics().getReadyCount();
 
-    KnownIssue.expectFailure(() -> assertThat(readyCount).isEqualTo(1));
+    assertThat(codes)
+        .filteredOn(code -> code != FailureCode.REQUEST_ID_CONFLICT)
+        .hasSize(PARTITION_COUNT)
+        .containsOnly(FailureCode.FAILURE_CODE_UNSPECIFIED);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(PARTITION_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OBJECTS, false, key", "OBJECTS, true, ''", "PACKED, false, ''", "PACKED, true, key"})
+  void eachOperationWithOneIdIsAppliedOnce(Layout layout, boolean isGenerated, String key) {
+    ScriptedCluster script = new ScriptedCluster(layout);
+    String requestId = createId(script, isGenerated);
+    Map<Request, Response> responsesByRequest = new LinkedHashMap<>();
+    Function<Request.Builder, Response> send =
+        request ->
+            responsesByRequest.computeIfAbsent(request.build(), _ -> sendRequest(script, request));
+    send.apply(newConfiguration(requestId));
+    send.apply(
+        Request.newBuilder().setEnqueue(newEnqueue(key).setRequestId(requestId).setPartition(0)));
+    var dequeue = newDequeue(QUEUE).setPartition(0).setRequestId(requestId);
+    String receipt =
+        sendRequest(script, Request.newBuilder().setDequeue(dequeue))
+            .getDequeue()
+            .getMessages(0)
+            .getReceipt();
+    var extend =
+        ExtendRequest.newBuilder().setQueue(QUEUE).addReceipts(receipt).setRequestId(requestId);
+    assertThat(
+            sendRequest(script, Request.newBuilder().setExtend(extend))
+                .getExtend()
+                .getResults(0)
+                .getOk())
+        .isTrue();
+    var nack =
+        NackRequest.newBuilder().setQueue(QUEUE).addReceipts(receipt).setRequestId(requestId);
+    send.apply(Request.newBuilder().setNack(nack));
+    receipt = listReceipts(script).getFirst();
+    Request.Builder end = Request.newBuilder();
+    if (key.isEmpty()) {
+      end.getAckBuilder().setQueue(QUEUE).addReceipts(receipt).setRequestId(requestId);
+    } else {
+      end.getCompleteBuilder().setQueue(QUEUE).setReceipt(receipt).setRequestId(requestId);
+    }
+    send.apply(end);
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(15_000);
+
+    assertThat(responsesByRequest.values()).noneMatch(Response::hasFailure);
+    responsesByRequest.forEach(
+        (request, response) ->
+            assertThat(sendRequest(script, request.toBuilder())).isEqualTo(response));
+    GetQueueResponse status = script.getStatistics();
+    assertThat(status.getReadyCount() + status.getInFlightCount()).isZero();
+    assertThat(status.getSettings().getMaxAttempts()).isEqualTo(3);
   }
 
   @ParameterizedTest
   @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
-  void enqueueWithTheIdOfAConfigurationConflicts(Layout layout, boolean isNewQueue) {
-    ScriptedCluster script = isNewQueue ? new ScriptedCluster(layout) : createCluster(layout);
-    Response configured = script.sendUnrecorded(newConfiguration("reused"));
-    assertThat(configured.hasFailure()).isFalse();
-
-    Response response = sendEnqueue(script, newEnqueue("").setRequestId("reused"));
-
-    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
-    assertThat(script.sendUnrecorded(newConfiguration("reused"))).isEqualTo(configured);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void configurationWithTheIdOfAnEnqueueChangesNothing(Layout layout) {
+  void dequeueWithAReusedIdTakesOneMessageFromEachPartition(Layout layout, boolean isGenerated) {
     ScriptedCluster script = createCluster(layout);
-    sendEnqueue(script, newEnqueue("").setRequestId("reused"));
-
-    Response response = script.sendUnrecorded(newConfiguration("reused"));
-
-    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
-    assertThat(script.getStatistics().getSettings().getMaxAttempts()).isZero();
-  }
-
-  @Test
-  void completionWithTheIdOfAnEnqueueConflicts() {
-    ScriptedCluster script = createCluster(Layout.OBJECTS);
-    sendEnqueue(script, newEnqueue("key").setPartition(0));
-    Response dequeued =
-        sendRequest(script, Request.newBuilder().setDequeue(newDequeue(QUEUE).setPartition(0)));
-    Request.Builder complete = Request.newBuilder();
-    complete
-        .getCompleteBuilder()
-        .setQueue(QUEUE)
-        .setReceipt(dequeued.getDequeue().getMessages(0).getReceipt())
-        .setRequestId("enqueue");
-
-    FailureCode code = sendRequest(script, complete).getFailure().getCode();
-
-    KnownIssue.expectFailure(() -> assertThat(code).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void dequeueWithAReusedIdTakesNothingFromAnotherPartition(Layout layout) {
-    assertThat(countDeliveriesWithOneId(createCluster(layout), "dequeue")).isEqualTo(1);
-  }
-
-  @Test
-  void dequeueWithAReusedGeneratedIdTakesNothingFromAnotherPartition() {
-    ScriptedCluster script = createCluster(Layout.OBJECTS);
-    long deliveryCount =
-        countDeliveriesWithOneId(
-            script,
-            RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom()));
-
-    KnownIssue.expectFailure(() -> assertThat(deliveryCount).isEqualTo(1));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"ack", "nack", "extend"})
-  void callOnATaskWithTheIdOfAnEnqueueConflicts(String operation) {
-    ScriptedCluster script = createCluster(Layout.OBJECTS);
-    sendEnqueue(script, newEnqueue("key").setPartition(0));
-    Response dequeued =
-        sendRequest(script, Request.newBuilder().setDequeue(newDequeue(QUEUE).setPartition(0)));
-    String receipt = dequeued.getDequeue().getMessages(0).getReceipt();
-    Request.Builder request = Request.newBuilder();
-    switch (operation) {
-      case "ack" ->
-          request.getAckBuilder().setQueue(QUEUE).addReceipts(receipt).setRequestId("enqueue");
-      case "nack" ->
-          request.getNackBuilder().setQueue(QUEUE).addReceipts(receipt).setRequestId("enqueue");
-      default ->
-          request
-              .getExtendBuilder()
-              .setQueue(QUEUE)
-              .addReceipts(receipt)
-              .setVisibilityMs(10_000)
-              .setRequestId("enqueue");
+    String requestId = createId(script, isGenerated);
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      var enqueue = newEnqueue("").addMessages(NewMessage.getDefaultInstance()).setPartition(index);
+      String messageId = sendEnqueue(script, enqueue).getEnqueue().getMessageIds(0);
+      var dequeue = newDequeue(QUEUE).setRequestId(requestId).setPartition(index);
+      assertThat(listDequeuedIds(script, dequeue)).containsExactly(messageId);
+      assertThat(listDequeuedIds(script, dequeue)).containsExactly(messageId);
     }
-
-    Response response = sendRequest(script, request);
-
-    List<ReceiptResult> results =
-        Stream.of(response.getAck(), response.getNack(), response.getExtend())
-            .flatMap(receipts -> receipts.getResultsList().stream())
-            .toList();
-    KnownIssue.expectFailure(() -> assertThat(results).noneMatch(ReceiptResult::getOk));
+    assertThat(script.getStatistics().getInFlightCount()).isEqualTo(PARTITION_COUNT);
   }
 
-  @Test
-  void configurationWithTheGeneratedIdOfAnEnqueueConflicts() {
-    ScriptedCluster script = createCluster(Layout.OBJECTS);
-    String requestId =
-        RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom());
-    assertThat(sendEnqueue(script, newEnqueue("").setRequestId(requestId)).hasEnqueue()).isTrue();
-
-    FailureCode code = script.sendUnrecorded(newConfiguration(requestId)).getFailure().getCode();
-
-    KnownIssue.expectFailure(() -> assertThat(code).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
-  }
-
-  private static long countDeliveriesWithOneId(ScriptedCluster script, String requestId) {
+  /** Below feature level 4, the record of the enqueue does not name its operation. */
+  @ParameterizedTest
+  @CsvSource({"OBJECTS, false", "OBJECTS, true", "PACKED, false", "PACKED, true"})
+  void purgeWithTheIdOfAnEnqueueIsAppliedWholeAndOnce(Layout layout, boolean isUpgrading) {
+    ScriptedCluster script =
+        new ScriptedCluster(layout, isUpgrading ? Cluster::useRelease04 : _ -> {});
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(PARTITION_COUNT));
     for (int index = 0; index < PARTITION_COUNT; index++) {
       sendEnqueue(script, newEnqueue("").setRequestId("enqueue" + index).setPartition(index));
-      listDequeuedIds(script, newDequeue(QUEUE).setRequestId(requestId).setPartition(index));
     }
-    return script.getStatistics().getInFlightCount();
+    Request.Builder purge = Request.newBuilder();
+    purge.getPurgeQueueBuilder().setQueue(QUEUE).setRequestId("enqueue1");
+
+    Response first = sendRequest(script, purge);
+    sendEnqueue(script, newEnqueue("").setRequestId("enqueue1").setPartition(1));
+    sendEnqueue(script, newEnqueue("").setRequestId("later").setPartition(1));
+
+    assertThat(first.getPurgeQueue().getMessageCount()).isEqualTo(PARTITION_COUNT);
+    assertThat(sendRequest(script, purge)).isEqualTo(first);
+    assertThat(script.getStatistics().getReadyCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void deletionWithTheIdOfAnotherDeletesNothing(Layout layout) {
+    ScriptedCluster script = createCluster(layout);
+    List<FailureCode> codes = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      String id =
+          sendEnqueue(script, newEnqueue("").setPartition(index)).getEnqueue().getMessageIds(0);
+      Request.Builder deletion = Request.newBuilder();
+      deletion
+          .getDeleteMessagesBuilder()
+          .setQueue(QUEUE)
+          .addMessageIds(id)
+          .setRequestId("deletion");
+      codes.add(sendRequest(script, deletion).getFailure().getCode());
+    }
+
+    assertThat(codes)
+        .containsExactly(FailureCode.FAILURE_CODE_UNSPECIFIED, FailureCode.REQUEST_ID_CONFLICT);
+    assertThat(script.getStatistics().getReadyCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recordFromBeforeFeatureLevel4StillAnswersItsRetryAndConflicts(Layout layout) {
+    ScriptedCluster script = new ScriptedCluster(layout, Cluster::useRelease04);
+    Response first = sendEnqueue(script, newEnqueue("key"));
+    for (String address : script.cluster.getScenario().getAddresses()) {
+      script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
+    }
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    Request.Builder needsLevel4 = Request.newBuilder();
+    needsLevel4.getUpdateQueueSettingsBuilder().setQueue(QUEUE);
+    script.scheduler.runForMillis(60_000);
+    assertThat(sendRequest(script, needsLevel4).hasFailure()).isFalse();
+
+    assertThat(sendEnqueue(script, newEnqueue("key"))).isEqualTo(first);
+    assertThat(sendEnqueue(script, newEnqueue("other")).getFailure().getCode())
+        .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+    assertThat(script.getStatistics().getReadyCount()).isOne();
+  }
+
+  private static String createId(ScriptedCluster script, boolean isGenerated) {
+    return isGenerated
+        ? RequestIds.generateId(Cluster.WALL_ORIGIN_MILLIS, script.scheduler.getRandom())
+        : "chosen";
+  }
+
+  private static List<String> listReceipts(ScriptedCluster script) {
+    Response response = sendRequest(script, Request.newBuilder().setDequeue(newDequeue(QUEUE)));
+    return Lists.transform(response.getDequeue().getMessagesList(), Delivery::getReceipt);
   }
 
   private static Request.Builder newConfiguration(String requestId) {

@@ -10,6 +10,7 @@ import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetQueueRequest;
@@ -85,6 +86,15 @@ final class ScriptedCluster {
 
   List<Delivery> dequeueMessages(DequeueRequest.Builder dequeue) {
     return clients.createCall(dequeue).awaitSuccess().getDequeue().getMessagesList();
+  }
+
+  /** Dequeues without a wait, and again with one only if messages are withheld. */
+  List<Delivery> dequeueReadyOrWithheld() {
+    DequeueResponse response =
+        clients.createCall(newDequeue(QUEUE).setWaitMs(0)).awaitSuccess().getDequeue();
+    return response.getHasWithheldMessages()
+        ? dequeueMessages(newDequeue(QUEUE))
+        : response.getMessagesList();
   }
 
   ClientCall createAck(String queue, List<Delivery> deliveries) {

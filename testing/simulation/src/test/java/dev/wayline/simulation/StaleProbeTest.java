@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -74,7 +75,7 @@ final class StaleProbeTest {
   }
 
   @Test
-  void dequeueFindsAMessageThatACompletionOnTheKeysOtherOwnerHasFreed() {
+  void dequeueReportsAMessageThatACompletionOnTheKeysOtherOwnerHasFreed() {
     script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
     Delivery task = receiveTaskInPartition();
     // A plain message does not watch the key, so no periodic read refreshes the stale copy.
@@ -89,13 +90,13 @@ final class StaleProbeTest {
     script.createAck(QUEUE, List.of(task)).awaitSuccess();
     script.cluster.restrictClientsTo(addresses.getFirst());
 
-    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0));
-
+    Response response = script.clients.createCall(newDequeue(QUEUE).setWaitMs(0)).awaitSuccess();
     script.cluster.setStoreRequestFilter((_, _) -> true);
-    assertThat(deliveries.isEmpty() ? script.dequeueMessages(newDequeue(QUEUE)) : deliveries)
+
+    assertThat(response.getDequeue().getHasWithheldMessages()).isTrue();
+    assertThat(script.dequeueMessages(newDequeue(QUEUE)))
         .extracting(Delivery::getBody)
         .containsExactly(body);
-    KnownIssue.expectFailure(() -> assertThat(deliveries).hasSize(1));
   }
 
   private void reloadPartitionAlternately(int loadCount) {
