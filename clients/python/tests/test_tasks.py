@@ -51,6 +51,26 @@ def test_endless_hints_do_not_extend_the_wait(fake, queue):
     assert queue.dequeue() == []
 
 
+@pytest.mark.parametrize("method", ["dequeue", "receive_task"])
+def test_poll_without_a_wait_waits_for_a_withheld_message(fake, queue, method):
+    fake.set_replies("dequeue", {"has_withheld_messages": True}, {"messages": [DELIVERY]})
+    assert getattr(queue, method)()
+    first_wait_ms, second_wait_ms = fake.get_values("dequeue", "wait_ms")
+    assert first_wait_ms == 0 < second_wait_ms <= 1000
+
+
+def test_wait_for_a_withheld_message_ends(fake, queue):
+    fake.set_replies("dequeue", {"has_withheld_messages": True})
+    assert queue.dequeue() == []
+
+
+def test_configure_sends_only_the_given_settings(fake, queue):
+    fake.set_replies("settings", {"settings": {}})
+    queue.configure(max_attempts=0, ordered_by_key=False)
+    assert fake.get_values("settings", "settings") == [{"max_attempts": 0, "ordered_by_key": False}]
+    assert set(fake.requests) == {"time", "settings"}
+
+
 def test_delivery_that_ended_in_transit_is_not_returned(fake, queue):
     fake.set_replies("dequeue", {"messages": [{**DELIVERY, "valid_for_ms": 0}]})
     fake.set_replies("extend", {"results": [{"error": create_failure("FENCED").body}]})

@@ -17,6 +17,8 @@ from ._task import Task
 # Other consumers can empty each hinted partition first, so a call that is overdue must give up.
 _MAX_OVERDUE_HINT_COUNT = 8
 _MIN_POLL_DURATION = 1.0
+# The time for a partition to learn of a completion or a release from before a dequeue.
+_MIN_WAIT_IF_WITHHELD = 1.0
 
 
 class Consumer:
@@ -68,6 +70,8 @@ class Consumer:
             has_hint = self._follow_hint(response)
             if deliveries := response.get("messages"):
                 yield deliveries, sent_at
+            if response.get("has_withheld_messages"):
+                long_wait.restart_if_shorter(_MIN_WAIT_IF_WITHHELD)
             if long_wait.has_ended():
                 if not has_hint:
                     break

@@ -12,8 +12,15 @@ class LongWait:
     """Outlasts an outage, because the client's `timeout` starts only after `wait`."""
 
     def __init__(self, wait: float | None) -> None:
+        self._wait = wait
         self.deadline = compute_wait_deadline(wait)
         self._unknown_error: OutcomeUnknownError | None = None
+
+    def restart_if_shorter(self, min_wait: float) -> None:
+        """Starts again with `min_wait` seconds if the wait was shorter, so at most once."""
+        if self._wait is not None and self._wait < min_wait:
+            self._wait = min_wait
+            self.deadline = compute_wait_deadline(min_wait)
 
     def has_ended(self) -> bool:
         return read_clock() >= self.deadline

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from ._backup import Backup
 from ._caller import Caller, Request
 from ._consumer import Consumer
-from ._errors import NotFoundError, create_error
+from ._errors import create_error
 from ._models import (
     ListedMessage,
     Message,
@@ -242,21 +242,18 @@ class Queue:
     ) -> QueueSettings:
         """Creates the queue, or changes the given settings and keeps the others.
 
-        `partitions` is a minimum, and 0 removes a limit. The settings are read and then written,
-        so a concurrent change can be overwritten.
+        `partitions` is a minimum, and 0 removes a limit. `ordered_by_key` can be turned on only
+        while the queue has no messages.
         """
-        settings: Json = {}
-        with contextlib.suppress(NotFoundError):
-            settings = self._caller.call_json(Request("GET", self._path)).get("settings", {})
         changes = {
-            "partitions": partitions or 0,
+            "partitions": partitions,
             "max_attempts": max_attempts,
             "max_messages_per_item": max_messages_per_item,
             "ordered_by_key": ordered_by_key,
             "max_in_flight": max_in_flight,
         }
-        settings |= {name: value for name, value in changes.items() if value is not None}
-        request = Request("PUT", self._path, {"settings": settings})
+        settings = {name: value for name, value in changes.items() if value is not None}
+        request = Request("POST", f"{self._path}/settings", {"settings": settings})
         return parse_queue_settings(self._caller.call_json(request))
 
     def purge(self) -> int:

@@ -64,6 +64,7 @@ abstract class QueueAdministrationCommand extends ClientCommand {
         .flatMap(Optional::stream)
         .forEach(
             value -> checkArgument(value >= 0, "a setting is %s; it must not be negative", value));
+    checkArgument(partitions.orElse(1) > 0, "--partitions is 0; it must be positive");
     Consumer<QueueSettings.Builder> update =
         settings -> {
           partitions.ifPresent(settings::setPartitions);

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** A wait of any length, which takes a call for each part that a server accepts. */
 final class LongWait {
   private final ExchangeClient exchange;
-  private final Duration wait;
-  private final long startNanos = System.nanoTime();
+  private Duration wait;
+  private long startNanos = System.nanoTime();
   private @Nullable Reply unknownReply;
 
   LongWait(ExchangeClient exchange, Duration wait) {
@@ -23,6 +23,14 @@ final class LongWait {
   /** Returns the {@code wait_ms} of the next call. */
   int computeWaitMillis() {
     return Durations.computeWaitMillis(wait, startNanos);
+  }
+
+  /** Starts again with {@code minWait} if the wait was shorter, so at most once. */
+  void restartIfShorter(Duration minWait) {
+    if (wait.compareTo(minWait) < 0) {
+      wait = minWait;
+      startNanos = System.nanoTime();
+    }
   }
 
   /** Returns whether {@code reply} is a transient failure that the rest of the wait may outlast. */

@@ -1,6 +1,7 @@
 package dev.wayline.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteResponse;
@@ -22,10 +23,12 @@ import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.QueueSettingsUpdate;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.UpdateQueueSettingsRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +40,12 @@ import java.util.function.Consumer;
 public final class WorkQueue {
   /** Lets a dequeue without a wait reach a partition that has messages. */
   private static final int MAX_HINTS_AFTER_WAIT = 8;
+
+  /** The time for a partition to learn of a completion or a release from before a dequeue. */
+  private static final Duration MIN_WAIT_IF_WITHHELD = Duration.ofSeconds(1);
+
+  /** Marks the settings that an update has left alone. Any server refuses a negative value. */
+  private static final int UNCHANGED = Integer.MIN_VALUE / 4;
 
   final WaylineClient client;
   private final String name;
@@ -91,7 +100,8 @@ public final class WorkQueue {
 
   /**
    * Waits up to {@code wait}, of any length, for at most {@code maxMessages}. Each message extends
-   * its {@code visibility} until it is acknowledged, completed, returned or closed.
+   * its {@code visibility} until it is acknowledged, completed, returned or closed. A wait below 1
+   * s is followed by one of 1 s if messages wait behind a key or {@code max_in_flight}.
    */
   public Outcome<List<ReceivedMessage>> dequeue(int maxMessages, Duration visibility, Duration wait)
       throws InterruptedException {
@@ -118,6 +128,9 @@ public final class WorkQueue {
         continue;
       }
       Response response = granted.reply().response();
+      if (response.getDequeue().getHasWithheldMessages()) {
+        longWait.restartIfShorter(MIN_WAIT_IF_WITHHELD);
+      }
       boolean hasHint = response.getDequeue().hasHintPartition();
       boolean mayContinue =
           longWait.computeWaitMillis() > 0 || (hasHint && lateHintCount++ < MAX_HINTS_AFTER_WAIT);
@@ -195,12 +208,16 @@ public final class WorkQueue {
    * max_messages_per_item} is removed. {@link #updateSettings} keeps it.
    */
   public Outcome<QueueDescription> configure(QueueSettings settings) throws InterruptedException {
-    return sendSettings(settings, "");
+    ConfigureQueueRequest.Builder request =
+        ConfigureQueueRequest.newBuilder().setQueue(name).setSettings(settings);
+    return client
+        .call(Request.newBuilder().setConfigureQueue(request).build())
+        .map(Response::getConfigureQueue);
   }
 
   /**
-   * Creates the queue, or applies {@code update} to its present settings. The read and the write
-   * are two calls, so a concurrent change can be overwritten.
+   * Creates the queue, or changes the settings that {@code update} sets and keeps the others. The
+   * builder does not have the present values; {@link #getStatus} returns those.
    */
   public Outcome<QueueDescription> updateSettings(Consumer<QueueSettings.Builder> update)
       throws InterruptedException {
@@ -210,26 +227,20 @@ public final class WorkQueue {
   /** Updates the settings under the caller's {@code requestId}. */
   public Outcome<QueueDescription> updateSettings(
       Consumer<QueueSettings.Builder> update, String requestId) throws InterruptedException {
-    Outcome<GetQueueResponse> status = getStatus();
-    QueueSettings.Builder settings = QueueSettings.newBuilder();
-    if (status instanceof Outcome.Applied) {
-      // The server keeps an omitted `partitions` by itself.
-      settings.mergeFrom(status.getOrThrow().getSettings()).clearPartitions();
-    } else if (!status.isRefusedWith(FailureCode.NOT_FOUND)) {
-      return toMutationFailure(status, requestId);
-    }
+    QueueSettings.Builder settings =
+        QueueSettings.newBuilder()
+            .setPartitions(UNCHANGED)
+            .setMaxAttempts(UNCHANGED)
+            .setMaxMessagesPerItem(UNCHANGED);
     update.accept(settings);
-    Outcome<QueueDescription> outcome = sendSettings(settings.build(), requestId);
-    // A repeat differs from the first request if another setting has changed since.
-    return outcome.isRefusedWith(FailureCode.REQUEST_ID_CONFLICT)
-            && isInEffect(settings.build(), status)
-        ? status.map(
-            present ->
-                QueueDescription.newBuilder()
-                    .setQueue(name)
-                    .setSettings(present.getSettings())
-                    .build())
-        : outcome;
+    UpdateQueueSettingsRequest.Builder request =
+        UpdateQueueSettingsRequest.newBuilder()
+            .setQueue(name)
+            .setSettings(selectChanges(settings.build()))
+            .setRequestId(requestId);
+    return client
+        .call(Request.newBuilder().setUpdateQueueSettings(request).build())
+        .map(Response::getUpdateQueueSettings);
   }
 
   /** Returns the settings and the message counts. */
@@ -362,25 +373,16 @@ public final class WorkQueue {
         : new Outcome.Refused<>(failure);
   }
 
-  private static boolean isInEffect(QueueSettings settings, Outcome<GetQueueResponse> status) {
-    if (!(status instanceof Outcome.Applied)) {
-      return false;
+  private static QueueSettingsUpdate selectChanges(QueueSettings settings) {
+    QueueSettingsUpdate.Builder changes = QueueSettingsUpdate.newBuilder();
+    for (FieldDescriptor field : QueueSettings.getDescriptor().getFields()) {
+      Object value = settings.getField(field);
+      if (field.hasPresence() ? settings.hasField(field) : !value.equals(UNCHANGED)) {
+        changes.setField(
+            QueueSettingsUpdate.getDescriptor().findFieldByName(field.getName()), value);
+      }
     }
-    QueueSettings present = status.getOrThrow().getSettings();
-    return settings.equals(
-        settings.getPartitions() == 0 ? present.toBuilder().clearPartitions().build() : present);
-  }
-
-  private Outcome<QueueDescription> sendSettings(QueueSettings settings, String requestId)
-      throws InterruptedException {
-    ConfigureQueueRequest.Builder request =
-        ConfigureQueueRequest.newBuilder()
-            .setQueue(name)
-            .setSettings(settings)
-            .setRequestId(requestId);
-    return client
-        .call(Request.newBuilder().setConfigureQueue(request).build())
-        .map(Response::getConfigureQueue);
+    return changes.build();
   }
 
   private static List<ReceiptResult> recordAcks(

@@ -13,6 +13,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.QueueDescription;
+import dev.wayline.api.v1.QueueSettingsUpdate;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Request;
@@ -122,40 +123,60 @@ final class WorkQueueTest extends ClientTestBase {
 
   @Test
   void failedReadBeforeARepeatedMutationLeavesItsOutcomeUnknown() throws Exception {
-    for (var operation :
-        List.of(Request.OperationCase.LIST_MESSAGES, Request.OperationCase.GET_QUEUE)) {
-      server.setHandler(operation, request -> createFailure(FailureCode.UNAVAILABLE));
-    }
+    server.setHandler(
+        Request.OperationCase.LIST_MESSAGES, request -> createFailure(FailureCode.UNAVAILABLE));
     WorkQueue queue =
         createClient(createOptions().setCallTimeout(Duration.ofMillis(200))).getQueue("queue");
 
     assertThat(queue.redriveMessages(List.of("0-1"))).isInstanceOf(Outcome.Refused.class);
     assertThat(queue.redriveMessages(List.of("0-1"), "id")).isInstanceOf(Outcome.Unknown.class);
-    assertThat(queue.updateSettings(settings -> {}, "id")).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test
-  void repeatedUpdateThatIsInEffectDoesNotConflict() throws Exception {
-    Response.Builder status = Response.newBuilder();
-    status
-        .getGetQueueBuilder()
-        .getSettingsBuilder()
-        .setPartitions(2)
-        .setMaxAttempts(5)
-        .setMaxInFlight(3);
-    server.setHandler(Request.OperationCase.GET_QUEUE, request -> status);
+  void updateSendsOnlyTheChangedSettingsAndReadsNone() throws Exception {
     server.setHandler(
-        Request.OperationCase.CONFIGURE_QUEUE,
-        request -> createFailure(FailureCode.REQUEST_ID_CONFLICT));
+        Request.OperationCase.UPDATE_QUEUE_SETTINGS,
+        request ->
+            Response.newBuilder().setUpdateQueueSettings(QueueDescription.getDefaultInstance()));
     WorkQueue queue = createClient().getQueue("queue");
 
-    Outcome<QueueDescription> repeat =
-        queue.updateSettings(settings -> settings.setMaxAttempts(5), "id");
-    Outcome<QueueDescription> reuse =
-        queue.updateSettings(settings -> settings.setMaxAttempts(6), "id");
+    queue
+        .updateSettings(settings -> settings.setMaxAttempts(0).setOrderedByKey(false), "id")
+        .getOrThrow();
 
-    assertThat(repeat.getOrThrow().getSettings()).isEqualTo(status.getGetQueue().getSettings());
-    assertThat(reuse.isRefusedWith(FailureCode.REQUEST_ID_CONFLICT)).isTrue();
+    assertThat(server.getRequests(Request.OperationCase.GET_QUEUE)).isEmpty();
+    assertThat(server.getRequests(Request.OperationCase.UPDATE_QUEUE_SETTINGS))
+        .extracting(request -> request.getUpdateQueueSettings().getSettings())
+        .containsExactly(
+            QueueSettingsUpdate.newBuilder().setMaxAttempts(0).setOrderedByKey(false).build());
+  }
+
+  @Test
+  void dequeueWithoutAWaitWaitsForAWithheldMessage() throws Exception {
+    server.setHandler(
+        DEQUEUE,
+        request ->
+            request.getDequeue().getWaitMs() == 0
+                ? createWithheld()
+                : createDelivery("", 1, 60_000));
+
+    assertThat(createClient().getQueue("queue").dequeue(1, MINUTE, Duration.ZERO).getOrThrow())
+        .hasSize(1);
+  }
+
+  @Test
+  void waitForAWithheldMessageEndsAfterOneSecond() throws Exception {
+    server.setHandler(DEQUEUE, request -> createWithheld());
+
+    assertThat(createClient().getQueue("queue").dequeue(1, MINUTE, Duration.ZERO).getOrThrow())
+        .isEmpty();
+    assertThat(server.getRequests(DEQUEUE))
+        .allMatch(request -> request.getDequeue().getWaitMs() <= 1_000);
+  }
+
+  private static Response.Builder createWithheld() {
+    return Response.newBuilder()
+        .setDequeue(DequeueResponse.newBuilder().setHasWithheldMessages(true));
   }
 
   @Test

@@ -148,9 +148,12 @@ class CliCommandsTest extends CliFixture {
   void administersAQueue() throws Exception {
     shell.runScript(
         """
+        wayline queue configure admin --max-attempts 5 --request-id once
         wayline queue configure admin --partitions 4 --max-attempts 1
         wayline queue configure admin --max-messages-per-item 1 --json |
           jq -e '.settings == {partitions: 4, max_attempts: 1, max_messages_per_item: 1}'
+        wayline queue configure admin --max-attempts 5 --request-id once --json |
+          jq -e '.settings == {partitions: 1, max_attempts: 5, max_messages_per_item: 0}'
         wayline queue list adm --json | jq -e '[.queues[].queue] == ["admin"]'
         wayline queue enqueue admin body
         wayline queue nack admin $(wayline queue dequeue admin --wait 1m --json | jq -r .messages[0].receipt)
